@@ -1,0 +1,61 @@
+include(GoogleTest)
+
+add_library(caravan_options INTERFACE)
+target_include_directories(caravan_options INTERFACE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(caravan_options INTERFACE
+  -Wall -Wextra -Werror -Wno-missing-field-initializers
+  # GCC 12 reports these inside std::string and std::optional (GCC bugs 105329 and 80635).
+  $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>)
+
+# caravan_library(NAME [USES target...] [TEST_USES target...])
+#
+# Makes this folder the library caravan::NAME. Files named *_test.cc become the program NAME_test,
+# and main.cc is left for the caller.
+function(caravan_library name)
+  cmake_parse_arguments(ARG "" "" "USES;TEST_USES" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+
+  add_library(caravan_${name} STATIC ${sources})
+  add_library(caravan::${name} ALIAS caravan_${name})
+  target_link_libraries(caravan_${name} PUBLIC caravan_options ${ARG_USES})
+
+  if(tests)
+    caravan_test(${name}_test SOURCES ${tests} USES caravan::${name} ${ARG_TEST_USES})
+  endif()
+endfunction()
+
+# caravan_test(NAME SOURCES file... USES target...)
+function(caravan_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+  target_compile_definitions(${name} PRIVATE CARAVAN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endfunction()
+
+# caravan_proto(NAME [GRPC] [USES target...])
+#
+# Compiles NAME.proto into the library caravan::NAME_proto, included as "proto/NAME.pb.h".
+function(caravan_proto name)
+  cmake_parse_arguments(ARG "GRPC" "" "USES" ${ARGN})
+  set(out ${CMAKE_CURRENT_BINARY_DIR})
+  set(generated ${out}/${name}.pb.cc ${out}/${name}.pb.h)
+  set(flags --cpp_out=${out})
+  if(ARG_GRPC)
+    list(APPEND generated ${out}/${name}.grpc.pb.cc ${out}/${name}.grpc.pb.h)
+    list(APPEND flags --grpc_out=${out} --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN})
+    list(APPEND ARG_USES PkgConfig::grpc)
+  endif()
+  add_custom_command(
+    OUTPUT ${generated}
+    COMMAND protobuf::protoc -I ${CMAKE_CURRENT_SOURCE_DIR} ${flags} ${name}.proto
+    DEPENDS ${name}.proto)
+
+  add_library(caravan_${name}_proto STATIC ${generated})
+  add_library(caravan::${name}_proto ALIAS caravan_${name}_proto)
+  target_include_directories(caravan_${name}_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR} ${out})
+  target_link_libraries(caravan_${name}_proto PUBLIC protobuf::libprotobuf ${ARG_USES})
+endfunction()

@@ -1,0 +1,1 @@
+caravan_library(abi USES caravan::base)

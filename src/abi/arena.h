@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/file.h"
+#include "base/ids.h"
+#include "base/status.h"
+
+namespace caravan {
+
+// A host's physical memory, as the agent and every guest map it.
+//
+// It is two files. One holds the frames and nothing else, so its size on disk is the memory in use.
+// The other, the ledger, starts with a flag for each frame that says "absent": the frame is mapped,
+// but its bytes are still on their way from another host. Because presence belongs to the frame and
+// not to the page, one arrival serves every guest that shares it. The rest of the ledger is the
+// agent's.
+class Arena {
+ public:
+  // The zero frame comes first, so frames 1 to `capacity` are the real ones.
+  static size_t frames_file_bytes(uint32_t capacity) { return (capacity + 1UL) * kPageBytes; }
+  static size_t flags_bytes(uint32_t capacity) { return (capacity / kPageBytes + 1) * kPageBytes; }
+
+  static Result<Arena> map(Fd frames, Fd ledger);
+
+  uint32_t capacity() const { return static_cast<uint32_t>(frames_.size() / kPageBytes - 1); }
+
+  PageView read(FrameId frame) const {
+    return frame == kZeroFrame ? PageView(kZeros) : write(frame);
+  }
+  MutablePageView write(FrameId frame) const {
+    return MutablePageView(frames_.at(raw(frame) * kPageBytes), kPageBytes);
+  }
+
+  bool absent(FrameId frame) const { return flag(frame).load(std::memory_order_acquire); }
+  void set_absent(FrameId frame, bool absent) const {
+    flag(frame).store(absent, std::memory_order_release);
+  }
+
+  const SharedFile& frames_file() const { return frames_; }
+  const SharedFile& ledger_file() const { return ledger_; }
+
+ private:
+  // Reading a hole in shared memory would fill it, so the zero frame is read from here.
+  static constexpr std::byte kZeros[kPageBytes] = {};
+
+  Arena(SharedFile frames, SharedFile ledger)
+      : frames_(std::move(frames)), ledger_(std::move(ledger)) {}
+
+  std::atomic<bool>& flag(FrameId frame) const {
+    return *ledger_.at<std::atomic<bool>>(raw(frame));
+  }
+
+  SharedFile frames_;
+  SharedFile ledger_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace caravan {
+
+// What a guest must be inside of to touch its memory or its CPU state.
+//
+// A guest works in short batches and sleeps outside the gate, so the agent can nearly always stop
+// it with one atomic instruction and no round trip between processes. A guest that is outside is
+// between two steps, and so its memory and CPU state are consistent.
+//
+// Where a method says "ring", the caller must ring the other side's Doorbell if it returns true.
+class Gate {
+ public:
+  // The guest's side. After a failed entry, it is rung when the gate opens.
+  [[nodiscard]] bool try_enter() {
+    uint32_t state = state_.load();
+    while (!state_.compare_exchange_weak(state, state | (state & kClosed ? kWaiting : kInside))) {
+    }
+    return (state & kClosed) == 0;
+  }
+  bool closing() const { return (state_.load(std::memory_order_relaxed) & kClosed) != 0; }
+  [[nodiscard]] bool leave_and_ring() { return (state_.fetch_and(~kInside) & kClosed) != 0; }
+
+  // The agent's side. If the guest is inside when the gate closes, it rings once it has left.
+  void close() { state_.fetch_or(kClosed); }
+  bool stopped() const { return (state_.load() & (kClosed | kInside)) == kClosed; }
+  bool occupied() const { return (state_.load() & kInside) != 0; }
+  [[nodiscard]] bool open_and_ring() { return (state_.fetch_and(kInside) & kWaiting) != 0; }
+
+ private:
+  static constexpr uint32_t kInside = 1;
+  static constexpr uint32_t kClosed = 2;
+  static constexpr uint32_t kWaiting = 4;
+
+  std::atomic<uint32_t> state_ = kClosed;
+};
+
+}  // namespace caravan

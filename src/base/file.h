@@ -1,0 +1,64 @@
+#pragma once
+
+// File descriptors and mappings that close themselves.
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "base/status.h"
+
+namespace caravan {
+
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// open(2), with O_CLOEXEC.
+Result<Fd> open_file(const std::string& path, int flags, int mode = 0600);
+
+// A file of zeros that lives in memory for as long as some process holds it. Pages that are never
+// touched cost nothing.
+Result<Fd> create_memory_file(const std::string& name, size_t bytes);
+
+// A whole file, mapped shared and writable.
+class SharedFile {
+ public:
+  static Result<SharedFile> map(Fd file);
+
+  SharedFile(SharedFile&& other) noexcept
+      : file_(std::move(other.file_)), bytes_(std::exchange(other.bytes_, {})) {}
+  SharedFile& operator=(SharedFile&&) = delete;
+  ~SharedFile();
+
+  int fd() const { return file_.get(); }
+  size_t size() const { return bytes_.size(); }
+
+  template <typename T = std::byte>
+  T* at(size_t offset) const {
+    return reinterpret_cast<T*>(bytes_.data() + offset);
+  }
+
+ private:
+  SharedFile(Fd file, std::span<std::byte> bytes) : file_(std::move(file)), bytes_(bytes) {}
+
+  Fd file_;
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace caravan

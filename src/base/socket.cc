@@ -1,0 +1,101 @@
+#include "base/socket.h"
+
+#include <arpa/inet.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace caravan {
+namespace {
+
+Result<Fd> new_socket() {
+  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return os_error("cannot open a socket");
+  const int on = 1;  // Accepted sockets inherit it.
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  return socket;
+}
+
+}  // namespace
+
+Result<Endpoint> Endpoint::parse(std::string_view text) {
+  if (const size_t colon = text.rfind(':'); colon != std::string_view::npos) {
+    in_addr ip{};
+    uint16_t port = 0;
+    const char* const end = text.data() + text.size();
+    const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
+    if (parsed.ec == std::errc() && parsed.ptr == end &&
+        ::inet_pton(AF_INET, std::string(text.substr(0, colon)).c_str(), &ip) == 1) {
+      return Endpoint(ntohl(ip.s_addr), port);
+    }
+  }
+  return invalid("'{}' is not an address: try one like 127.0.0.1:7400", text);
+}
+
+Endpoint Endpoint::of_socket(const Fd& socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+}
+
+std::string Endpoint::ip() const {
+  return fmt::format("{}.{}.{}.{}", ip_ >> 24, ip_ >> 16 & 255, ip_ >> 8 & 255, ip_ & 255);
+}
+
+std::string Endpoint::to_string() const { return fmt::format("{}:{}", ip(), port_); }
+
+sockaddr_in Endpoint::to_sockaddr() const {
+  return {.sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {htonl(ip_)}};
+}
+
+Result<Fd> listen_on(Endpoint endpoint) {
+  ASSIGN_OR_RETURN(Fd socket, new_socket());
+  const int reuse = endpoint.port() != 0 ? 1 : 0;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  const sockaddr_in address = endpoint.to_sockaddr();
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return os_error("cannot listen on {}", endpoint.to_string());
+  }
+  return socket;
+}
+
+Result<Fd> connect_to(Endpoint endpoint, Duration timeout) {
+  ASSIGN_OR_RETURN(Fd socket, new_socket());
+  const sockaddr_in address = endpoint.to_sockaddr();
+  int failure = 0;
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    failure = errno;
+  }
+  if (failure == EINPROGRESS) {
+    failure = ETIMEDOUT;
+    socklen_t size = sizeof failure;
+    if (wait_for(socket.get(), POLLOUT, timeout)) {
+      ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &failure, &size);
+    }
+  }
+  if (failure == 0) return socket;
+  return error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
+               std::generic_category().message(failure));
+}
+
+Fd accept_from(const Fd& listener) {
+  return Fd(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+bool wait_for(int fd, short events, Duration timeout) {
+  const Instant deadline = Clock::now() + timeout;
+  pollfd request{.fd = fd, .events = events};
+  while (true) {
+    const Duration left = std::max(deadline - Clock::now(), Duration::zero());
+    const timespec limit{.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
+    const int ready = ::ppoll(&request, 1, &limit, nullptr);
+    if (ready >= 0 || errno != EINTR) return ready > 0;
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,96 @@
+#include "base/units.h"
+
+#include <strings.h>
+
+#include <charconv>
+#include <cmath>
+#include <initializer_list>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace caravan {
+namespace {
+
+struct Unit {
+  const char* suffix;
+  double factor;
+};
+
+std::optional<uint64_t> parse_quantity(std::string_view text, std::initializer_list<Unit> units) {
+  constexpr double kLargest = 0x1p62;
+  double number = 0;
+  const char* const end = text.data() + text.size();
+  const auto [rest, failure] = std::from_chars(text.data(), end, number, std::chars_format::fixed);
+  if (failure != std::errc() || !(number >= 0)) return std::nullopt;
+
+  const std::string suffix(rest != end && *rest == ' ' ? rest + 1 : rest, end);
+  for (const Unit& unit : units) {
+    if (::strcasecmp(suffix.c_str(), unit.suffix) == 0 && number * unit.factor < kLargest) {
+      return std::llround(number * unit.factor);
+    }
+  }
+  return std::nullopt;
+}
+
+// Three significant digits, in the largest unit that leaves a whole part.
+std::string format_quantity(double value, std::initializer_list<Unit> units) {
+  const Unit* best = units.begin();
+  for (const Unit& unit : units) {
+    if (value >= unit.factor) best = &unit;
+  }
+  const double scaled = value / best->factor;
+  const int decimals = scaled >= 100 || best == units.begin() ? 0 : scaled >= 10 ? 1 : 2;
+  return fmt::format("{:.{}f} {}", scaled, decimals, best->suffix);
+}
+
+}  // namespace
+
+Result<uint64_t> parse_bytes(std::string_view text) {
+  const auto bytes = parse_quantity(text, {{"", 1},
+                                           {"B", 1},
+                                           {"KiB", 0x1p10},
+                                           {"MiB", 0x1p20},
+                                           {"GiB", 0x1p30},
+                                           {"TiB", 0x1p40},
+                                           {"K", 0x1p10},
+                                           {"M", 0x1p20},
+                                           {"G", 0x1p30},
+                                           {"T", 0x1p40}});
+  if (!bytes) return invalid("'{}' is not a size: try one like 256MiB or 4GiB", text);
+  return *bytes;
+}
+
+Result<uint64_t> parse_bits_per_s(std::string_view text) {
+  const auto rate = parse_quantity(text, {{"bit", 1}, {"kbit", 1e3}, {"mbit", 1e6}, {"gbit", 1e9}});
+  if (!rate) return invalid("'{}' is not a rate: try one like 500mbit or 10gbit", text);
+  return *rate;
+}
+
+Result<Duration> parse_duration(std::string_view text) {
+  const auto nanoseconds =
+      parse_quantity(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}});
+  if (!nanoseconds) return invalid("'{}' is not a duration: try one like 50ms, 10s or 30m", text);
+  return Duration(*nanoseconds);
+}
+
+std::string format_bytes(uint64_t bytes) {
+  return format_quantity(
+      static_cast<double>(bytes),
+      {{"B", 1}, {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}});
+}
+
+std::string format_frames(uint64_t frames) { return format_bytes(frames * kPageBytes); }
+
+std::string format_bits_per_s(double bits_per_s) {
+  return format_quantity(bits_per_s,
+                         {{"bit/s", 1}, {"kbit/s", 1e3}, {"Mbit/s", 1e6}, {"Gbit/s", 1e9}});
+}
+
+std::string format_duration(Duration duration) {
+  if (duration < 2min) return format_quantity(to_seconds(duration), {{"ms", 1e-3}, {"s", 1}});
+  if (duration < 2h) return fmt::format("{} min {} s", duration / 1min, duration % 1min / 1s);
+  return fmt::format("{} h {} min", duration / 1h, duration % 1h / 1min);
+}
+
+}  // namespace caravan

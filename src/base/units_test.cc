@@ -1,0 +1,32 @@
+#include "base/units.h"
+
+#include <gtest/gtest.h>
+
+namespace caravan {
+namespace {
+
+TEST(Units, ParsesWhatPeopleWrite) {
+  EXPECT_EQ(*parse_bytes("256MiB"), 256 * kMiB);
+  EXPECT_EQ(*parse_bytes("1.5 GiB"), 1536 * kMiB);
+  EXPECT_EQ(*parse_bytes("4096"), 4096U);
+  EXPECT_EQ(*parse_bits_per_s("2.5gbit"), 2'500'000'000U);
+  EXPECT_EQ(*parse_duration("30m"), 30min);
+}
+
+TEST(Units, RefusesTheRest) {
+  for (const char* text : {"", "MiB", "-1MiB", "1e3", "nan", "inf", "4 parsecs", "99999999TiB"}) {
+    EXPECT_FALSE(parse_bytes(text).ok()) << text;
+  }
+  EXPECT_FALSE(parse_duration("50").ok());
+  EXPECT_FALSE(parse_bits_per_s("500").ok());
+}
+
+TEST(Units, FormatsThreeDigits) {
+  EXPECT_EQ(format_bytes(73421 * kMiB), "71.7 GiB");
+  EXPECT_EQ(format_bytes(0), "0 B");
+  EXPECT_EQ(format_bits_per_s(954e6), "954 Mbit/s");
+  EXPECT_EQ(format_duration(646s), "10 min 46 s");
+}
+
+}  // namespace
+}  // namespace caravan

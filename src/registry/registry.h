@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/records.pb.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+struct HostEntry {
+  records::Host record;
+  bool alive = false;  // A sign of life. It never decides who owns anything.
+  bool cordoned = false;
+};
+
+// An agent's standing in the registry. Its writes fail with ABORTED once a later one has its name.
+struct Incarnation {
+  std::string host;
+  uint64_t number = 0;
+};
+
+enum class Outcome { kCommit, kAbort };
+
+struct MigrationEntry {
+  records::Migration record;
+  std::optional<Outcome> outcome;
+  bool open = false;  // Not closed yet: `record.status` is not final.
+};
+
+// The fleet's durable truth: hosts, template names, who owns each VM, and how migrations ended.
+//
+// Thread-safe. Calls block, for a few seconds at most. After UNAVAILABLE a write may or may not
+// have happened; every write is safe to repeat with the same arguments.
+class Registry {
+ public:
+  explicit Registry(std::shared_ptr<Store> store) : store_(std::move(store)) {}
+
+  // Hosts.
+
+  // Takes the next incarnation of the host's name. ALREADY_EXISTS while an agent at another address
+  // is alive under it.
+  Result<Incarnation> register_host(records::Host host);
+  // The agent calls this every kAliveInterval. ABORTED tells it that it has been replaced.
+  static constexpr Duration kAliveInterval = 1500ms;
+  Status keep_alive(const Incarnation& self);
+  Status sign_off(const Incarnation& self);
+  Result<HostEntry> host(const std::string& name);
+  Result<std::vector<HostEntry>> hosts();
+  Status set_cordoned(const std::string& host, bool cordoned);
+
+  // Templates. A name means one thing for as long as any host holds it.
+
+  // ALREADY_EXISTS if the name stands for other bytes.
+  Status hold_template(const Incarnation& self, const records::Template& record);
+  Status drop_template(const Incarnation& self, const std::string& name);
+  Result<records::Template> find_template(const std::string& name);
+  Result<std::vector<std::string>> templates_held_by(const std::string& host);
+
+  // VMs. Reads give the true owner, even between a commit and the update of the VM's own key.
+
+  // All or none, for up to 1,000. ALREADY_EXISTS if a name is taken by another uid.
+  Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
+  // Removes each only if its uid, epoch and host are still these.
+  Status remove_vms(std::span<const records::Vm> vms);
+  Result<records::Vm> vm(const std::string& name);
+  Result<std::vector<records::Vm>> vms();
+  Result<std::vector<records::Vm>> vms_on(const std::string& host);
+
+  // Migrations.
+
+  Status open_migration(const Incarnation& source, const records::Migration& record);
+  // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
+  // that stands. This, and never a read, is how doubt is settled. A migration with no record can
+  // only abort, and `self` can commit only while it is its host's latest incarnation.
+  Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
+  // After a commit: points each VM's own key at the destination, with the next epoch. Either side
+  // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
+  Status transfer_ownership(const records::Migration& record);
+  // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
+  // has its ownership transferred before it closes. The source's account is the fuller one, so only
+  // it may `overwrite` the status of a migration that is already closed.
+  Status close_migration(const api::Migration& status, bool overwrite);
+  Result<MigrationEntry> migration(const std::string& id);
+  Result<std::vector<MigrationEntry>> migrations();
+  // The open migrations that have `host` at either end.
+  Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
+
+ private:
+  std::shared_ptr<Store> store_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <grpcpp/client_context.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "proto/agent.grpc.pb.h"
+
+namespace caravan {
+
+// One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout. Work
+// takes as long as it needs, provided that the agent goes on answering questions meanwhile. An
+// agent that is dead, frozen or cut off gives UNAVAILABLE.
+//
+// Thread-safe, and cheap to copy.
+class AgentClient {
+ public:
+  static constexpr Duration kAnswerTimeout = 1500ms;
+
+  using Names = std::vector<std::string>;
+  using Vms = std::vector<api::Vm>;
+  // Takes the next bytes of a stream. An error ends the call.
+  using Sink = std::function<Status(std::string_view bytes)>;
+  // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
+  using PageSource = std::function<Result<std::string>()>;
+
+  AgentClient(std::string host, std::string address, const std::shared_ptr<grpc::Channel>& channel);
+
+  const std::string& host() const { return host_; }
+
+  // Questions.
+  Result<api::Host> get_host() const;
+  Result<std::vector<api::Template>> list_templates() const;
+  Result<Vms> list_vms(const Names& names = {}) const;
+  // Reports a migration's status for kAnswerTimeout, or until it is final or `on_status` is false.
+  // OK if there was any.
+  Status sample_migration(const std::string& id,
+                          const std::function<bool(const api::Migration&)>& on_status) const;
+
+  // Work.
+  Result<api::HostCheck> check_host() const;
+  // `pages` is left out for a generated template.
+  Result<api::Template> create_template(const api::TemplatePiece::Header& header,
+                                        const PageSource& pages = {}) const;
+  Status delete_template(const std::string& name) const;
+  Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
+  Result<Vms> pause_vms(const Names& names) const;
+  Result<Vms> resume_vms(const Names& names) const;
+  Status delete_vms(const Names& names) const;
+  Status dump_vm(const std::string& name, const Sink& sink) const;
+  Status get_page_map(const std::string& name, const Sink& sink) const;
+  Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
+  Result<api::Migration> cancel_migration(const std::string& id) const;
+
+ private:
+  using Stub = api::Agent::Stub;
+  using Call = std::function<grpc::Status(grpc::ClientContext&)>;
+  template <typename Request, typename Reply>
+  using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Reply*);
+  using Download = std::unique_ptr<grpc::ClientReader<api::Chunk>> (Stub::*)(grpc::ClientContext*,
+                                                                             const api::Name&);
+
+  Status ask(const Call& call, Duration timeout = kAnswerTimeout) const;
+  Status work(const Call& call) const;
+  Status ping(Duration timeout) const;
+  template <typename Request, typename Reply>
+  Result<Reply> ask(Method<Request, Reply> method, const Request& request) const;
+  template <typename Request, typename Reply>
+  Result<Reply> work(Method<Request, Reply> method, const Request& request) const;
+  Status download(Download method, const std::string& name, const Sink& sink) const;
+
+  std::string host_;
+  std::string address_;
+  std::shared_ptr<Stub> stub_;
+};
+
+}  // namespace caravan

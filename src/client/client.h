@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/status.h"
+#include "client/agent_client.h"
+#include "client/settings.h"
+#include "registry/registry.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+// An operator's way into a cluster: the registry, and through it each host's agent. The other
+// headers of this folder put the two together.
+//
+// Thread-safe, and cheap to copy.
+class Client {
+ public:
+  // Reads the certificates. Nothing is contacted until it is needed.
+  static Result<Client> connect(const Settings& settings);
+
+  Client(std::shared_ptr<Store> store, Security security)
+      : registry_(std::make_shared<Registry>(std::move(store))), security_(std::move(security)) {}
+
+  Registry& registry() const { return *registry_; }
+
+  // Each of these is a new connection: keep it to make many calls.
+  Result<AgentClient> agent(const std::string& host) const;
+  AgentClient agent(const records::Host& host) const;
+
+ private:
+  std::shared_ptr<Registry> registry_;
+  Security security_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,25 @@
+#pragma once
+
+// Migrations as an operator sees them: from the source while it answers, else from the registry.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace caravan {
+
+// Committed, aborted, refused, or a dry run that fits.
+bool is_final(const api::Migration& status);
+
+Result<std::vector<api::Migration>> list_migrations(const Client& client);  // Oldest first.
+Result<api::Migration> show_migration(const Client& client, const std::string& id);
+
+// Follows a migration from `status`, as `start_migration` or `show_migration` gave it, and returns
+// the last status. That is final unless `on_status`, which sees each one, returned false. The watch
+// outlives the source, and fails only when nobody has been able to tell the outcome for a while.
+Result<api::Migration> watch_migration(const Client& client, api::Migration status,
+                                       const std::function<bool(const api::Migration&)>& on_status);
+
+}  // namespace caravan

@@ -1,0 +1,29 @@
+#pragma once
+
+// Which cluster to talk to, and as whom.
+
+#include <filesystem>
+#include <string>
+
+#include "base/status.h"
+
+namespace caravan {
+
+struct Settings {
+  std::string etcd_urls;        // "URL[,URL]"
+  std::filesystem::path certs;  // Not used when `insecure`.
+  bool insecure = false;
+};
+
+// Where `caravan up` keeps its cluster: in $CARAVAN_HOME, $XDG_STATE_HOME/caravan or
+// ~/.local/state/caravan.
+std::filesystem::path local_cluster_directory();
+
+// Records a cluster's settings in its directory, for `complete_settings` to find.
+Status save_settings(const Settings& settings, const std::filesystem::path& cluster_directory);
+
+// Fills in what the operator left out. With no etcd named, the cluster is the one in
+// `cluster_directory`. Plain text is never a fallback: it has to have been asked for.
+Result<Settings> complete_settings(Settings given, const std::filesystem::path& cluster_directory);
+
+}  // namespace caravan

@@ -1,0 +1,27 @@
+#pragma once
+
+// VMs as an operator sees them. The registry says which exist and who owns each, and the owner says
+// how it is doing. One that its owner cannot account for is LOST, with a note.
+
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace caravan {
+
+// All VMs, or those that `host` owns.
+Result<std::vector<api::Vm>> list_vms(const Client& client, const std::string& host = "");
+// In the order given, without repeats. NOT_FOUND if any does not exist.
+Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
+
+Result<AgentClient> owner_of(const Client& client, const std::string& vm);
+
+// The VMs may be on several hosts. All are checked before any is touched.
+Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<std::string>& names);
+Result<std::vector<api::Vm>> resume_vms(const Client& client,
+                                        const std::vector<std::string>& names);
+// With `force`, a VM whose host does not answer is struck from the registry.
+Status delete_vms(const Client& client, const std::vector<std::string>& names, bool force);
+
+}  // namespace caravan

@@ -18,6 +18,8 @@ struct Principal {
   bool operator==(const Principal&) const = default;
 };
 
+std::string describe(const Principal& principal);  // "host 'a'"
+
 // An identity, and the authority that peers' identities must come from. All three are PEM text.
 struct Credentials {
   std::string authority;

@@ -1,14 +1,16 @@
 #pragma once
 
-// Mutual TLS on the control path.
+// Mutual TLS 1.3 on the control path.
 
 #include <grpcpp/channel.h>
 #include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server_builder.h>
 #include <grpcpp/server_context.h>
 
 #include <memory>
 #include <string>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "security/credentials.h"
 
@@ -18,7 +20,16 @@ inline constexpr int kMaxApiMessageBytes = 256 << 20;
 
 std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security);
 
-// A channel that accepts only the certificate of `host` at the other end.
+// Every agent's server needs this: it permits the pings and the message sizes of channel_to_agent,
+// and refuses to share its port with another process.
+void configure_agent_server(grpc::ServerBuilder& builder);
+
+// For any channel to a fixed address: no proxy, quick to reconnect, and pings that make a call to a
+// frozen or unreachable peer fail within `ping_interval` plus 3 s.
+grpc::ChannelArguments direct_channel_arguments(Duration ping_interval);
+
+// A channel that accepts only the certificate of `host` at the other end. Its calls and streams
+// fail with UNAVAILABLE within 5 s of the agent falling silent.
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
                                                 const std::string& address);
 

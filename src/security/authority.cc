@@ -1,0 +1,67 @@
+#include "security/authority.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/socket.h"
+#include "security/x509.h"
+
+namespace caravan {
+namespace {
+
+namespace fs = std::filesystem;
+
+Status issue(const fs::path& directory, const Profile& profile, const IdentityFiles& files) {
+  const Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
+  if (!authority.ok()) {
+    return invalid("{}; certificates are issued in the folder that `caravan certs init` made",
+                   message_of(authority.status()));
+  }
+  return write_identity(make_identity(profile, &*authority), files);
+}
+
+}  // namespace
+
+Status init_authority(const fs::path& directory) {
+  const auto authority_files = IdentityFiles::of_authority(directory);
+  const auto operator_files = IdentityFiles::of_operator(directory);
+  std::error_code failure;
+  for (const fs::path& path : {authority_files.certificate, authority_files.key,
+                               operator_files.certificate, operator_files.key}) {
+    if (fs::exists(path, failure)) {
+      return error(Code::kAlreadyExists,
+                   "{} exists, and a new authority would disown every certificate of the old one; "
+                   "choose another folder",
+                   path.string());
+    }
+  }
+  fs::create_directories(directory, failure);
+  if (failure) return invalid("cannot create {}: {}", directory.string(), failure.message());
+
+  // A name of its own, so that one cluster's authority is never mistaken for another's.
+  const std::string name = fmt::format("Caravan {:016x}", fresh_seed());
+  RETURN_IF_ERROR(write_identity(make_identity({kAuthorityUnit, name}, nullptr), authority_files));
+  return issue(directory, {kOperatorUnit, "operator"}, operator_files);
+}
+
+Status issue_host_certificate(const fs::path& directory, std::string_view host) {
+  RETURN_IF_ERROR(check_name("host", host));
+  return issue(directory, {kHostUnit, std::string(host), fmt::format("DNS:{}", host)},
+               IdentityFiles::of_host(directory, host));
+}
+
+Status issue_etcd_certificate(const fs::path& directory, std::span<const std::string> addresses) {
+  if (addresses.empty()) return invalid("etcd's certificate needs at least one address");
+  std::vector<std::string> names;
+  for (const std::string& address : addresses) {
+    RETURN_IF_ERROR(check_name("etcd host", address));
+    names.push_back((Endpoint::parse(address + ":1").ok() ? "IP:" : "DNS:") + address);
+  }
+  return issue(directory, {kEtcdUnit, "etcd", fmt::to_string(fmt::join(names, ","))},
+               IdentityFiles::of_etcd(directory));
+}
+
+}  // namespace caravan

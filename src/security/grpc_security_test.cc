@@ -1,0 +1,142 @@
+#include "security/grpc_security.h"
+
+#include <fcntl.h>
+#include <grpcpp/server.h>
+
+#include <thread>
+
+#include "base/socket.h"
+#include "proto/agent.grpc.pb.h"
+#include "security/testing.h"
+#include "security/x509.h"
+
+namespace caravan {
+namespace {
+
+// An agent that does nothing but say who is calling.
+class TestAgent final : public api::Agent::Service {
+ public:
+  explicit TestAgent(Security security) : security_(std::move(security)) {
+    grpc::ServerBuilder builder;
+    int port = 0;
+    configure_agent_server(builder);
+    builder.AddListeningPort("127.0.0.1:0", agent_server_credentials(security_), &port);
+    server_ = builder.RegisterService(this).BuildAndStart();
+    address_ = fmt::format("127.0.0.1:{}", port);
+  }
+
+  const std::string& address() const { return address_; }
+
+  grpc::Status GetHost(grpc::ServerContext* context, const api::Empty*, api::Host* reply) override {
+    const Result<std::string> caller = calling_operator(security_, *context);
+    reply->set_name(caller.value_or(""));
+    return to_grpc(caller.status());
+  }
+
+  grpc::Status DumpVm(grpc::ServerContext*, const api::Name*,
+                      grpc::ServerWriter<api::Chunk>* stream) override {
+    api::Chunk chunk;
+    chunk.mutable_data()->resize(1 << 20);
+    for (int i = 0; i < kChunks; ++i) stream->Write(chunk);
+    return {};
+  }
+  static constexpr int kChunks = 64;
+
+ private:
+  Security security_;
+  std::string address_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+Result<std::string> who_am_i(const Security& security, const std::string& host,
+                             const std::string& address) {
+  grpc::ClientContext context;
+  api::Host reply;
+  api::Agent::Stub stub(channel_to_agent(security, host, address));
+  RETURN_IF_ERROR(from_grpc(stub.GetHost(&context, {}, &reply)));
+  return reply.name();
+}
+
+bool shakes_hands(const Credentials& credentials, const std::string& address, int version) {
+  const Fd socket = must(connect_to(must(Endpoint::parse(address)), 10s));
+  ::fcntl(socket.get(), F_SETFL, 0);
+  const OpenSsl<SSL_CTX> context(SSL_CTX_new(TLS_client_method()));
+  const OpenSsl<SSL> connection(SSL_new(context.get()));
+  SSL_set_max_proto_version(connection.get(), version);
+  SSL_use_certificate(connection.get(), parse_certificate(credentials.certificate).get());
+  SSL_use_PrivateKey(connection.get(), parse_key(credentials.key).get());
+  SSL_set_fd(connection.get(), socket.get());
+  return SSL_connect(connection.get()) == 1;
+}
+
+class GrpcSecurityTest : public testing::Test {
+ protected:
+  TestAuthority authority_;
+  Credentials operator_ = authority_.of_operator();
+  TestAgent agent_{authority_.of_host("a")};
+};
+
+TEST_F(GrpcSecurityTest, ServesOperatorsAtOnce) {
+  std::vector<std::jthread> callers(8);
+  for (std::jthread& caller : callers) {
+    caller = std::jthread([&] {
+      for (int i = 0; i < 20; ++i) {
+        EXPECT_EQ(who_am_i(operator_, "a", agent_.address()), Result<std::string>("operator"));
+      }
+    });
+  }
+}
+
+TEST_F(GrpcSecurityTest, AHostCannotGiveAnOperatorsCommand) {
+  EXPECT_THAT(who_am_i(authority_.of_host("operator"), "a", agent_.address()),
+              FailsWith(Code::kPermissionDenied, "belongs to host 'operator'"));
+}
+
+TEST_F(GrpcSecurityTest, RefusesClientsWithoutOurCertificate) {
+  Credentials foreign = TestAuthority().of_operator();
+  foreign.authority = operator_.authority;
+  EXPECT_THAT(who_am_i(foreign, "a", agent_.address()), FailsWith(Code::kUnavailable, ""));
+  EXPECT_THAT(who_am_i(std::nullopt, "a", agent_.address()), FailsWith(Code::kUnavailable, ""));
+}
+
+TEST_F(GrpcSecurityTest, AChannelAcceptsOnlyItsHost) {
+  EXPECT_THAT(who_am_i(operator_, "A", agent_.address()),
+              FailsWith(Code::kUnavailable, "expected host 'A', but host 'a' answered"));
+  EXPECT_THAT(who_am_i(operator_, "operator", TestAgent(operator_).address()),
+              FailsWith(Code::kUnavailable, ""));
+
+  Credentials foreign = TestAuthority().of_host("a");
+  foreign.authority = operator_.authority;
+  EXPECT_THAT(who_am_i(operator_, "a", TestAgent(foreign).address()),
+              FailsWith(Code::kUnavailable, ""));
+}
+
+TEST_F(GrpcSecurityTest, SpeaksOnlyTls13) {
+  EXPECT_TRUE(shakes_hands(operator_, agent_.address(), TLS1_3_VERSION));
+  EXPECT_FALSE(shakes_hands(operator_, agent_.address(), TLS1_2_VERSION));
+}
+
+TEST_F(GrpcSecurityTest, PlainTextWorksWhenBothAskForIt) {
+  EXPECT_EQ(must(who_am_i(std::nullopt, "a", TestAgent(std::nullopt).address())), "anonymous");
+}
+
+TEST_F(GrpcSecurityTest, GivesUpOnAPortThatNeverAnswers) {
+  const Fd silent = must(listen_on(must(Endpoint::parse(agent_.address())).with_port(0)));
+  EXPECT_THAT(who_am_i(operator_, "a", Endpoint::of_socket(silent).to_string()),
+              FailsWith(Code::kUnavailable, ""));
+}
+
+TEST_F(GrpcSecurityTest, AStreamOutlastsASlowReader) {
+  api::Agent::Stub stub(channel_to_agent(operator_, "a", agent_.address()));
+  grpc::ClientContext context;
+  const auto stream = stub.DumpVm(&context, {});
+  int chunks = 0;
+  for (api::Chunk chunk; stream->Read(&chunk);) {
+    if (++chunks == 1) std::this_thread::sleep_for(6s);  // Longer than a ping may go unanswered.
+  }
+  must(from_grpc(stream->Finish()));
+  EXPECT_EQ(chunks, TestAgent::kChunks);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -11,4 +11,5 @@ add_subdirectory(proto)
 # One target a folder. Each may use only those listed above it.
 add_subdirectory(src/base)
 add_subdirectory(src/abi)
+add_subdirectory(src/scenario)
 add_subdirectory(src/security)

@@ -1,0 +1,122 @@
+#include "scenario/table_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <sstream>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+std::string describe(const toml::node& node) {
+  if (node.is_table()) return "a table";
+  if (node.is_array()) return "an array";
+  std::ostringstream text;
+  text << toml::toml_formatter(node);
+  return text.str();
+}
+
+}  // namespace
+
+Status error_at(const toml::source_region& place, std::string_view message) {
+  return invalid("line {}: {}", std::max(place.begin.line, 1U), message);
+}
+
+template <typename Fits>
+const toml::node* TableReader::take(std::string_view key, std::string_view expected, Fits fits) {
+  known_keys_.push_back(key);
+  const toml::node* const node = table_.get(key);
+  if (node == nullptr || fits(*node)) return node;
+  check(key, invalid("{} must be {}, not {}", key, expected, describe(*node)));
+  return nullptr;
+}
+
+void TableReader::require(std::string_view key) {
+  if (!has(key)) check(key, invalid("{} needs the key '{}'", title_, key));
+}
+
+double TableReader::number(std::string_view key, double fallback, double least, double most) {
+  const auto* const node =
+      take(key, fmt::format("a number from {} to {}", least, most), [&](const toml::node& node) {
+        const std::optional<double> value = node.value<double>();
+        return value && *value >= least && *value <= most;
+      });
+  return node != nullptr ? *node->value<double>() : fallback;
+}
+
+int64_t TableReader::integer(std::string_view key, int64_t fallback, int64_t least, int64_t most) {
+  const auto* const node = take(key, fmt::format("a whole number from {} to {}", least, most),
+                                [&](const toml::node& node) {
+                                  const std::optional<int64_t> value = node.value_exact<int64_t>();
+                                  return value && *value >= least && *value <= most;
+                                });
+  return node != nullptr ? node->as_integer()->get() : fallback;
+}
+
+bool TableReader::boolean(std::string_view key, bool fallback) {
+  const auto* const node = take(key, "true or false", std::mem_fn(&toml::node::is_boolean));
+  return node != nullptr ? node->as_boolean()->get() : fallback;
+}
+
+std::string TableReader::text(std::string_view key) {
+  const auto* const node = take(key, "a string in quotes", std::mem_fn(&toml::node::is_string));
+  return node != nullptr ? node->as_string()->get() : "";
+}
+
+size_t TableReader::choice(std::string_view key, std::initializer_list<std::string_view> choices) {
+  const auto index_of = [&](const toml::node& node) -> size_t {
+    return std::find(choices.begin(), choices.end(), node.value_or(std::string_view())) -
+           choices.begin();
+  };
+  const auto* const node =
+      take(key, fmt::format("\"{}\"", fmt::join(choices, "\" or \"")),
+           [&](const toml::node& node) { return index_of(node) < choices.size(); });
+  return node != nullptr ? index_of(*node) : 0;
+}
+
+std::optional<uint64_t> TableReader::bytes(std::string_view key) {
+  const auto parse = [](const toml::node& node) {
+    return parse_bytes(node.value_or(std::string_view("")));
+  };
+  const auto* const node = take(key, "a size in quotes, such as \"256MiB\"",
+                                [&](const toml::node& node) { return parse(node).ok(); });
+  return node != nullptr ? std::optional(*parse(*node)) : std::nullopt;
+}
+
+TableReader TableReader::table(std::string_view key) {
+  static const toml::table kEmpty;
+  const auto* const node = take(key, "a table", std::mem_fn(&toml::node::is_table));
+  return {node != nullptr ? *node->as_table() : kEmpty, fmt::format("[{}]", key)};
+}
+
+std::vector<TableReader> TableReader::tables(std::string_view key) {
+  const std::string title = fmt::format("[[{}]]", key);
+  std::vector<TableReader> readers;
+  if (const auto* const node =
+          take(key, "written as " + title, std::mem_fn(&toml::node::is_array_of_tables))) {
+    for (const toml::node& item : *node->as_array()) readers.emplace_back(*item.as_table(), title);
+  }
+  return readers;
+}
+
+void TableReader::check(std::string_view key, const Status& status) {
+  if (status.ok() || !mistake_.ok()) return;
+  const toml::node* const node = table_.get(key);
+  mistake_ = error_at((node != nullptr ? *node : table_).source(), message_of(status));
+}
+
+Status TableReader::finish() const {
+  // A misspelt key comes first, because it is the cause of any that then seems to be missing.
+  for (const auto& [key, value] : table_) {
+    if (std::find(known_keys_.begin(), known_keys_.end(), key.str()) == known_keys_.end()) {
+      return error_at(key.source(), fmt::format("'{}' is not a key of {}: try one of {}", key.str(),
+                                                title_, fmt::join(known_keys_, ", ")));
+    }
+  }
+  return mistake_;
+}
+
+}  // namespace caravan

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace caravan {
+
+// Takes typed values out of one TOML table, strictly.
+//
+// A value that is missing or wrong yields the fallback, so reading needs no error handling.
+// finish() then reports the first mistake with its line, and counts a key that nobody asked for as
+// one.
+class TableReader {
+ public:
+  // `title` is for messages, such as "[link]". The table must outlive the reader.
+  TableReader(const toml::table& table, std::string title)
+      : table_(table), title_(std::move(title)) {}
+
+  bool has(std::string_view key) const { return table_.contains(key); }
+  bool has_table(std::string_view key) const { return table_[key].is_table(); }
+  void require(std::string_view key);
+
+  double number(std::string_view key, double fallback, double least, double most);
+  int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most);
+  bool boolean(std::string_view key, bool fallback);
+  std::string text(std::string_view key);
+  // The index of the value among `choices`. The first is the default.
+  size_t choice(std::string_view key, std::initializer_list<std::string_view> choices);
+  std::optional<uint64_t> bytes(std::string_view key);
+  TableReader table(std::string_view key);
+  std::vector<TableReader> tables(std::string_view key);
+
+  // Records a mistake that the caller found, at the line of `key`.
+  void check(std::string_view key, const Status& status);
+  [[nodiscard]] Status finish() const;
+
+ private:
+  // Null unless the key is there and passes `fits`. `expected` is what would have passed.
+  template <typename Fits>
+  const toml::node* take(std::string_view key, std::string_view expected, Fits fits);
+
+  const toml::table& table_;
+  std::string title_;
+  std::vector<std::string_view> known_keys_;
+  Status mistake_;
+};
+
+// An error about one place in a TOML file.
+Status error_at(const toml::source_region& place, std::string_view message);
+
+}  // namespace caravan

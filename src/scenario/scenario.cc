@@ -1,7 +1,6 @@
 #include "scenario/scenario.h"
 
 #include <algorithm>
-#include <charconv>
 #include <fstream>
 #include <limits>
 
@@ -9,6 +8,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "scenario/layout.h"
+#include "scenario/number.h"
 #include "scenario/table_reader.h"
 
 namespace caravan {
@@ -20,14 +20,6 @@ constexpr ptrdiff_t kMaxDots = 10'000;
 constexpr uint32_t kMaxGuests = 100'000;
 constexpr double kMaxScale = 1024;
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
-
-template <typename Number>
-std::optional<Number> parse_number(std::string_view text) {
-  Number number{};
-  const char* const end = text.data() + text.size();
-  const auto [rest, failure] = std::from_chars(text.data(), end, number);
-  return failure == std::errc() && rest == end ? std::optional(number) : std::nullopt;
-}
 
 template <typename Named>
 Named* find_named(std::vector<Named>& items, std::string_view name) {

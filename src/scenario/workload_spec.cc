@@ -1,12 +1,12 @@
 #include "scenario/workload_spec.h"
 
 #include <algorithm>
-#include <charconv>
 #include <utility>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/random.h"
+#include "scenario/number.h"
 
 namespace caravan {
 namespace {
@@ -65,9 +65,9 @@ std::vector<std::pair<std::string_view, std::string_view>> split_pairs(std::stri
 
 template <typename Number>
 bool read(std::string_view text, Number& value) {
-  const char* const end = text.data() + text.size();
-  const auto [rest, failure] = std::from_chars(text.data(), end, value);
-  return failure == std::errc() && rest == end;
+  const std::optional<Number> number = parse_number<Number>(text);
+  value = number.value_or(0);
+  return number.has_value();
 }
 
 bool read(std::string_view text, bool& value) {

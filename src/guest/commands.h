@@ -1,0 +1,25 @@
+#pragma once
+
+// What a guest does for its clients: "A guest's port" in INTERFACE.md.
+
+#include <string>
+#include <variant>
+
+#include "base/socket.h"
+#include "guest/mmu.h"
+#include "guest/request_parser.h"
+
+namespace caravan {
+
+struct Reply {
+  std::string bytes;
+  bool last = false;  // Close the connection after it.
+};
+
+// A request that faults has changed nothing, and is to be executed again.
+std::variant<Reply, Fault> execute(const Request& request, Mmu& memory);
+
+// The reply of a guest that is now at `address`.
+Reply redirect(const Request& request, Endpoint address);
+
+}  // namespace caravan

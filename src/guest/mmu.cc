@@ -1,0 +1,34 @@
+#include "guest/mmu.h"
+
+#include <cstring>
+
+namespace caravan {
+
+const std::byte* Mmu::readable(PageNumber page) {
+  const FrameId frame = table_.get(page).frame;
+  return arena_.absent(frame) ? nullptr : arena_.read(frame).data();
+}
+
+std::byte* Mmu::writable(PageNumber page) {
+  const Mapping mapping = table_.get(page);
+  if (!mapping.writable || arena_.absent(mapping.frame)) return nullptr;
+  return arena_.write(mapping.frame).data();
+}
+
+void Mmu::mark_written(PageNumber page) {
+  if (dirty_log_.mark(page)) ++pages_dirtied_;
+}
+
+bool Mmu::copy(PageNumber page, MutablePageView out) const {
+  while (true) {
+    const FrameId frame = table_.get(page).frame;
+    if (arena_.absent(frame)) return false;
+    std::memcpy(out.data(), arena_.read(frame).data(), kPageBytes);
+    // Once the page has left a frame, another guest may write there. Reading the mapping again,
+    // after the bytes, shows whether they were still ours.
+    __sync_synchronize();
+    if (table_.get(page).frame == frame) return true;
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/status.h"
+
+namespace caravan {
+
+// Runs a Guest on the descriptors that its agent left it (GuestFd), giving it sockets and a clock.
+// Returns at the guest's `exit_at`, or if it cannot boot.
+Status run_guest_process();
+
+}  // namespace caravan

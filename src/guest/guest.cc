@@ -11,7 +11,7 @@ namespace {
 
 // A batch lasts about 100 us, which is how long a client or the lease can go unnoticed.
 constexpr int kStepsPerBatch = 64;
-constexpr int kRequestsPerBatch = 32;  // For each connection.
+constexpr int kRequestsPerBatch = 64;
 
 // Past these, a client's requests wait until it has taken its replies.
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
@@ -151,14 +151,21 @@ void Guest::answer_requests(Answer answer) {
   size_t unsent = 0;
   for (const auto& [id, client] : connections_) unsent += client.unsent_bytes();
 
-  for (auto& [id, client] : connections_) {
+  int answered = 0;
+  auto turn = connections_.upper_bound(last_answered_);
+  for (size_t left = connections_.size(); left > 0; --left, ++turn) {
+    if (turn == connections_.end()) turn = connections_.begin();
+    auto& [id, client] = *turn;
     const size_t others = unsent - client.unsent_bytes();
     // A client that has taken all its replies is served whatever the others do.
     const size_t room = std::min(kMaxUnsentBytesEach,
                                  kMaxUnsentBytesInAll - std::min(others, kMaxUnsentBytesInAll));
-    for (int done = 0; client.request() != nullptr && client.unsent_bytes() <= room; ++done) {
-      if (done == kRequestsPerBatch) effects_.wake_at = now_;
-      if (done == kRequestsPerBatch || !answer(client)) break;
+    while (client.request() != nullptr && client.unsent_bytes() <= room && answer(client)) {
+      last_answered_ = id;
+      if (++answered == kRequestsPerBatch) {
+        effects_.wake_at = now_;
+        return;
+      }
     }
     unsent = others + client.unsent_bytes();
   }

@@ -53,7 +53,7 @@ class Guest {
   void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
   void post_pages_to_prepare();
 
-  // Calls `answer` with each connection whose request is next, until that returns false.
+  // Offers one batch of requests to `answer`, which returns false if a connection's must wait.
   template <typename Answer>
   void answer_requests(Answer answer);
 
@@ -62,6 +62,7 @@ class Guest {
   Workload workload_;
   Pacer pacer_;
   std::map<int, Connection> connections_;
+  int last_answered_ = 0;                     // The next batch starts with the connection after it.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 
   // Of the current run().

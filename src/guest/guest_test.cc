@@ -251,6 +251,17 @@ TEST(Guest, ExitsAtTheLatestTimeThatItWasGiven) {
   EXPECT_TRUE(rig.run().exit);
 }
 
+TEST(Guest, BusyClientsTakeTurnsInShortBatches) {
+  Rig rig(kIdle);
+  rig.start();
+  for (int i = 0; i < 1000; ++i) rig.send("PING\r\n", 1 + i % 2);
+  for (const int client : {1, 2, 1}) {
+    EXPECT_EQ(rig.run().wake_at, rig.now);
+    EXPECT_NE(rig.take_output(client), "");
+    EXPECT_EQ(rig.take_output(3 - client), "");
+  }
+}
+
 TEST(Guest, BoundsWhatItHoldsForClientsThatDoNotRead) {
   Rig rig(kIdle);
   rig.start();

@@ -33,15 +33,17 @@ function(caravan_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
   target_compile_definitions(${name} PRIVATE CARAVAN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+    PROPERTIES TIMEOUT 300)
 endfunction()
 
 # caravan_proto(NAME [GRPC] [USES target...])
 #
-# Compiles NAME.proto into the library caravan::NAME_proto, included as "proto/NAME.pb.h".
+# Compiles proto/NAME.proto into the library caravan::NAME_proto, included as "proto/NAME.pb.h".
 function(caravan_proto name)
   cmake_parse_arguments(ARG "GRPC" "" "USES" ${ARGN})
-  set(out ${CMAKE_CURRENT_BINARY_DIR})
+  set(in ${PROJECT_SOURCE_DIR}/proto)
+  set(out ${PROJECT_BINARY_DIR}/proto)
   set(generated ${out}/${name}.pb.cc ${out}/${name}.pb.h)
   set(flags --cpp_out=${out})
   if(ARG_GRPC)
@@ -51,8 +53,8 @@ function(caravan_proto name)
   endif()
   add_custom_command(
     OUTPUT ${generated}
-    COMMAND protobuf::protoc -I ${CMAKE_CURRENT_SOURCE_DIR} ${flags} ${name}.proto
-    DEPENDS ${name}.proto)
+    COMMAND protobuf::protoc -I ${in} ${flags} ${name}.proto
+    DEPENDS ${in}/${name}.proto)
 
   add_library(caravan_${name}_proto STATIC ${generated})
   add_library(caravan::${name}_proto ALIAS caravan_${name}_proto)

@@ -35,10 +35,11 @@ struct MigrationEntry {
 // The fleet's durable truth: hosts, template names, who owns each VM, and how migrations ended.
 //
 // Thread-safe. Calls block, for a few seconds at most. After UNAVAILABLE a write may or may not
-// have happened; every write is safe to repeat with the same arguments.
+// have happened; every write is safe to repeat with the same arguments. Reads see every write that
+// came before them, except that `host` and the lists of the whole fleet can be as stale as etcd is.
 class Registry {
  public:
-  explicit Registry(std::shared_ptr<Store> store) : store_(std::move(store)) {}
+  explicit Registry(std::shared_ptr<Store> store);
 
   // Hosts.
 
@@ -63,7 +64,8 @@ class Registry {
 
   // VMs. Reads give the true owner, even between a commit and the update of the VM's own key.
 
-  // All or none, for up to 1,000. ALREADY_EXISTS if a name is taken by another uid.
+  static constexpr size_t kMaxGroup = 1000;
+  // All or none, for up to kMaxGroup. ALREADY_EXISTS if a name is taken by another uid.
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
@@ -73,17 +75,20 @@ class Registry {
 
   // Migrations.
 
+  // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch.
   Status open_migration(const Incarnation& source, const records::Migration& record);
   // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
   // that stands. This, and never a read, is how doubt is settled. A migration with no record can
-  // only abort, and `self` can commit only while it is its host's latest incarnation.
+  // only abort, and `self` can commit only while it is the destination's latest incarnation: a
+  // commit that is not allowed is taken as a proposal to abort.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
   Status transfer_ownership(const records::Migration& record);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
   // has its ownership transferred before it closes. The source's account is the fuller one, so only
-  // it may `overwrite` the status of a migration that is already closed.
+  // it may `overwrite` the status of a migration that is already closed. One that was never opened,
+  // such as a refusal, is recorded too.
   Status close_migration(const api::Migration& status, bool overwrite);
   Result<MigrationEntry> migration(const std::string& id);
   Result<std::vector<MigrationEntry>> migrations();
@@ -91,7 +96,10 @@ class Registry {
   Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
 
  private:
+  class Leases;
+
   std::shared_ptr<Store> store_;
+  std::shared_ptr<Leases> leases_;
 };
 
 }  // namespace caravan

@@ -1,0 +1,42 @@
+#pragma once
+
+// The ways of reading and writing that the parts of the registry have in common.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "registry/registry.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+// The record under `key`, which must be there.
+template <typename Record>
+Result<Record> decode(const Snapshot& snapshot, const std::string& key) {
+  const Snapshot::Entry* const entry = snapshot.find(key);
+  if (Record record; entry != nullptr && record.ParseFromString(entry->value)) return record;
+  return error(Code::kDataLoss, "etcd's key {} is missing or does not hold a {}", key,
+               Record::descriptor()->name());
+}
+
+// What follows `prefix` in the keys, up to any '/': in order, and each once.
+std::vector<std::string> names_under(const Snapshot& snapshot, const std::string& prefix);
+
+// An agent counts only while it is its host's latest incarnation: as the condition of a write, as a
+// check of a snapshot that includes that key, and as a read that makes the check.
+Condition is_current(const Incarnation& self);
+Status check_current(const Incarnation& self, const Snapshot& snapshot);
+Result<Snapshot> read_as(Store& store, const Incarnation& self, std::vector<KeyRange> ranges);
+
+// Runs `attempt`, which reads and then writes on the condition that what it read still stands,
+// until it says that its write was applied.
+Status until_applied(const std::function<Result<bool>()>& attempt);
+Result<bool> try_write(Store& store, const Transaction& transaction);
+
+// The same for an agent's addition, which `plan` makes from what is in `ranges`. The write is void
+// once `self` has been replaced, or if anything was removed from its host since the read.
+Status add_as(Store& store, const Incarnation& self, const std::vector<KeyRange>& ranges,
+              const std::function<Result<Transaction>(const Snapshot&)>& plan);
+
+}  // namespace caravan

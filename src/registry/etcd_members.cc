@@ -1,0 +1,148 @@
+#include "registry/etcd_members.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/security/credentials.h>
+
+#include <deque>
+
+#include "base/socket.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+using google::protobuf::Message;
+
+// How long a member may be silent before the next is asked too.
+constexpr Duration kSilence = 500ms;
+// The pause after every member has refused, as they do during an election.
+constexpr Duration kPause = 100ms;
+// etcd hangs up on clients that ping more often than every 5 s.
+constexpr Duration kPingInterval = 10s;
+
+gpr_timespec to_deadline(Instant instant) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos((instant - Clock::now()).count(), GPR_TIMESPAN));
+}
+
+Result<std::shared_ptr<grpc::Channel>> channel_to(const std::string& url,
+                                                  const Security& security) {
+  absl::string_view address = absl::StripSuffix(url, "/");
+  const bool tls = absl::ConsumePrefix(&address, "https://");
+  const bool has_scheme = tls || absl::ConsumePrefix(&address, "http://");
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (!has_scheme || colon == 0 || colon == absl::string_view::npos ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+    return invalid("'{}' is not an etcd URL: write http://HOST:PORT or https://HOST:PORT", url);
+  }
+
+  grpc::SslCredentialsOptions identity;
+  if (security) identity = {security->authority, security->key, security->certificate};
+  const std::string target(address);
+  return grpc::CreateCustomChannel(
+      (Endpoint::parse(target).ok() ? "ipv4:" : "dns:///") + target,
+      tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
+      direct_channel_arguments(kPingInterval));
+}
+
+// The attempts at one request. Those still under way at the end are cancelled.
+class Race {
+ public:
+  struct Attempt {
+    size_t member = 0;
+    grpc::ClientContext context;
+    std::unique_ptr<Message> response;
+    grpc::Status status;
+  };
+
+  Race(const std::string& method, const Message& request, const Message& response)
+      : method_(method), request_(request), prototype_(response) {}
+
+  ~Race() {
+    for (Attempt& attempt : attempts_) attempt.context.TryCancel();
+    queue_.Shutdown();
+    void* tag = nullptr;
+    for (bool ignored = false; queue_.Next(&tag, &ignored);) continue;
+  }
+
+  void start(size_t member, const std::shared_ptr<grpc::Channel>& channel) {
+    Attempt& attempt = attempts_.emplace_back();
+    attempt.member = member;
+    attempt.response.reset(prototype_.New());
+    // A member that is cut off from the rest then refuses at once.
+    attempt.context.AddMetadata("hasleader", "true");
+    const auto call = grpc::TemplatedGenericStub<Message, Message>(channel).PrepareUnaryCall(
+        &attempt.context, method_, request_, &queue_);
+    call->StartCall();
+    call->Finish(attempt.response.get(), &attempt.status, &attempt);
+  }
+
+  // Null if none has ended by then.
+  Attempt* next_to_end(Instant deadline) {
+    void* tag = nullptr;
+    bool ignored = false;
+    const auto event = queue_.AsyncNext(&tag, &ignored, to_deadline(deadline));
+    return event == grpc::CompletionQueue::GOT_EVENT ? static_cast<Attempt*>(tag) : nullptr;
+  }
+
+  size_t started() const { return attempts_.size(); }
+
+ private:
+  const std::string& method_;
+  const Message& request_;
+  const Message& prototype_;
+  grpc::CompletionQueue queue_;
+  std::deque<Attempt> attempts_;
+};
+
+bool is_final(const grpc::Status& status) {
+  return status.ok() || status.error_code() == grpc::INVALID_ARGUMENT ||
+         status.error_code() == grpc::NOT_FOUND;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EtcdMembers>> EtcdMembers::parse(std::string_view urls,
+                                                        const Security& security) {
+  std::unique_ptr<EtcdMembers> members(new EtcdMembers(urls));
+  for (const absl::string_view url : absl::StrSplit(members->urls_, ',')) {
+    ASSIGN_OR_RETURN(members->channels_.emplace_back(), channel_to(std::string(url), security));
+  }
+  return members;
+}
+
+Status EtcdMembers::call(const std::string& method, const Message& request, Message& response) {
+  const Instant deadline = Clock::now() + kPatience;
+  const size_t first = preferred_;
+  const size_t count = channels_.size();
+  Race race(method, request, response);
+  std::string trouble = "no reply";
+  for (Instant next_start = Clock::now(); Clock::now() < deadline;) {
+    if (Clock::now() >= next_start) {
+      const size_t member = (first + race.started()) % count;
+      race.start(member, channels_[member]);
+      next_start = count > 1 ? Clock::now() + kSilence : kNever;
+    }
+    const Race::Attempt* const ended = race.next_to_end(std::min(next_start, deadline));
+    if (ended == nullptr) continue;
+    if (is_final(ended->status)) {
+      preferred_ = ended->member;
+      response.GetReflection()->Swap(&response, ended->response.get());
+      return from_grpc(ended->status);
+    }
+    trouble = ended->status.error_message();
+    next_start = Clock::now() + (race.started() % count == 0 ? kPause : 0s);
+  }
+  return error(Code::kUnavailable,
+               "etcd at {} did not answer within {} s ({}); check that most of its members run and "
+               "can be reached",
+               urls_, to_seconds(kPatience), trouble);
+}
+
+}  // namespace caravan

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+#include <grpcpp/channel.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+// Gets a request answered by whichever member of an etcd cluster can. Thread-safe.
+class EtcdMembers {
+ public:
+  static constexpr Duration kPatience = 3500ms;
+
+  static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
+                                                    const Security& security);
+
+  // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
+  // so after a while the next is asked as well, and the first answer counts: a request may run more
+  // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or else with UNAVAILABLE.
+  Status call(const std::string& method, const google::protobuf::Message& request,
+              google::protobuf::Message& response);
+
+ private:
+  explicit EtcdMembers(std::string_view urls) : urls_(urls) {}
+
+  std::string urls_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::atomic<size_t> preferred_ = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/status.h"
+#include "registry/store.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+// This only checks the URLs; connections are made when they are needed. Over https, etcd must have
+// a certificate from our authority, and is shown ours. A call that no member can serve fails with
+// UNAVAILABLE within 4 s.
+Result<std::shared_ptr<Store>> connect_to_etcd(std::string_view comma_separated_urls,
+                                               const Security& security);
+
+}  // namespace caravan

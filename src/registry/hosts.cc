@@ -1,0 +1,158 @@
+// Hosts: incarnations, signs of life and cordons.
+//
+// A name changes hands only while its `alive` key is absent, and that key goes only with its lease.
+// So an agent that can renew the key's lease has not been replaced, and one request tells it so.
+
+#include <map>
+#include <mutex>
+
+#include "base/ids.h"
+#include "registry/access.h"
+#include "registry/keys.h"
+#include "registry/registry.h"
+
+namespace caravan {
+namespace {
+
+constexpr std::chrono::seconds kAliveTtl = 5s;
+
+Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
+  if (snapshot.find(keys::host_record(name)) == nullptr) {
+    return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
+  }
+  ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
+  return HostEntry{.record = std::move(record),
+                   .alive = snapshot.find(keys::alive(name)) != nullptr,
+                   .cordoned = snapshot.has(keys::cordoned(name), keys::kYes)};
+}
+
+// Ends the life of the agent before `host`, if that is allowed, and gives its incarnation.
+Result<uint64_t> displace_predecessor(Store& store, const Snapshot& snapshot,
+                                      const records::Host& host) {
+  const Result<HostEntry> earlier = host_in(snapshot, host.name());
+  if (absl::IsNotFound(earlier.status())) return 0;
+  RETURN_IF_ERROR(earlier.status());
+  if (earlier->alive) {
+    // Two agents cannot listen on one address, so one that had ours is gone.
+    if (earlier->record.api_address() != host.api_address()) {
+      return error(Code::kAlreadyExists,
+                   "host '{}' already has an agent, at {}; choose another name, or stop that agent "
+                   "and allow {} s for its lease to end",
+                   host.name(), earlier->record.api_address(), kAliveTtl.count());
+    }
+    RETURN_IF_ERROR(store.revoke_lease(snapshot.find(keys::alive(host.name()))->lease));
+  }
+  return earlier->record.incarnation();
+}
+
+// Gives the host a sign of life, unless it has one, and reads the host's keys.
+Transaction revival(const std::string& host, LeaseId lease) {
+  return {.conditions = {Condition::absent(KeyRange::only(keys::alive(host)))},
+          .writes = {{keys::alive(host), "", lease}},
+          .reads = {{KeyRange::under(keys::host(host))}}};
+}
+
+LeaseId lease_in(const Snapshot& snapshot, const std::string& host) {
+  const Snapshot::Entry* const alive = snapshot.find(keys::alive(host));
+  return alive == nullptr ? LeaseId::kNone : alive->lease;
+}
+
+}  // namespace
+
+// The lease that each incarnation's `alive` key was last seen to have.
+class Registry::Leases {
+ public:
+  LeaseId of(const Incarnation& self) {
+    const std::lock_guard lock(mutex_);
+    return leases_[{self.host, self.number}];
+  }
+
+  void set(const Incarnation& self, LeaseId lease) {
+    const std::lock_guard lock(mutex_);
+    leases_[{self.host, self.number}] = lease;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::string, uint64_t>, LeaseId> leases_;
+};
+
+Registry::Registry(std::shared_ptr<Store> store)
+    : store_(std::move(store)), leases_(std::make_shared<Leases>()) {}
+
+Result<Incarnation> Registry::register_host(records::Host host) {
+  RETURN_IF_ERROR(check_name("host", host.name()));
+  Incarnation self{host.name()};
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(self.host))}));
+    ASSIGN_OR_RETURN(const uint64_t previous, displace_predecessor(*store_, before, host));
+    self.number = previous + 1;
+    host.set_incarnation(self.number);
+
+    ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
+    Transaction claim = revival(self.host, lease);
+    claim.conditions.push_back(Condition::not_written_since(
+        KeyRange::only(keys::incarnation(self.host)), before.revision));
+    claim.writes.push_back({keys::incarnation(self.host), std::to_string(self.number)});
+    claim.writes.push_back({keys::host_record(self.host), host.SerializeAsString()});
+    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(claim));
+    if (lease_in(after, self.host) != lease) return false;
+    leases_->set(self, lease);
+    return true;
+  }));
+  return self;
+}
+
+Status Registry::keep_alive(const Incarnation& self) {
+  if (const LeaseId known = leases_->of(self); known != LeaseId::kNone) {
+    ASSIGN_OR_RETURN(const bool renewed, store_->renew_lease(known));
+    if (renewed) return ok();
+  }
+  ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
+  Transaction write = revival(self.host, lease);
+  write.conditions.push_back(is_current(self));
+  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(write));
+  RETURN_IF_ERROR(check_current(self, after));
+  // Not always `lease`: an earlier call that seemed to fail may have written the key.
+  leases_->set(self, lease_in(after, self.host));
+  return ok();
+}
+
+Status Registry::sign_off(const Incarnation& self) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot,
+                   read_as(*store_, self, {KeyRange::only(keys::alive(self.host))}));
+  const LeaseId lease = lease_in(snapshot, self.host);
+  return lease == LeaseId::kNone ? ok() : store_->revoke_lease(lease);
+}
+
+Result<HostEntry> Registry::host(const std::string& name) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::host(name))}));
+  return host_in(snapshot, name);
+}
+
+Result<std::vector<HostEntry>> Registry::hosts() {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
+  std::vector<HostEntry> hosts;
+  for (const std::string& name : names_under(snapshot, keys::hosts())) {
+    ASSIGN_OR_RETURN(hosts.emplace_back(), host_in(snapshot, name));
+  }
+  return hosts;
+}
+
+Status Registry::set_cordoned(const std::string& host, bool cordoned) {
+  const std::string key = keys::cordoned(host);
+  const std::string value = cordoned ? keys::kYes : keys::kNo;
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(host))}));
+    RETURN_IF_ERROR(host_in(before, host).status());
+    // Written even if it is no change, to void an earlier write that is still in flight.
+    const Transaction write{
+        .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
+        .writes = {{key, value}},
+        .reads = {{KeyRange::only(key)}}};
+    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(write));
+    return after.has(key, value);
+  });
+}
+
+}  // namespace caravan

@@ -1,0 +1,70 @@
+#pragma once
+
+// Where the registry keeps what, under /caravan/. Names never hold a '/'.
+//
+//   hosts/HOST/record         records::Host
+//   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
+//   hosts/HOST/alive          there while the agent renews its lease
+//   hosts/HOST/cordoned       "yes" or "no"
+//   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
+//                             write that added it cannot bring it back
+//
+//   templates/NAME/HOST       records::Template, the same for every holder
+//   templates-on/HOST/NAME    an index of those
+//
+//   vms/NAME                  records::Vm: the VM's own key
+//   vms-on/HOST/NAME          an index of those, with the same value
+//
+//   migrations/ID/record      records::Migration, as it was opened
+//   migrations/ID/group       a digest of which VMs go where, to check a caller's copy of the
+//   record migrations/ID/outcome     "commit" or "abort", written once migrations/ID/final
+//   api::Migration, once it is closed open/HOST/ID              "source" or "destination", until it
+//   is closed moving/ID                 there from the commit until its VMs' own keys are up to
+//   date
+//
+// An index changes in the same transaction as what it indexes. With its last argument left out,
+// each function below gives the prefix of all such keys.
+
+#include <string>
+
+namespace caravan::keys {
+
+using Name = const std::string&;
+
+inline std::string hosts() { return "/caravan/hosts/"; }
+inline std::string host(Name host) { return hosts() + host + "/"; }
+inline std::string host_record(Name name) { return host(name) + "record"; }
+inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
+inline std::string alive(Name name) { return host(name) + "alive"; }
+inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
+inline std::string removals(Name host) { return "/caravan/removals/" + host; }
+
+inline std::string template_holder(Name name, Name host = "") {
+  return "/caravan/templates/" + name + "/" + host;
+}
+inline std::string template_on(Name host, Name name = "") {
+  return "/caravan/templates-on/" + host + "/" + name;
+}
+
+inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
+inline std::string vm_on(Name host, Name name = "") {
+  return "/caravan/vms-on/" + host + "/" + name;
+}
+
+inline std::string migrations() { return "/caravan/migrations/"; }
+inline std::string migration(Name id) { return migrations() + id + "/"; }
+inline std::string migration_record(Name id) { return migration(id) + "record"; }
+inline std::string group(Name id) { return migration(id) + "group"; }
+inline std::string outcome(Name id) { return migration(id) + "outcome"; }
+inline std::string final_status(Name id) { return migration(id) + "final"; }
+inline std::string open(Name host, Name id = "") { return "/caravan/open/" + host + "/" + id; }
+inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
+
+inline constexpr const char* kYes = "yes";
+inline constexpr const char* kNo = "no";
+inline constexpr const char* kCommit = "commit";
+inline constexpr const char* kAbort = "abort";
+inline constexpr const char* kSource = "source";
+inline constexpr const char* kDestination = "destination";
+
+}  // namespace caravan::keys

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "registry/store.h"
+
+namespace caravan {
+
+// etcd's behaviour and limits in memory, for the simulator and for tests. It is deterministic: it
+// has no thread, and time passes only in `advance`. To inject faults, wrap it in another Store.
+class MemoryStore final : public Store {
+ public:
+  Result<Reply> transact(const Transaction& transaction) override;
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override;
+  Result<bool> renew_lease(LeaseId lease) override;
+  Status revoke_lease(LeaseId lease) override;
+
+  // Ends the leases that were not renewed in time.
+  void advance(Duration elapsed);
+
+ private:
+  struct Version {
+    Revision written;
+    std::optional<Snapshot::Entry> entry;  // Empty once erased.
+  };
+  struct Lease {
+    Duration ttl;
+    Duration end;
+  };
+
+  // Calls `visit(key, version)` for the keys that exist at `revision`, until it returns false.
+  template <typename Visit>
+  void scan(const KeyRange& range, Revision revision, Visit visit) const;
+  bool holds(const Condition& condition) const;
+  // Gathers what a transaction will do, and says whether its own conditions hold.
+  bool plan(const Transaction& transaction, std::vector<Write>& writes,
+            std::vector<Read>& reads) const;
+  void apply(const std::vector<Write>& writes);
+  void end_lease(LeaseId lease);
+
+  std::mutex mutex_;
+  std::map<std::string, std::vector<Version>> history_;  // Oldest first.
+  std::map<LeaseId, Lease> leases_;
+  Revision revision_{1};
+  int64_t leases_granted_ = 0;
+  Duration now_{};
+};
+
+}  // namespace caravan

@@ -1,0 +1,162 @@
+// A migration's life in the registry: opened, decided once, and closed.
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "registry/access.h"
+#include "registry/keys.h"
+#include "registry/ownership.h"
+#include "registry/registry.h"
+
+namespace caravan {
+namespace {
+
+KeyRange keys_of(const std::string& id) { return KeyRange::under(keys::migration(id)); }
+
+std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id) {
+  if (snapshot.find(keys::outcome(id)) == nullptr) return std::nullopt;
+  return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
+}
+
+// NOT_FOUND also when an abort is all that is known of it.
+Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
+  const bool opened = snapshot.find(keys::migration_record(id)) != nullptr;
+  const bool closed = snapshot.find(keys::final_status(id)) != nullptr;
+  if (!opened && !closed) {
+    return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
+  }
+  MigrationEntry entry{.outcome = outcome_in(snapshot, id), .open = !closed};
+  if (opened) {
+    ASSIGN_OR_RETURN(entry.record,
+                     decode<records::Migration>(snapshot, keys::migration_record(id)));
+  }
+  if (closed) {
+    ASSIGN_OR_RETURN(*entry.record.mutable_status(),
+                     decode<api::Migration>(snapshot, keys::final_status(id)));
+  }
+  return entry;
+}
+
+// Oldest first.
+Result<std::vector<MigrationEntry>> migrations_in(const Snapshot& snapshot) {
+  std::vector<MigrationEntry> entries;
+  for (const std::string& id : names_under(snapshot, keys::migrations())) {
+    Result<MigrationEntry> entry = migration_in(snapshot, id);
+    if (absl::IsNotFound(entry.status())) continue;
+    ASSIGN_OR_RETURN(entries.emplace_back(), std::move(entry));
+  }
+  std::ranges::stable_sort(entries, {}, [](const MigrationEntry& entry) {
+    return entry.record.status().started_unix_ms();
+  });
+  return entries;
+}
+
+// Writes the outcome if there is none, and reads the one that stands.
+Transaction proposal_of(const std::string& id, const char* outcome) {
+  const KeyRange key = KeyRange::only(keys::outcome(id));
+  return {
+      .conditions = {Condition::absent(key)}, .writes = {{key.begin, outcome}}, .reads = {{key}}};
+}
+
+// Leaves each VM's own key equal to its entry in `vms`, which is what a transfer will look for.
+Status confirm_owner(Store& store, const std::string& host, std::span<const records::Vm> vms) {
+  ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, host));
+  for (const records::Vm& vm : vms) {
+    const auto known = ownership.vms().find(vm.name());
+    if (known == ownership.vms().end() ||
+        known->second.SerializeAsString() != vm.SerializeAsString()) {
+      return error(Code::kFailedPrecondition,
+                   "by etcd's records, host '{}' does not own VM '{}' ({}); see `caravan vm show`",
+                   host, vm.name(), vm.ShortDebugString());
+    }
+  }
+  return ownership.settle(store, vms);
+}
+
+}  // namespace
+
+Status Registry::open_migration(const Incarnation& source, const records::Migration& record) {
+  const std::string& id = record.status().id();
+  const std::string& destination = record.status().destination();
+  const std::vector<records::Vm> vms(record.vms().begin(), record.vms().end());
+  RETURN_IF_ERROR(check_name("migration", id));
+  RETURN_IF_ERROR(check_name("host", destination));
+  RETURN_IF_ERROR(check_group(source.host, vms));
+  if (record.status().source() != source.host || destination == source.host) {
+    return invalid("a migration must go from host '{}' to another", source.host);
+  }
+  RETURN_IF_ERROR(confirm_owner(*store_, source.host, vms));
+
+  const std::string value = record.SerializeAsString();
+  const Transaction opening{.conditions = {is_current(source), Condition::absent(keys_of(id))},
+                            .writes = {{keys::migration_record(id), value},
+                                       {keys::group(id), group_digest(record)},
+                                       {keys::open(source.host, id), keys::kSource},
+                                       {keys::open(destination, id), keys::kDestination}},
+                            .reads = {{KeyRange::only(keys::incarnation(source.host))},
+                                      {KeyRange::only(keys::migration_record(id))}}};
+  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(opening));
+  RETURN_IF_ERROR(check_current(source, after));
+  if (after.has(keys::migration_record(id), value)) return ok();
+  return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
+}
+
+Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
+  RETURN_IF_ERROR(check_name("migration", id));
+  if (proposal == Outcome::kCommit) {
+    Transaction commit = proposal_of(id, keys::kCommit);
+    commit.conditions.push_back(is_current(self));
+    commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
+    commit.writes.push_back({keys::moving(id), ""});
+    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(commit));
+    if (const auto outcome = outcome_in(after, id)) return *outcome;
+  }
+  // Written even with no record, since the write that opens the migration may still be in flight.
+  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(proposal_of(id, keys::kAbort)));
+  if (const auto outcome = outcome_in(after, id)) return *outcome;
+  return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
+}
+
+Status Registry::transfer_ownership(const records::Migration& record) {
+  return transfer(*store_, record);
+}
+
+Status Registry::close_migration(const api::Migration& status, bool overwrite) {
+  const std::string& id = status.id();
+  RETURN_IF_ERROR(check_name("migration", id));
+  Transaction decision = proposal_of(id, keys::kAbort);
+  decision.reads = {{KeyRange::only(keys::migration_record(id))},
+                    {KeyRange::only(keys::moving(id))}};
+  ASSIGN_OR_RETURN(const Snapshot decided, store_->transact(decision));
+
+  Transaction closing{.writes = {{keys::final_status(id), status.SerializeAsString()}}};
+  if (!overwrite) closing.conditions = {Condition::absent(KeyRange::only(keys::final_status(id)))};
+  if (decided.find(keys::migration_record(id)) != nullptr) {
+    ASSIGN_OR_RETURN(const auto record,
+                     decode<records::Migration>(decided, keys::migration_record(id)));
+    if (decided.find(keys::moving(id)) != nullptr) RETURN_IF_ERROR(transfer(*store_, record));
+    closing.writes.push_back(Write::erase(keys::open(record.status().source(), id)));
+    closing.writes.push_back(Write::erase(keys::open(record.status().destination(), id)));
+  }
+  return store_->transact(closing).status();
+}
+
+Result<MigrationEntry> Registry::migration(const std::string& id) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({keys_of(id)}));
+  return migration_in(snapshot, id);
+}
+
+Result<std::vector<MigrationEntry>> Registry::migrations() {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::migrations())}));
+  return migrations_in(snapshot);
+}
+
+Result<std::vector<MigrationEntry>> Registry::open_migrations_of(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot index, store_->read({KeyRange::under(keys::open(host))}));
+  std::vector<KeyRange> ranges;
+  for (const std::string& id : names_under(index, keys::open(host))) ranges.push_back(keys_of(id));
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read_at(index.revision, ranges));
+  return migrations_in(snapshot);
+}
+
+}  // namespace caravan

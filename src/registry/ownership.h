@@ -1,0 +1,54 @@
+#pragma once
+
+// Who owns a VM.
+//
+// A commit is one small write, and a transfer later brings the group's own keys up to date. Between
+// the two the migration is *moving*, and a VM whose key still equals its entry in the migration's
+// record belongs to the destination. A move is transferred before any of its VMs moves again or is
+// removed, so a key is never more than one move behind.
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/records.pb.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+// Some VMs' keys, and every moving migration, at one revision.
+class Ownership {
+ public:
+  // Reads the keys of the VMs in `ranges`, by `store.read` or, if `glance`, by `store.glance`.
+  static Result<Ownership> read(Store& store, std::vector<KeyRange> ranges, bool glance = false);
+  // Covers all that the host owns, and perhaps others.
+  static Result<Ownership> read_host(Store& store, const std::string& host);
+
+  Revision revision() const { return revision_; }
+  // By name, with their true owners and epochs.
+  const std::map<std::string, records::Vm>& vms() const { return vms_; }
+
+  // Transfers the moves that involve any of `vms`.
+  Status settle(Store& store, std::span<const records::Vm> vms) const;
+
+ private:
+  Status add(const Snapshot& snapshot);
+
+  Revision revision_ = Revision::kNone;
+  std::vector<records::Migration> moves_;
+  std::map<std::string, records::Vm> vms_;
+};
+
+bool same_place(const records::Vm& a, const records::Vm& b);
+Status check_group(const std::string& host, std::span<const records::Vm> vms);
+
+// The writes that give a VM its keys.
+std::vector<Write> placement_of(const records::Vm& vm);
+
+std::string group_digest(const records::Migration& move);
+
+// Updates the own keys of a committed group, all at once. FAILED_PRECONDITION without a commit.
+Status transfer(Store& store, const records::Migration& move);
+
+}  // namespace caravan

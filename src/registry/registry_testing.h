@@ -1,0 +1,118 @@
+#pragma once
+
+// For tests only: a registry of three hosts, over a store that can be made to misbehave.
+
+#include <functional>
+#include <utility>
+
+#include "registry/etcd_testing.h"
+#include "registry/registry.h"
+
+namespace caravan {
+
+// Forces the interleavings and mishaps that a real etcd shows only rarely.
+class UnrulyStore final : public Store {
+ public:
+  explicit UnrulyStore(std::shared_ptr<Store> store) : store_(std::move(store)) {}
+
+  // Runs `rival` between the next call's reads and its write.
+  void before_next_write(std::function<void()> rival) { rival_ = std::move(rival); }
+  // The next write times out, and lands only at `deliver`.
+  void delay_next_write() { delay_ = true; }
+  void deliver() { must(store_->transact(delayed_)); }
+  // From now on, reads that do not go through the log are answered as of this moment.
+  void go_stale() { stale_ = must(store_->transact({.ordered = true})).revision; }
+
+  int requests() const { return requests_; }
+
+  Result<Reply> transact(const Transaction& transaction) override {
+    ++requests_;
+    if (!has_writes(transaction)) return read_only(transaction);
+    if (rival_) std::exchange(rival_, nullptr)();
+    if (std::exchange(delay_, false)) {
+      delayed_ = transaction;
+      return error(Code::kUnavailable, "timed out");
+    }
+    if (!repeats) return store_->transact(transaction);
+    RETURN_IF_ERROR(store_->transact(transaction).status());
+    return store_->transact(transaction);
+  }
+  Result<LeaseId> grant_lease(std::chrono::seconds) override {
+    ++requests_;
+    return latest_lease = must(store_->grant_lease(1h));  // Tests end leases by revoking them.
+  }
+  Result<bool> renew_lease(LeaseId lease) override {
+    ++requests_;
+    return store_->renew_lease(lease);
+  }
+  Status revoke_lease(LeaseId lease) override { return store_->revoke_lease(lease); }
+
+  bool repeats = false;  // Each write runs twice and the second reply counts, as in a failover.
+  LeaseId latest_lease = LeaseId::kNone;
+
+ private:
+  static bool has_writes(const Transaction& transaction) {
+    return !transaction.writes.empty() || std::ranges::any_of(transaction.parts, has_writes);
+  }
+
+  Result<Reply> read_only(Transaction transaction) {
+    if (transaction.ordered || stale_ == Revision::kNone) return store_->transact(transaction);
+    for (Read& read : transaction.reads) {
+      if (read.revision == Revision::kNone) read.revision = stale_;
+    }
+    ASSIGN_OR_RETURN(Reply reply, store_->transact(transaction));
+    reply.revision = stale_;
+    return reply;
+  }
+
+  std::shared_ptr<Store> store_;
+  std::function<void()> rival_;
+  bool delay_ = false;
+  Transaction delayed_;
+  Revision stale_ = Revision::kNone;
+  int requests_ = 0;
+};
+
+inline records::Host host_at(const std::string& name, const std::string& address) {
+  records::Host host;
+  host.set_name(name);
+  host.set_api_address(address);
+  return host;
+}
+
+// VMs named PREFIX0, PREFIX1 and so on.
+inline std::vector<records::Vm> group_on(const Incarnation& owner, size_t count,
+                                         const std::string& prefix = "vm", uint64_t uid = 1) {
+  std::vector<records::Vm> vms(count);
+  for (size_t i = 0; i < count; ++i) {
+    vms[i].set_name(prefix + std::to_string(i));
+    vms[i].set_host(owner.host);
+    vms[i].set_uid(uid);
+  }
+  return vms;
+}
+
+inline records::Migration move_of(const std::vector<records::Vm>& vms, const std::string& id,
+                                  const Incarnation& destination) {
+  records::Migration record;
+  record.mutable_status()->set_id(id);
+  record.mutable_status()->set_source(vms.front().host());
+  record.mutable_status()->set_destination(destination.host);
+  record.mutable_vms()->Assign(vms.begin(), vms.end());
+  return record;
+}
+
+class RegistryFixture : public StoreFixture {
+ protected:
+  Incarnation start(const std::string& host) {
+    return must(registry_.register_host(host_at(host, host + ":7400")));
+  }
+
+  std::shared_ptr<UnrulyStore> unruly_ = std::make_shared<UnrulyStore>(store_);
+  Registry registry_{unruly_};
+  Incarnation a_ = start("a");
+  Incarnation b_ = start("b");
+  Incarnation c_ = start("c");
+};
+
+}  // namespace caravan

@@ -1,0 +1,130 @@
+// Adding, removing and finding VMs. ownership.h explains who owns one.
+
+#include <algorithm>
+#include <set>
+
+#include "registry/access.h"
+#include "registry/keys.h"
+#include "registry/ownership.h"
+#include "registry/registry.h"
+
+namespace caravan {
+namespace {
+
+std::vector<KeyRange> own_keys(std::span<const records::Vm> vms) {
+  std::vector<KeyRange> ranges;
+  ranges.reserve(vms.size());
+  for (const records::Vm& vm : vms) ranges.push_back(KeyRange::only(keys::vm(vm.name())));
+  return ranges;
+}
+
+// A large group has more keys than a transaction has conditions, so neighbours share one. That can
+// only cause a needless retry, when a stranger between them is written.
+std::vector<Condition> none_written_since(std::vector<std::string> keys, Revision revision) {
+  constexpr size_t kMaxConditions = 80;
+  std::ranges::sort(keys);
+  const size_t stride = (keys.size() + kMaxConditions - 1) / kMaxConditions;
+  std::vector<Condition> conditions;
+  for (size_t i = 0; i < keys.size(); i += stride) {
+    const std::string& last = keys[std::min(i + stride, keys.size()) - 1];
+    conditions.push_back(Condition::not_written_since(KeyRange::between(keys[i], last), revision));
+  }
+  return conditions;
+}
+
+Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const records::Vm> vms) {
+  std::vector<std::string> free_keys;
+  std::vector<Transaction> parts;
+  for (const records::Vm& vm : vms) {
+    const std::string key = keys::vm(vm.name());
+    if (snapshot.find(key) == nullptr) {
+      free_keys.push_back(key);
+      parts.push_back({.writes = placement_of(vm)});
+      continue;
+    }
+    ASSIGN_OR_RETURN(const auto existing, decode<records::Vm>(snapshot, key));
+    if (existing.uid() != vm.uid()) {
+      return error(Code::kAlreadyExists,
+                   "a VM named '{}' already exists, on host '{}'; choose another name", vm.name(),
+                   existing.host());
+    }
+  }
+  Transaction addition{.conditions = none_written_since(std::move(free_keys), snapshot.revision)};
+  addition.add_parts(std::move(parts));
+  return addition;
+}
+
+Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms) {
+  std::set<std::string> hosts;
+  std::vector<std::string> absent_keys;
+  std::vector<Transaction> parts;
+  for (const records::Vm& vm : vms) {
+    hosts.insert(vm.host());
+    const std::string key = keys::vm(vm.name());
+    const auto current = ownership.vms().find(vm.name());
+    if (current == ownership.vms().end()) {
+      absent_keys.push_back(key);
+    } else if (same_place(current->second, vm)) {
+      parts.push_back(
+          {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
+           .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
+    }
+  }
+  for (const std::string& host : hosts) parts.push_back({.writes = {{keys::removals(host), ""}}});
+
+  // Since the read, an addition that was in flight may have landed, or a commit may have given a VM
+  // away without touching its key.
+  Transaction removal{.conditions =
+                          none_written_since(std::move(absent_keys), ownership.revision())};
+  removal.conditions.push_back(
+      Condition::not_written_since(KeyRange::under(keys::moving()), ownership.revision()));
+  removal.add_parts(std::move(parts));
+  return removal;
+}
+
+}  // namespace
+
+Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> vms) {
+  RETURN_IF_ERROR(check_group(self.host, vms));
+  return add_as(*store_, self, own_keys(vms),
+                [&](const Snapshot& snapshot) { return plan_addition(snapshot, vms); });
+}
+
+Status Registry::remove_vms(std::span<const records::Vm> vms) {
+  for (size_t start = 0; start < vms.size(); start += kMaxGroup) {
+    const auto group = vms.subspan(start, std::min(kMaxGroup, vms.size() - start));
+    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
+      RETURN_IF_ERROR(ownership.settle(*store_, group));
+      return try_write(*store_, plan_removal(ownership, group));
+    }));
+  }
+  return ok();
+}
+
+Result<records::Vm> Registry::vm(const std::string& name) {
+  ASSIGN_OR_RETURN(const auto found, Ownership::read(*store_, {KeyRange::only(keys::vm(name))}));
+  if (found.vms().empty()) {
+    return error(Code::kNotFound, "no VM is named '{}'; see `caravan vm list`", name);
+  }
+  return found.vms().begin()->second;
+}
+
+Result<std::vector<records::Vm>> Registry::vms() {
+  ASSIGN_OR_RETURN(const auto all,
+                   Ownership::read(*store_, {KeyRange::under(keys::vm())}, /*glance=*/true));
+  std::vector<records::Vm> vms;
+  for (const auto& [name, vm] : all.vms()) vms.push_back(vm);
+  return vms;
+}
+
+Result<std::vector<records::Vm>> Registry::vms_on(const std::string& host) {
+  ASSIGN_OR_RETURN(const auto nearby, Ownership::read_host(*store_, host));
+  std::vector<records::Vm> vms;
+  for (const auto& [name, vm] : nearby.vms()) {
+    if (vm.host() == host) vms.push_back(vm);
+  }
+  return vms;
+}
+
+}  // namespace caravan

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <grpcpp/channel.h>
 #include <grpcpp/client_context.h>
 
 #include <functional>
@@ -15,7 +16,7 @@
 namespace caravan {
 
 // One host's API (proto/agent.proto), with no way to hang. A question gets kAnswerTimeout. Work
-// takes as long as it needs, provided that the agent goes on answering questions meanwhile. An
+// takes as long as it needs, provided that the agent answers the channel's pings meanwhile. An
 // agent that is dead, frozen or cut off gives UNAVAILABLE.
 //
 // Thread-safe, and cheap to copy.
@@ -30,7 +31,7 @@ class AgentClient {
   // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
   using PageSource = std::function<Result<std::string>()>;
 
-  AgentClient(std::string host, std::string address, const std::shared_ptr<grpc::Channel>& channel);
+  AgentClient(std::string host, std::string address, std::shared_ptr<grpc::Channel> channel);
 
   const std::string& host() const { return host_; }
 
@@ -66,9 +67,9 @@ class AgentClient {
   using Download = std::unique_ptr<grpc::ClientReader<api::Chunk>> (Stub::*)(grpc::ClientContext*,
                                                                              const api::Name&);
 
-  Status ask(const Call& call, Duration timeout = kAnswerTimeout) const;
+  Status ask(const Call& call) const;
   Status work(const Call& call) const;
-  Status ping(Duration timeout) const;
+  Status explain(const grpc::Status& status) const;
   template <typename Request, typename Reply>
   Result<Reply> ask(Method<Request, Reply> method, const Request& request) const;
   template <typename Request, typename Reply>
@@ -77,6 +78,7 @@ class AgentClient {
 
   std::string host_;
   std::string address_;
+  std::shared_ptr<grpc::Channel> channel_;
   std::shared_ptr<Stub> stub_;
 };
 

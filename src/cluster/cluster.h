@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "base/status.h"
 #include "client/client.h"
 #include "cluster/daemon.h"
@@ -58,12 +59,15 @@ class Cluster {
   const Daemon& agent(const std::string& host) const { return agents_.at(host); }
 
  private:
-  explicit Cluster(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  Cluster(std::filesystem::path directory, Fd lock)
+      : directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   Status start_etcd(const std::string& ip);
   Status start_agent(const HostSpec& host);
+  Status check_ready(const std::string& host) const;
 
   std::filesystem::path directory_;
+  Fd lock_;  // On the directory, so that nobody takes a cluster that is starting for a dead one.
   Settings settings_;
   std::optional<Client> client_;
   std::optional<Daemon> etcd_;

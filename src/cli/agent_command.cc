@@ -1,0 +1,61 @@
+// caravan agent.
+
+#include "agent/agent.h"
+#include "cli/command.h"
+
+namespace caravan {
+namespace {
+
+Result<Report> serve(AgentOptions options, const Program& program) {
+  ASSIGN_OR_RETURN(const Settings settings, program.settings());
+  options.etcd_urls = settings.etcd_urls;
+  if (!settings.insecure) {
+    ASSIGN_OR_RETURN(options.security, load_host_credentials(settings.certs, options.name));
+  }
+  RETURN_IF_ERROR(run_agent(options));
+  return Report{Json{{"name", options.name}}};
+}
+
+void add_labels(CLI::App& command, std::map<std::string, std::string>& labels) {
+  const auto store = [&labels](const std::vector<std::string>& pairs) {
+    for (const std::string& pair : pairs) {
+      const size_t equals = pair.find('=');
+      if (equals == 0 || equals == std::string::npos) {
+        reject_unless_ok("--label", invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
+      }
+      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--label", store,
+                                                     "Hosts with the same `site` are neighbours")
+      ->type_name("KEY=VALUE");
+}
+
+}  // namespace
+
+void add_agent_command(Program& program) {
+  CLI::App& command = add_command(
+      program.root(), "agent", "Run a host's agent, in the foreground",
+      "caravan agent --name h1 --memory 128GiB --listen 192.0.2.1:7400 --label site=oslo \\\n"
+      "  --state-dir /var/lib/caravan --etcd https://192.0.2.9:2379 --certs /etc/caravan/certs");
+  AgentOptions& options = program.on<AgentOptions>(
+      command, [&](const AgentOptions& given) { return serve(given, program); });
+  add_name(command, "--name", "host", options.name, "The host's name")->required();
+  add_parsed(command, "--memory", "SIZE", options.memory_bytes, parse_memory_size,
+             "The hard cap on frames")
+      ->required();
+  add_parsed(command, "--listen", "IP:PORT", options.listen, Endpoint::parse,
+             "The API's address; every other port is on the same IP")
+      ->required();
+  command.add_option("--state-dir", options.state_dir, "A folder of its own")
+      ->type_name("DIR")
+      ->required();
+  add_labels(command, options.labels);
+  add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse, "Where to serve HTTP");
+  command
+      .add_option("--store-file", options.store_file, "Keep the frames in a file, not in memory")
+      ->type_name("FILE");
+}
+
+}  // namespace caravan

@@ -1,0 +1,154 @@
+#include "cli/command.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <charconv>
+#include <cstdio>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+// Looked for by hand, because the answer is needed for errors in parsing too.
+bool wants_json(int argc, const char* const* argv) {
+  bool json = false;
+  for (int i = 1; i < argc; ++i) {
+    std::string word = argv[i];
+    if ((word == "-o" || word == "--output") && i + 1 < argc)
+      word = std::string("-o") + argv[i + 1];
+    if (word == "-ojson" || word == "--output=json") json = true;
+    if (word == "-otext" || word == "--output=text") json = false;
+  }
+  return json;
+}
+
+// Such as "caravan vm create".
+std::string path_of_chosen(const CLI::App& command) {
+  const std::vector<CLI::App*> chosen = command.get_subcommands();
+  return command.get_name() + (chosen.empty() ? "" : " " + path_of_chosen(*chosen.front()));
+}
+
+// A word that is not understood explains more than whatever is missing because of it.
+Status usage_error(const CLI::App& root, const CLI::ParseError& failure) {
+  const std::vector<std::string> unknown = root.remaining(/*recurse=*/true);
+  const bool blame_unknown = !unknown.empty() && unknown.front() != "--";
+  return invalid(
+      "{}; see `{} --help`",
+      blame_unknown ? fmt::format("'{}' is not understood here", unknown.front()) : failure.what(),
+      path_of_chosen(root));
+}
+
+}  // namespace
+
+Exit exit_for(const Status& failure) {
+  const bool bad_input = absl::IsInvalidArgument(failure) || absl::IsNotFound(failure) ||
+                         absl::IsAlreadyExists(failure);
+  return bad_input ? Exit::kBadInput : Exit::kFailed;
+}
+
+Program::Program()
+    : root_("Caravan moves groups of running VMs between hosts, and keeps their page sharing.",
+            "caravan") {
+  root_.fallthrough()->require_subcommand(1);
+  root_.get_formatter()->column_width(32);
+  root_.set_version_flag("--version", "caravan " CARAVAN_VERSION);
+  root_.add_option("--etcd", settings_.etcd_urls, "The cluster; by default, that of `caravan up`")
+      ->envname("CARAVAN_ETCD")
+      ->type_name("URL[,URL]")
+      ->take_last();
+  root_.add_option("--certs", settings_.certs, "The folder of certificates")
+      ->envname("CARAVAN_CERTS")
+      ->type_name("DIR")
+      ->take_last();
+  root_.add_flag("--insecure", settings_.insecure, "Plain text, with no certificates");
+  root_.add_option("-o,--output", "With json, exactly one JSON value on standard output")
+      ->check(CLI::IsMember({"text", "json"}))
+      ->take_last();
+  root_.footer(R"(These options may also follow the command.
+
+Examples:
+  caravan up
+  caravan scenario apply scenarios/lumenfield.toml --source h1 --destination h2 --scale 1/64
+  caravan drain h1 --to h2
+  caravan down
+
+Exit codes: 0 done, 1 failed, 2 bad usage or input, 3 migration refused, 4 migration aborted.)");
+}
+
+Result<Settings> Program::settings() const {
+  return complete_settings(settings_, local_cluster_directory());
+}
+
+Result<Client> Program::connect() const {
+  ASSIGN_OR_RETURN(const Settings complete, settings());
+  return Client::connect(complete);
+}
+
+void Program::choose_with(CLI::App& command, Action action) {
+  command.callback([this, action = std::move(action)] { chosen_ = action; });
+}
+
+Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
+  try {
+    root_.parse(argc, argv);
+  } catch (const CLI::CallForVersion& version) {
+    return Report{Json{{"version", CARAVAN_VERSION}}, fmt::format("{}\n", version.what())};
+  } catch (const CLI::CallForHelp&) {
+    return Report{Json{{"help", root_.help()}}, root_.help()};
+  } catch (const CLI::ParseError& failure) {
+    return usage_error(root_, failure);
+  }
+  return chosen_();
+}
+
+int Program::run(int argc, const char* const* argv) {
+  Result<Report> report = parse_and_act(argc, argv);
+  if (!report.ok()) {
+    const std::string message = message_of(report.status());
+    tell(fmt::format("caravan: {}\n", message));
+    report = Report{Json{{"error", message}}, "", exit_for(report.status())};
+  }
+  const std::string output =
+      report->json && wants_json(argc, argv) ? to_text(*report->json) : report->text;
+  const bool printed = std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0;
+  return static_cast<int>(printed || report->exit != Exit::kDone ? report->exit : Exit::kFailed);
+}
+
+CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& summary) {
+  return *add_command(parent, name, summary).require_subcommand(1);
+}
+
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      const std::string& examples) {
+  const std::string indented = absl::StrReplaceAll("\n" + examples, {{"\n", "\n  "}});
+  return *parent.add_subcommand(name, summary)
+              ->footer(examples.empty() ? "" : "Examples:" + indented);
+}
+
+void reject_unless_ok(const std::string& flag, const Status& status) {
+  if (!status.ok()) throw CLI::ValidationError(flag, message_of(status));
+}
+
+CLI::Validator valid_name(const std::string& kind) {
+  return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, ""};
+}
+
+Result<uint64_t> parse_memory_size(std::string_view text) {
+  ASSIGN_OR_RETURN(const uint64_t bytes, parse_bytes(text));
+  if (bytes > 0 && bytes % kPageBytes == 0) return bytes;
+  return invalid("{} is {} bytes, which is not a whole number of {}-byte pages: try {}KiB", text,
+                 bytes, kPageBytes, (bytes / kPageBytes + 1) * kPageBytes / kKiB);
+}
+
+Result<uint64_t> parse_seed(std::string_view text) {
+  uint64_t seed = 0;
+  const auto [rest, failure] = std::from_chars(text.begin(), text.end(), seed);
+  if (failure == std::errc() && rest == text.end()) return seed;
+  return invalid("'{}' is not a seed: try a whole number, such as 7", text);
+}
+
+void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
+}  // namespace caravan

@@ -1,0 +1,89 @@
+#include "cli/command.h"
+
+#include <gmock/gmock.h>
+
+#include "cli/migration_flags.h"
+
+namespace caravan {
+namespace {
+
+using testing::HasSubstr;
+
+// A program with one command, `move`, that takes the migration flags and reports them.
+class CommandTest : public testing::Test {
+ protected:
+  int run(std::vector<const char*> words) {
+    Program program;
+    CLI::App& command = add_command(program.root(), "move", "");
+    const auto act = [&](const api::MigrationOptions& options) -> Result<Report> {
+      RETURN_IF_ERROR(failure_);
+      return Report{as_json(options), "moved\n"};
+    };
+    add_migration_flags(command, program.on<api::MigrationOptions>(command, act));
+    words.insert(words.begin(), "caravan");
+    testing::internal::CaptureStdout();
+    const int exit_code = program.run(static_cast<int>(words.size()), words.data());
+    output_ = testing::internal::GetCapturedStdout();
+    return exit_code;
+  }
+
+  Json json() const { return Json::parse(output_); }
+  std::string error_text() const { return json().at("error"); }
+
+  Status failure_;
+  std::string output_;
+};
+
+TEST_F(CommandTest, TakesTheOutputFlagOnEitherSide) {
+  EXPECT_EQ(run({"move"}), 0);
+  EXPECT_EQ(output_, "moved\n");
+  EXPECT_EQ(run({"-o", "json", "move"}), 0);
+  EXPECT_EQ(json()["mode"], "auto");
+  EXPECT_EQ(run({"move", "--output=json"}), 0);
+  EXPECT_EQ(json()["mode"], "auto");
+}
+
+TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
+  ASSERT_EQ(run({"move", "-ojson", "--mode", "relay", "--commit", "each", "--bandwidth", "500mbit",
+                 "--max-stall", "50ms", "--timeout", "30m", "--compress", "off", "--no-sharing"}),
+            0);
+  EXPECT_EQ(json(), (Json{{"mode", "relay"},
+                          {"commit_each", true},
+                          {"bandwidth_bits_per_s", 500'000'000},
+                          {"max_stall_us", 50'000},
+                          {"timeout_ms", 1'800'000},
+                          {"no_compression", true},
+                          {"no_sharing", true},
+                          {"dry_run", false}}));
+}
+
+TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {
+  EXPECT_EQ(run({"move", "--bandwidth", "fast", "-o", "json"}), 2);
+  EXPECT_THAT(error_text(), HasSubstr("500mbit"));
+  EXPECT_EQ(run({"move", "--timeout", "0s", "-o", "json"}), 2);
+  EXPECT_EQ(run({"move", "--mode", "magic", "-o", "json"}), 2);
+  EXPECT_THAT(error_text(), HasSubstr("caravan move --help"));
+  EXPECT_EQ(run({"-o", "json", "mvoe"}), 2);
+  EXPECT_THAT(error_text(), HasSubstr("'mvoe'"));
+}
+
+TEST_F(CommandTest, TellsBadInputFromFailure) {
+  failure_ = error(Code::kNotFound, "no such host");
+  EXPECT_EQ(run({"move", "-o", "json"}), 2);
+  EXPECT_EQ(error_text(), "no such host");
+  failure_ = error(Code::kUnavailable, "etcd is silent");
+  EXPECT_EQ(run({"move"}), 1);
+  EXPECT_EQ(output_, "");
+}
+
+TEST(Values, SizesAreWholePagesAndSeedsHaveNoSign) {
+  EXPECT_EQ(*parse_memory_size("8KiB"), 8192);
+  EXPECT_THAT(message_of(parse_memory_size("5000").status()), HasSubstr("try 8KiB"));
+  EXPECT_FALSE(parse_memory_size("0").ok());
+  EXPECT_EQ(*parse_seed("18446744073709551615"), UINT64_MAX);
+  EXPECT_FALSE(parse_seed("-1").ok());
+  EXPECT_FALSE(parse_seed("7x").ok());
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,14 @@
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  caravan::Program program;
+  add_cluster_commands(program);
+  add_certs_commands(program);
+  add_agent_command(program);
+  add_host_commands(program);
+  add_template_commands(program);
+  add_vm_commands(program);
+  add_scenario_commands(program);
+  add_migration_commands(program);
+  return program.run(argc, argv);
+}

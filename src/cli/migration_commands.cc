@@ -1,0 +1,181 @@
+// caravan drain, caravan migrate, and caravan migration.
+
+#include <atomic>
+#include <csignal>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/migration_flags.h"
+#include "cli/migration_views.h"
+#include "cli/progress.h"
+#include "client/hosts.h"
+#include "client/migrations.h"
+#include "client/placement.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+
+struct MoveFlags {
+  std::string source;  // Only a drain names it.
+  std::string destination;
+  std::vector<std::string> vms;  // For a drain, those that stay.
+  api::MigrationOptions options;
+  bool dry_run = false;
+  bool detach = false;
+};
+
+std::atomic<bool> interrupted = false;
+
+// Shows progress until the migration ends, or until the operator has seen enough.
+Result<Migration> follow(const Client& client, const Migration& from) {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    const auto before = std::signal(signal, [](int) { interrupted = true; });
+    if (before == SIG_IGN) std::signal(signal, SIG_IGN);  // As under nohup.
+  }
+  Progress progress = Progress::for_standard_error();
+  Result<Migration> last = watch_migration(client, from, [&](const Migration& status) {
+    tell(progress.update(status, Clock::now()));
+    return !interrupted;
+  });
+  tell(progress.finish());
+  return last;
+}
+
+Exit exit_for(const Migration& status) {
+  if (status.state() == Migration::REFUSED) return Exit::kRefused;
+  if (status.state() == Migration::ABORTED) return Exit::kAborted;
+  return is_final(status) || !interrupted ? Exit::kDone : Exit::kFailed;
+}
+
+Report report_outcome(const Migration& status) {
+  return {as_json(status), format_outcome(status), exit_for(status)};
+}
+
+Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
+  if (flags.source == flags.destination) {
+    return invalid("{} is both the source and the destination: name another host with --to",
+                   flags.source);
+  }
+  RETURN_IF_ERROR(client.registry().host(flags.destination).status());
+  ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
+
+  api::StartMigrationRequest request;
+  request.set_destination(flags.destination);
+  request.set_drain(drain);
+  std::set<std::string> named;
+  for (const std::string& vm : flags.vms) {
+    if (named.insert(vm).second) request.add_vms(vm);
+  }
+  *request.mutable_options() = flags.options;
+  request.mutable_options()->set_dry_run(flags.dry_run);
+  ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+  if (flags.detach) return report_outcome(status);
+
+  if (!flags.dry_run) {
+    tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, flags.destination));
+  }
+  ASSIGN_OR_RETURN(status, follow(client, status));
+  return report_outcome(status);
+}
+
+Result<Report> drain(const Client& client, MoveFlags flags) {
+  if (flags.destination.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client));
+    ASSIGN_OR_RETURN(flags.destination, choose_destination(hosts, flags.source));
+  }
+  return move(client, flags, /*drain=*/true);
+}
+
+Result<Report> migrate(const Client& client, MoveFlags flags) {
+  for (const std::string& name : flags.vms) {
+    ASSIGN_OR_RETURN(const records::Vm vm, client.registry().vm(name));
+    if (flags.source.empty()) flags.source = vm.host();
+    if (vm.host() == flags.source) continue;
+    return invalid("{} is on {} and {} is on {}, but a group comes from one host: move them apart",
+                   flags.vms.front(), flags.source, name, vm.host());
+  }
+  return move(client, flags, /*drain=*/false);
+}
+
+Result<Report> list(const Client& client) {
+  ASSIGN_OR_RETURN(const std::vector<Migration> migrations, list_migrations(client));
+  return Report{as_json(migrations), format_list(migrations)};
+}
+
+Result<Report> show(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(const Migration status, show_migration(client, id));
+  return Report{as_json(status), format_details(status)};
+}
+
+Result<Report> watch(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
+  ASSIGN_OR_RETURN(status, follow(client, status));
+  return report_outcome(status);
+}
+
+// It is done once the VMs are known to stay where they were.
+Result<Report> cancel(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
+  if (!is_final(status)) {
+    ASSIGN_OR_RETURN(const AgentClient source, client.agent(status.source()));
+    ASSIGN_OR_RETURN(status, source.cancel_migration(id));
+    ASSIGN_OR_RETURN(status, follow(client, status));
+  }
+  const bool too_late = status.state() == Migration::COMMITTED;
+  if (too_late) tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
+  Report report = report_outcome(status);
+  report.exit = is_final(status) && !too_late ? Exit::kDone : Exit::kFailed;
+  return report;
+}
+
+void add_move_flags(CLI::App& command, MoveFlags& flags) {
+  add_migration_flags(command, flags.options);
+  CLI::Option* const dry_run = command.add_flag(
+      "--dry-run", flags.dry_run, "Say whether it fits and how long it should take; move nothing");
+  command.add_flag("--detach", flags.detach, "Start it and return at once")->excludes(dry_run);
+}
+
+void add_drain(Program& program) {
+  CLI::App& command = add_command(program.root(), "drain", "Cordon a host and move its VMs away",
+                                  "caravan drain h1 --dry-run\n"
+                                  "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit");
+  MoveFlags& flags = program.on<MoveFlags>(command, drain);
+  add_name(command, "host", "host", flags.source, "The host to empty")->required();
+  add_name(command, "--to", "host", flags.destination,
+           "Default: the ready host of its site with the most free memory");
+  add_name(command, "--except", "VM", flags.vms, "VMs that stay, with commas between")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_move_flags(command, flags);
+}
+
+void add_migrate(Program& program) {
+  CLI::App& command = add_command(program.root(), "migrate", "Move a group of VMs from one host",
+                                  "caravan migrate web-0 web-1 --to h2");
+  MoveFlags& flags = program.on<MoveFlags>(command, migrate);
+  add_name(command, "vms", "VM", flags.vms, "The VMs to move together")->required();
+  add_name(command, "--to", "host", flags.destination, "The destination")->required();
+  add_move_flags(command, flags);
+}
+
+}  // namespace
+
+void add_migration_commands(Program& program) {
+  add_drain(program);
+  add_migrate(program);
+
+  CLI::App& group = add_group(program.root(), "migration", "Follow or cancel migrations");
+  program.on(add_command(group, "list", "List migrations, oldest first"), list);
+  const auto add = [&](const char* name, auto action, const char* summary) {
+    CLI::App& command = add_command(group, name, summary);
+    add_name(command, "id", "migration", program.on<std::string>(command, action), "Its id")
+        ->required();
+  };
+  add("show", show, "Show a migration's figures");
+  add("watch", watch, "Show its progress until it ends, and exit as the drain would");
+  add("cancel", cancel, "Abort it, unless it has committed");
+}
+
+}  // namespace caravan

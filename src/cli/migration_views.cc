@@ -1,0 +1,156 @@
+#include "cli/migration_views.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/json.h"
+#include "cli/table.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+using std::to_string;
+
+std::string format_seconds(double seconds) { return format_duration(from_seconds(seconds)); }
+
+std::string format_rate(double bytes_per_s) { return format_bits_per_s(bytes_per_s * 8); }
+
+std::string start_of(const Migration& status) {
+  return fmt::format("{:%F %T}", fmt::localtime(status.started_unix_ms() / 1000));
+}
+
+uint64_t saved_bytes(const Migration& status) {
+  return status.unshared_bytes() - std::min(status.unshared_bytes(), status.footprint_bytes());
+}
+
+std::string route_of(const Migration& status) {
+  return fmt::format("{} from {} to {}", count_of(status.vms_size(), "VM"), status.source(),
+                     status.destination());
+}
+
+std::string memory_of(const Migration& status) {
+  if (saved_bytes(status) == 0) return format_bytes(status.footprint_bytes());
+  return fmt::format("{}, where a copy without sharing needs {}",
+                     format_bytes(status.footprint_bytes()), format_bytes(status.unshared_bytes()));
+}
+
+std::string stall_of(const Migration& status) {
+  return fmt::format("{:.1f} ms at the median, {:.1f} ms at worst", status.stall_ms().median(),
+                     status.stall_ms().max());
+}
+
+std::string format_commit(const Migration& status) {
+  const std::string headline =
+      fmt::format("Committed: {} in {}.\n", route_of(status), format_seconds(status.seconds()));
+  if (!status.reason().empty()) return headline + fmt::format("Note: {}.\n", status.reason());
+  return headline + format_table({{"  memory", memory_of(status)},
+                                  {"  sent", format_bytes(status.wire_bytes())},
+                                  {"  verified", count_of(status.pages_verified(), "page")},
+                                  {"  stall", stall_of(status)}});
+}
+
+std::string format_fit(const Migration& status) {
+  const std::string time =
+      status.seconds_left() > 0 ? "about " + format_seconds(status.seconds_left()) : "no estimate";
+  return fmt::format("It fits: {}. Nothing was moved.\n", route_of(status)) +
+         format_table({{"  memory", memory_of(status)},
+                       {"  free there", format_bytes(status.destination_free_bytes())},
+                       {"  time", time}});
+}
+
+std::string format_abort(const Migration& status) {
+  const std::string whereabouts =
+      status.committed_vms().empty()
+          ? "No VM has left " + status.source()
+          : fmt::format("These have moved to {}: {}", status.destination(),
+                        absl::StrJoin(status.committed_vms(), ", "));
+  return fmt::format("Aborted after {}: {}.\n{}.\n", format_seconds(status.seconds()),
+                     status.reason(), whereabouts);
+}
+
+}  // namespace
+
+std::string format_list(const std::vector<Migration>& migrations) {
+  std::vector<Row> rows = {
+      {"ID", "STATE", "FROM", "TO", "VMS", "STARTED", "TIME", "SENT", "REASON"}};
+  for (const Migration& status : migrations) {
+    rows.push_back({status.id(), enum_name(status.state()), status.source(), status.destination(),
+                    to_string(status.vms_size()), start_of(status),
+                    format_seconds(status.seconds()), format_bytes(status.wire_bytes()),
+                    status.reason()});
+  }
+  return format_table(rows);
+}
+
+std::string format_details(const Migration& status) {
+  std::vector<Row> rows = {
+      {"id", status.id()},
+      {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
+      {"reason", status.reason()},
+      {"moves", route_of(status)},
+      {"VMs", absl::StrJoin(status.vms(), " ")},
+      {"mode", enum_name(status.mode())},
+      {"strategy", status.strategy()},
+      {"started", fmt::format("{} by {}", start_of(status), status.started_by())},
+      {"time", format_seconds(status.seconds())},
+      {"memory", memory_of(status)},
+      {"already there", format_bytes(status.linked_bytes())},
+      {"sent", fmt::format("{}, and {} back", format_bytes(status.wire_bytes()),
+                           format_bytes(status.reverse_wire_bytes()))},
+      {"shared frames", fmt::format("{} sent, {} resent", status.shared_frames_sent(),
+                                    status.shared_frames_resent())},
+      {"faults",
+       fmt::format("{}, in {}", status.faults(), count_of(status.fault_requests(), "request"))},
+      {"verified", count_of(status.pages_verified(), "page")},
+      {"stall", stall_of(status)}};
+  std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
+  return format_table(rows);
+}
+
+std::string format_progress(const Migration& status, size_t bar_cells) {
+  Row parts = {fmt::format("{:10}", enum_name(status.state()))};
+  if (const uint64_t total = status.wire_bytes() + status.remaining_bytes();
+      status.state() != Migration::ADMITTING && total > 0) {
+    const std::string done(bar_cells * status.wire_bytes() / total, '#');
+    if (bar_cells > 0) parts.push_back(fmt::format("[{:.<{}}]", done, bar_cells));
+    parts.push_back(format_bytes(status.wire_bytes()) + " of " + format_bytes(total));
+    if (status.remaining_bytes() > 0 && status.rate_bytes_per_s() > 0) {
+      parts.push_back(format_rate(static_cast<double>(status.rate_bytes_per_s())));
+      parts.push_back(format_seconds(status.seconds_left()) + " left");
+    }
+  }
+  if (!status.reason().empty()) {
+    parts.push_back(status.reason());
+  } else if (saved_bytes(status) > 0) {
+    parts.push_back("sharing saves " + format_bytes(saved_bytes(status)));
+  }
+  if (status.vms_lent() > 0) parts.push_back(fmt::format("{} lent", status.vms_lent()));
+  if (status.vms_throttled() > 0) parts.push_back(fmt::format("{} slowed", status.vms_throttled()));
+  return std::string(absl::StripTrailingAsciiWhitespace(absl::StrJoin(parts, "  ")));
+}
+
+std::string format_outcome(const Migration& status) {
+  switch (status.state()) {
+    case Migration::COMMITTED:
+      return format_commit(status);
+    case Migration::FITS:
+      return format_fit(status);
+    case Migration::ABORTED:
+      return format_abort(status);
+    case Migration::REFUSED:
+      return fmt::format("Refused: {}.\nNothing was moved.\n", status.reason());
+    default:
+      return fmt::format(
+          "Migration {0} goes on: {1}.\n"
+          "  to follow it:  caravan migration watch {0}\n"
+          "  to stop it:    caravan migration cancel {0}\n",
+          status.id(), route_of(status));
+  }
+}
+
+}  // namespace caravan

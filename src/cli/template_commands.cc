@@ -1,0 +1,86 @@
+// caravan template.
+
+#include "base/random.h"
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/views.h"
+#include "client/apply.h"
+#include "client/hosts.h"
+
+namespace caravan {
+namespace {
+
+struct TemplateFlags {
+  std::string name;
+  std::string host;
+  uint64_t bytes = 0;
+  std::optional<PageFile> file;
+  std::optional<uint64_t> seed;
+  double zero_fraction = 0;
+};
+
+Result<Report> create(const Client& client, const TemplateFlags& flags) {
+  const uint64_t pages = flags.file ? flags.file->pages() : flags.bytes / kPageBytes;
+  if (pages > kMaxGuestPages) {
+    return invalid("{} is more than a template can hold, which is {}", format_frames(pages),
+                   format_frames(kMaxGuestPages));
+  }
+  // By default the name decides the bytes, so that another host can be given the same template.
+  const TemplateSpec spec{.name = flags.name,
+                          .pages = static_cast<uint32_t>(pages),
+                          .seed = flags.seed.value_or(hash_text(flags.name)),
+                          .zero_fraction = flags.zero_fraction};
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+  ASSIGN_OR_RETURN(const api::Template made,
+                   make_template(agent, spec, flags.file ? &*flags.file : nullptr));
+  return Report{as_json(made), format_list(std::vector{made})};
+}
+
+Result<Report> list(const Client& client) {
+  ASSIGN_OR_RETURN(const std::vector<api::Template> templates, list_templates(client));
+  return Report{as_json(templates), format_list(templates)};
+}
+
+Result<Report> remove(const Client& client, const TemplateFlags& flags) {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+  RETURN_IF_ERROR(agent.delete_template(flags.name));
+  return Report{Json{{"name", flags.name}, {"host", flags.host}},
+                fmt::format("{} no longer holds {}.\n", flags.host, flags.name)};
+}
+
+TemplateFlags& add_name_and_host(CLI::App& command, TemplateFlags& flags) {
+  add_name(command, "name", "template", flags.name, "The template")->required();
+  add_name(command, "--host", "host", flags.host, "The host that holds it")->required();
+  return flags;
+}
+
+void add_create(Program& program, CLI::App& group) {
+  CLI::App& command = add_command(group, "create", "Give a host a template, generated or imported",
+                                  "caravan template create web --host h1 --size 256MiB\n"
+                                  "caravan template create db --host h1 --from memory.img");
+  TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, create));
+  CLI::App& contents = *command.add_option_group("Contents")->require_option(1)->footer("");
+  add_parsed(contents, "--size", "SIZE", flags.bytes, parse_memory_size, "Generate this much");
+  CLI::Option* const from = add_parsed(contents, "--from", "FILE", flags.file, PageFile::open,
+                                       "Import these bytes; a last partial page is padded");
+  add_parsed(command, "--seed", "N", flags.seed, parse_seed, "Default: from the name")
+      ->excludes(from);
+  command.add_option("--zero-fraction", flags.zero_fraction, "The share of pages that are zero")
+      ->check(CLI::Range(0.0, 1.0))
+      ->excludes(from);
+}
+
+}  // namespace
+
+void add_template_commands(Program& program) {
+  CLI::App& group =
+      add_group(program.root(), "template", "The read-only images that VMs are made from");
+  add_create(program, group);
+  program.on(add_command(group, "list", "List the templates on each host"), list);
+  CLI::App& command =
+      add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
+                  "caravan template delete web --host h1");
+  add_name_and_host(command, program.on<TemplateFlags>(command, remove));
+}
+
+}  // namespace caravan

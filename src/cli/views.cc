@@ -1,0 +1,112 @@
+#include "cli/views.h"
+
+#include <absl/strings/str_join.h>
+
+#include <map>
+
+#include "base/units.h"
+#include "cli/json.h"
+#include "cli/table.h"
+#include "client/hosts.h"
+
+namespace caravan {
+namespace {
+
+using std::to_string;
+
+std::string labels_of(const api::Host& host) {
+  const std::map<std::string, std::string> sorted(host.labels().begin(), host.labels().end());
+  return absl::StrJoin(sorted, ",", absl::PairFormatter("="));
+}
+
+std::string frames_and_bytes(uint64_t frames) {
+  return fmt::format("{} ({})", format_frames(frames), count_of(frames, "frame"));
+}
+
+std::string note_on(const api::Vm& vm) {
+  if (!vm.note().empty()) return vm.note();
+  if (vm.waiting_for_memory()) return "waiting for memory";
+  return vm.migration().empty() ? "" : "in migration " + vm.migration();
+}
+
+}  // namespace
+
+std::string format_list(const std::vector<api::Host>& hosts) {
+  std::vector<Row> rows = {
+      {"NAME", "STATE", "VMS", "USED", "RESERVED", "FREE", "CAP", "ADDRESS", "LABELS"}};
+  for (const api::Host& host : hosts) {
+    const auto live = [&](const std::string& figure) { return host.pid() != 0 ? figure : "-"; };
+    rows.push_back({host.name(), enum_name(host.state()), live(to_string(host.vms())),
+                    live(format_frames(host.frames_used())),
+                    live(format_frames(host.frames_reserved())),
+                    live(format_bytes(free_bytes(host))), format_bytes(host.memory_cap_bytes()),
+                    host.address(), labels_of(host)});
+  }
+  return format_table(rows);
+}
+
+std::string format_list(const std::vector<api::Template>& templates) {
+  constexpr size_t kDigestDigits = 12;
+  std::vector<Row> rows = {{"NAME", "HOST", "SIZE", "PRESENT", "HELD", "DIGEST"}};
+  for (const api::Template& image : templates) {
+    rows.push_back({image.name(), image.host(), format_frames(image.pages()),
+                    format_frames(image.frames()), image.held() ? "yes" : "no",
+                    image.digest().substr(0, kDigestDigits)});
+  }
+  return format_table(rows);
+}
+
+std::string format_list(const std::vector<api::Vm>& vms) {
+  std::vector<Row> rows = {{"NAME", "HOST", "STATE", "SIZE", "ADDRESS", "STEPS", "NOTE"}};
+  for (const api::Vm& vm : vms) {
+    const bool lost = vm.state() == api::Vm::LOST;
+    rows.push_back({vm.name(), vm.host(), enum_name(vm.state()), format_frames(vm.pages()),
+                    lost ? "-" : vm.address(), lost ? "-" : to_string(vm.steps()), note_on(vm)});
+  }
+  return format_table(rows);
+}
+
+std::string format_details(const api::Host& host) {
+  std::vector<Row> rows = {{"name", host.name()},
+                           {"state", enum_name(host.state())},
+                           {"address", host.address()},
+                           {"labels", labels_of(host)},
+                           {"cap", format_bytes(host.memory_cap_bytes())}};
+  if (host.pid() == 0) return format_table(rows);
+  rows.insert(rows.end(), {{"used", frames_and_bytes(host.frames_used())},
+                           {"reserved", frames_and_bytes(host.frames_reserved())},
+                           {"peak", frames_and_bytes(host.frames_peak())},
+                           {"free", format_bytes(free_bytes(host))},
+                           {"VMs", to_string(host.vms())},
+                           {"waiting for memory", to_string(host.vms_waiting_for_memory())},
+                           {"store", host.store_path()},
+                           {"agent's pid", to_string(host.pid())}});
+  return format_table(rows);
+}
+
+std::string format_details(const api::HostCheck& check) {
+  std::vector<Row> rows = {{"used", frames_and_bytes(check.frames_used())},
+                           {"mapped", frames_and_bytes(check.frames_mapped())},
+                           {"reserved", frames_and_bytes(check.frames_reserved())},
+                           {"leaked", frames_and_bytes(check.frames_leaked())},
+                           {"wrong counts", to_string(check.wrong_counts())}};
+  for (const std::string& problem : check.problems()) rows.push_back({"problem", problem});
+  return format_table(rows);
+}
+
+std::string format_details(const api::Vm& vm) {
+  std::vector<Row> rows = {
+      {"name", vm.name()},
+      {"host", vm.host()},
+      {"state", enum_name(vm.state())},
+      {"size", fmt::format("{} ({})", format_frames(vm.pages()), count_of(vm.pages(), "page"))}};
+  if (vm.state() != api::Vm::LOST) {
+    rows.insert(rows.end(), {{"address", vm.address()},
+                             {"pid", to_string(vm.pid())},
+                             {"steps", to_string(vm.steps())}});
+  }
+  if (const std::string note = note_on(vm); !note.empty()) rows.push_back({"note", note});
+  return format_table(rows);
+}
+
+}  // namespace caravan

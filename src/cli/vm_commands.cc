@@ -1,0 +1,169 @@
+// caravan vm.
+
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/units.h"
+#include "cli/command.h"
+#include "cli/table.h"
+#include "cli/views.h"
+#include "client/apply.h"
+#include "client/vms.h"
+#include "scenario/layout.h"
+
+namespace caravan {
+namespace {
+
+using Names = std::vector<std::string>;
+
+struct NewVmFlags {
+  GuestSet set{.count = 1};
+  std::string host;
+  bool paused = false;
+};
+
+struct DeleteFlags {
+  Names names;
+  bool force = false;
+};
+
+Result<Report> report_list(const Result<std::vector<api::Vm>>& vms) {
+  RETURN_IF_ERROR(vms.status());
+  return Report{as_json(*vms), format_list(*vms)};
+}
+
+Result<Report> report_one(const Result<std::vector<api::Vm>>& vms) {
+  RETURN_IF_ERROR(vms.status());
+  return Report{as_json(vms->at(0)), format_details(vms->at(0))};
+}
+
+Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
+  RETURN_IF_ERROR(validate(flags.set.workload));
+  if (pages < kMinGuestPages) {
+    return invalid("a VM needs at least {}, and this one would have {}: use a larger template",
+                   format_frames(kMinGuestPages), format_frames(pages));
+  }
+  flags.set.pages = static_cast<uint32_t>(pages);
+  api::CreateVmsRequest request = request_for(flags.set, {flags.set.workload});
+  request.set_paused(flags.paused);
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+  return report_one(agent.create_vms(request));
+}
+
+Result<Report> create(const Client& client, const NewVmFlags& flags) {
+  ASSIGN_OR_RETURN(const records::Template origin,
+                   client.registry().find_template(flags.set.template_name));
+  return make(client, flags, origin.pages());
+}
+
+Result<Report> clone(const Client& client, NewVmFlags flags) {
+  ASSIGN_OR_RETURN(const records::Vm parent, client.registry().vm(flags.set.clone_of));
+  flags.host = parent.host();
+  flags.set.workload.set = flags.set.workload.name;  // It picks its pages on its own.
+  return make(client, flags, parent.pages());
+}
+
+Result<Report> list(const Client& client, const std::string& host) {
+  return report_list(list_vms(client, host));
+}
+
+Result<Report> show(const Client& client, const std::string& name) {
+  return report_one(show_vms(client, {name}));
+}
+
+Result<Report> pause(const Client& client, const Names& names) {
+  return report_list(pause_vms(client, names));
+}
+
+Result<Report> resume(const Client& client, const Names& names) {
+  return report_list(resume_vms(client, names));
+}
+
+Result<Report> remove(const Client& client, const DeleteFlags& flags) {
+  RETURN_IF_ERROR(delete_vms(client, flags.names, flags.force));
+  return Report{Json{{"deleted", flags.names}},
+                fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"))};
+}
+
+Status write_out(std::string_view bytes) {
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return ok();
+  return os_error("cannot write to standard output");
+}
+
+template <auto kDownload>
+Result<Report> download(const Client& client, const std::string& name) {
+  if (::isatty(STDOUT_FILENO) != 0) {
+    return invalid("this writes raw bytes, and not to a terminal: send them to a file or a pipe");
+  }
+  ASSIGN_OR_RETURN(const AgentClient owner, owner_of(client, name));
+  RETURN_IF_ERROR((owner.*kDownload)(name, write_out));
+  return Report{};
+}
+
+void add_workload_flags(CLI::App& command, NewVmFlags& flags) {
+  WorkloadSpec& workload = flags.set.workload;
+  add_name(command, "name", "VM", workload.name, "The new VM")->required();
+  command.add_flag("--paused", flags.paused, "Do not start it");
+  add_parsed(command, "--seed", "N", workload.seed, parse_seed,
+             "With its name, decides what it does (default: 1)");
+  for (const WorkloadKey& key : workload_keys()) {
+    const auto store = [&key, &workload](const std::string& text) {
+      reject_unless_ok(key.flag(), key.parse(text, workload));
+    };
+    CLI::Option* const option = command.add_option_function<std::string>(
+        key.flag(), store, fmt::format("{} (default: {})", key.help, key.print(workload)));
+    option->group("Workload")->type_name(key.holds<bool>() ? "" : "VALUE");
+    if (key.holds<bool>()) option->expected(0, 1)->default_str("true");
+  }
+}
+
+void add_create_and_clone(Program& program, CLI::App& group) {
+  CLI::App& fresh =
+      add_command(group, "create", "Make a VM from a template",
+                  "caravan vm create web-0 --host h1 --template web --writes-per-s 50");
+  NewVmFlags& made = program.on<NewVmFlags>(fresh, create);
+  add_name(fresh, "--host", "host", made.host, "Where it runs")->required();
+  add_name(fresh, "--template", "template", made.set.template_name, "One that the host holds")
+      ->required();
+  add_workload_flags(fresh, made);
+
+  CLI::App& fork = add_command(group, "clone", "Fork a VM, copy-on-write, on its host",
+                               "caravan vm clone db-0 replica-0");
+  NewVmFlags& cloned = program.on<NewVmFlags>(fork, clone);
+  cloned.set.workload.private_fraction = 0;  // So that it starts as an exact copy.
+  add_name(fork, "parent", "VM", cloned.set.clone_of, "The VM to copy")->required();
+  add_workload_flags(fork, cloned);
+}
+
+}  // namespace
+
+void add_vm_commands(Program& program) {
+  CLI::App& group = add_group(program.root(), "vm", "Make, see and control VMs");
+  add_create_and_clone(program, group);
+
+  CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
+  add_name(listing, "--host", "host", program.on<std::string>(listing, list), "Only this host's");
+
+  const auto add = [&]<typename Flags>(const char* name,
+                                       Result<Report> (*action)(const Client&, const Flags&),
+                                       const char* summary, const char* example) {
+    CLI::App& command =
+        add_command(group, name, summary, fmt::format("caravan vm {} {}", name, example));
+    add_name(command, "vm", "VM", program.on<Flags>(command, action), "")->required();
+  };
+  add("show", show, "Show one VM", "web-0");
+  add("pause", pause, "Stop VMs where they are", "web-0 web-1");
+  add("resume", resume, "Let paused VMs go on", "web-0 web-1");
+  add("dump", download<&AgentClient::dump_vm>, "Write a VM's memory, raw, to standard output",
+      "web-0 | sha256sum");
+  add("pagemap", download<&AgentClient::get_page_map>,
+      "Write each page's frame number, as a little-endian u64", "web-0 | od -An -tu8");
+
+  CLI::App& deletion = add_command(group, "delete", "Delete VMs", "caravan vm delete web-0 web-1");
+  DeleteFlags& flags = program.on<DeleteFlags>(deletion, remove);
+  add_name(deletion, "vm", "VM", flags.names, "")->required();
+  deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
+}
+
+}  // namespace caravan

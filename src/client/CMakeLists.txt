@@ -1,0 +1,3 @@
+caravan_library(client
+  USES caravan::agent_proto caravan::registry caravan::scenario caravan::security
+       nlohmann_json::nlohmann_json)

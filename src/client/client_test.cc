@@ -1,0 +1,143 @@
+// The client against scripted agents, for the moments that are hard to catch on a real cluster.
+
+#include "client/client.h"
+
+#include <grpcpp/server_builder.h>
+
+#include "client/hosts.h"
+#include "client/migrations.h"
+#include "client/vms.h"
+#include "registry/memory_store.h"
+#include "security/testing.h"
+
+namespace caravan {
+namespace {
+
+// Has the VMs in `vms`, and reports `statuses` once to whoever watches.
+class ScriptedAgent : public api::Agent::Service {
+ public:
+  ScriptedAgent(const std::string& name, Registry& registry) {
+    int port = 0;
+    server = grpc::ServerBuilder()
+                 .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                 .RegisterService(this)
+                 .BuildAndStart();
+    records::Host record;
+    record.set_name(name);
+    record.set_api_address(fmt::format("127.0.0.1:{}", port));
+    self = must(registry.register_host(record));
+  }
+
+  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+    host->set_name(self.host);
+    return {};
+  }
+  grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
+    if (before_listing) before_listing();
+    for (const std::string& name : vms) list->add_vms()->set_name(name);
+    return {};
+  }
+  grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
+    vms.clear();
+    return {};
+  }
+  grpc::Status WatchMigration(grpc::ServerContext*, const api::Name*,
+                              grpc::ServerWriter<api::Migration>* watcher) override {
+    for (const api::Migration& status : std::exchange(statuses, {})) watcher->Write(status);
+    return {grpc::UNAVAILABLE, "gone"};
+  }
+
+  Incarnation self;
+  std::vector<std::string> vms;
+  std::vector<api::Migration> statuses;
+  std::function<void()> before_listing;
+  std::unique_ptr<grpc::Server> server;
+};
+
+class ClientTest : public testing::Test {
+ protected:
+  records::Vm add_vm(ScriptedAgent& agent, const std::string& name) {
+    records::Vm vm;
+    vm.set_name(name);
+    vm.set_host(agent.self.host);
+    vm.set_uid(1);
+    must(registry_.add_vms(agent.self, {&vm, 1}));
+    agent.vms.push_back(name);
+    return vm;
+  }
+
+  // Of a new VM, "web", from a to b.
+  api::Migration open_migration() {
+    records::Migration record;
+    *record.add_vms() = add_vm(a_, "web");
+    api::Migration& status = *record.mutable_status();
+    status.set_id("m1");
+    status.set_source("a");
+    status.set_destination("b");
+    status.add_vms("web");
+    must(registry_.open_migration(a_.self, record));
+    return status;
+  }
+
+  Client client_{std::make_shared<MemoryStore>(), std::nullopt};
+  Registry& registry_ = client_.registry();
+  ScriptedAgent a_{"a", registry_};
+  ScriptedAgent b_{"b", registry_};
+};
+
+TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  must(registry_.set_cordoned("b", true));
+  a_.server->Shutdown();
+
+  const auto hosts = must(list_hosts(client_));
+  EXPECT_EQ(hosts.at(0).state(), api::Host::UNREACHABLE);
+  EXPECT_EQ(hosts.at(1).state(), api::Host::CORDONED);
+  const auto vms = must(list_vms(client_));
+  EXPECT_EQ(vms.at(0).state(), api::Vm::LOST);
+  EXPECT_EQ(vms.at(1).state(), api::Vm::RUNNING);
+}
+
+TEST_F(ClientTest, FindsAVmThatMovesWhileItIsLookedUp) {
+  open_migration();
+  a_.before_listing = [&] {
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    std::swap(a_.vms, b_.vms);
+  };
+  const api::Vm vm = must(show_vms(client_, {"web"})).at(0);
+  EXPECT_EQ(vm.state(), api::Vm::RUNNING);
+  EXPECT_EQ(vm.host(), "b");
+}
+
+TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  a_.server->Shutdown();
+  EXPECT_THAT(delete_vms(client_, {"web", "typo"}, false), FailsWith(Code::kNotFound, "typo"));
+  EXPECT_THAT(delete_vms(client_, {"web", "db"}, false), FailsWith(Code::kUnavailable, "--force"));
+  EXPECT_EQ(b_.vms.size(), 1);
+
+  must(delete_vms(client_, {"web", "db"}, true));
+  EXPECT_EQ(b_.vms.size(), 0);
+  EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
+}
+
+TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
+  const api::Migration started = open_migration();
+  api::Migration& committing = a_.statuses.emplace_back(started);
+  committing.set_state(api::Migration::COMMITTING);
+  committing.set_wire_bytes(7);
+
+  const api::Migration last =
+      must(watch_migration(client_, started, [&](const api::Migration& status) {
+        if (!status.reason().empty()) must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+        return true;
+      }));
+  EXPECT_EQ(last.state(), api::Migration::COMMITTED);
+  EXPECT_EQ(last.wire_bytes(), 7);
+  EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,107 @@
+#include "client/migrations.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/units.h"
+#include "client/parallel.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kPatience = 30s;
+
+// Brings `status` up to date with what the registry knows, for when the source cannot be asked.
+api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
+  if (!entry.open) return entry.record.status();
+  if (!entry.outcome) return status;
+  const bool committed = *entry.outcome == Outcome::kCommit;
+  status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
+  status.set_in_doubt(false);
+  status.set_reason(fmt::format("the source, {}, does not answer; the outcome is from the registry",
+                                status.source()));
+  if (committed) *status.mutable_committed_vms() = status.vms();
+  return status;
+}
+
+api::Migration current_status(const Client& client, const MigrationEntry& entry) {
+  api::Migration status = as_recorded(entry.record.status(), entry);
+  if (!entry.open) return status;
+  const Result<AgentClient> source = client.agent(status.source());
+  const auto take_one = [&](const api::Migration& live) {
+    status = live;
+    return false;
+  };
+  const bool live = source.ok() && source->sample_migration(status.id(), take_one).ok();
+  if (!live && !is_final(status)) {
+    status.set_reason(fmt::format("the source, {}, does not answer", status.source()));
+  }
+  return status;
+}
+
+// Whether the registry gives reason to think that someone will still settle the migration.
+bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
+  if (!entry.ok()) return false;
+  const Result<HostEntry> source = client.registry().host(entry->record.status().source());
+  return source.ok() && source->alive;
+}
+
+}  // namespace
+
+bool is_final(const api::Migration& status) {
+  const auto state = status.state();
+  return state == api::Migration::COMMITTED || state == api::Migration::ABORTED ||
+         state == api::Migration::REFUSED || state == api::Migration::FITS;
+}
+
+Result<std::vector<api::Migration>> list_migrations(const Client& client) {
+  ASSIGN_OR_RETURN(const std::vector<MigrationEntry> entries, client.registry().migrations());
+  std::vector<api::Migration> migrations = map_in_parallel(
+      entries, [&](const MigrationEntry& entry) { return current_status(client, entry); });
+  std::ranges::stable_sort(migrations, {}, &api::Migration::started_unix_ms);
+  return migrations;
+}
+
+Result<api::Migration> show_migration(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(const MigrationEntry entry, client.registry().migration(id));
+  return current_status(client, entry);
+}
+
+Result<api::Migration> watch_migration(
+    const Client& client, api::Migration status,
+    const std::function<bool(const api::Migration&)>& on_status) {
+  const std::string id = status.id();
+  bool watching = true;
+  const auto report = [&](const api::Migration& latest) {
+    status = latest;
+    watching = on_status(status) && !is_final(status);
+    return watching;
+  };
+
+  Result<AgentClient> source = client.agent(status.source());
+  Instant last_sign = Clock::now();
+  for (report(status); watching;) {
+    if (source.ok() && source->sample_migration(id, report).ok()) {
+      last_sign = Clock::now();
+      continue;
+    }
+    status.set_reason(fmt::format("the source, {}, does not answer", status.source()));
+    const Result<MigrationEntry> entry = client.registry().migration(id);
+    if (!report(entry.ok() ? as_recorded(status, *entry) : status)) break;
+
+    if (is_attended(client, entry)) last_sign = Clock::now();
+    if (Clock::now() - last_sign > kPatience) {
+      return error(Code::kUnavailable,
+                   "the source, {0}, has been silent for {1}, and the outcome of migration {2} is "
+                   "not known: ask again with `caravan migration show {2}`",
+                   status.source(), format_duration(kPatience), id);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    // A restarted agent may have a new address. Without etcd, the old one is the best guess.
+    if (auto renewed = client.agent(status.source()); renewed.ok()) source = std::move(renewed);
+  }
+  return status;
+}
+
+}  // namespace caravan

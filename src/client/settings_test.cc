@@ -1,0 +1,29 @@
+#include "client/settings.h"
+
+#include "security/testing.h"
+
+namespace caravan {
+namespace {
+
+TEST(Settings, DefaultToTheLocalCluster) {
+  const ScratchFolder folder;
+  EXPECT_THAT(complete_settings({}, folder.path()),
+              FailsWith(Code::kInvalidArgument, "caravan up"));
+  must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  EXPECT_EQ(must(complete_settings({}, folder.path())).certs, "/local/certs");
+
+  const Settings own_certs = must(complete_settings({.certs = "/mine"}, folder.path()));
+  EXPECT_EQ(own_certs.etcd_urls, "https://local");
+  EXPECT_EQ(own_certs.certs, "/mine");
+}
+
+TEST(Settings, NeverFallBackToPlainText) {
+  const ScratchFolder folder;
+  must(save_settings({.etcd_urls = "http://local", .insecure = true}, folder.path()));
+  EXPECT_THAT(complete_settings({"http://other"}, folder.path()),
+              FailsWith(Code::kInvalidArgument, "--insecure"));
+  EXPECT_FALSE(must(complete_settings({.certs = "/mine"}, folder.path())).insecure);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,198 @@
+#include "client/vms.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "client/parallel.h"
+
+namespace caravan {
+namespace {
+
+using Names = AgentClient::Names;
+using Vms = AgentClient::Vms;
+
+// A VM's record, and what the owner that it names has to say.
+struct Sighting {
+  enum class Owner { kKnowsIt, kDeniesIt, kSilent };
+
+  records::Vm record;
+  Owner owner = Owner::kSilent;
+  api::Vm vm;
+};
+
+using NamesByHost = std::map<std::string, Names>;
+
+// Makes `call` on every host's agent at once. Gives the answers by host.
+template <typename Call>
+auto call_each_host(const Client& client, const NamesByHost& names, const Call& call) {
+  using Answer = std::invoke_result_t<Call, const AgentClient&, const Names&>;
+  const auto answers =
+      map_in_parallel(std::vector(names.begin(), names.end()), [&](const auto& group) {
+        const Result<AgentClient> agent = client.agent(group.first);
+        return std::pair(group.first, agent.ok() ? std::invoke(call, *agent, group.second)
+                                                 : Answer(agent.status()));
+      });
+  return std::map<std::string, Answer>(answers.begin(), answers.end());
+}
+
+api::Vm lost(const records::Vm& record, const std::string& note) {
+  api::Vm vm;
+  vm.set_name(record.name());
+  vm.set_host(record.host());
+  vm.set_pages(record.pages());
+  vm.set_state(api::Vm::LOST);
+  vm.set_note(note);
+  return vm;
+}
+
+Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
+  if (!answer.ok()) {
+    return {record, Sighting::Owner::kSilent, lost(record, "its host does not answer")};
+  }
+  const auto found = std::ranges::find(*answer, record.name(), &api::Vm::name);
+  if (found == answer->end()) {
+    return {record, Sighting::Owner::kDeniesIt, lost(record, "its host does not have it")};
+  }
+  Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
+  sighting.vm.set_host(record.host());
+  return sighting;
+}
+
+std::vector<Sighting> ask_owners(const Client& client, const std::vector<records::Vm>& records) {
+  NamesByHost names;
+  for (const records::Vm& record : records) names[record.host()].push_back(record.name());
+  const auto answers = call_each_host(client, names, &AgentClient::list_vms);
+
+  std::vector<Sighting> sightings;
+  sightings.reserve(records.size());
+  for (const records::Vm& record : records) {
+    sightings.push_back(sighting_in(answers.at(record.host()), record));
+  }
+  return sightings;
+}
+
+// A VM that its owner denies may have moved, or been deleted, since its record was read. So each of
+// those is looked up once more, and left out if it is gone.
+Result<std::vector<Sighting>> look_for(const Client& client,
+                                       const std::vector<records::Vm>& records) {
+  std::vector<Sighting> first_look = ask_owners(client, records);
+  std::vector<records::Vm> doubtful;
+  for (const Sighting& sighting : first_look) {
+    if (sighting.owner != Sighting::Owner::kDeniesIt) continue;
+    const Result<records::Vm> record = client.registry().vm(sighting.record.name());
+    if (absl::IsNotFound(record.status())) continue;
+    RETURN_IF_ERROR(record.status());
+    doubtful.push_back(*record);
+  }
+
+  const std::vector<Sighting> second_look = ask_owners(client, doubtful);
+  auto second = second_look.begin();
+  std::vector<Sighting> sightings;
+  for (Sighting& first : first_look) {
+    if (first.owner != Sighting::Owner::kDeniesIt) {
+      sightings.push_back(std::move(first));
+    } else if (second != second_look.end() && second->record.name() == first.record.name()) {
+      sightings.push_back(*second++);
+    }
+  }
+  return sightings;
+}
+
+Result<std::vector<Sighting>> look_for(const Client& client, const Names& names) {
+  std::vector<records::Vm> records;
+  std::set<std::string> seen;
+  for (const std::string& name : names) {
+    if (!seen.insert(name).second) continue;
+    ASSIGN_OR_RETURN(records.emplace_back(), client.registry().vm(name));
+  }
+  ASSIGN_OR_RETURN(std::vector<Sighting> sightings, look_for(client, records));
+  for (const Sighting& sighting : sightings) seen.erase(sighting.record.name());
+  if (!seen.empty()) return error(Code::kNotFound, "VM {} has just been deleted", *seen.begin());
+  return sightings;
+}
+
+Result<Vms> to_vms(const Result<std::vector<Sighting>>& sightings) {
+  if (!sightings.ok()) return sightings.status();
+  Vms vms;
+  for (const Sighting& sighting : *sightings) vms.push_back(sighting.vm);
+  return vms;
+}
+
+Status check_not_migrating(const api::Vm& vm) {
+  if (vm.state() != api::Vm::MIGRATING) return ok();
+  return error(Code::kFailedPrecondition,
+               "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
+               vm.name(), vm.migration());
+}
+
+Result<Vms> change_state(const Client& client, const Names& names,
+                         Result<Vms> (AgentClient::*change)(const Names&) const) {
+  ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
+  NamesByHost by_host;
+  for (const api::Vm& vm : before) {
+    RETURN_IF_ERROR(check_not_migrating(vm));
+    if (vm.state() == api::Vm::LOST) {
+      return error(Code::kFailedPrecondition, "VM {} is lost ({}): see `caravan host show {}`",
+                   vm.name(), vm.note(), vm.host());
+    }
+    by_host[vm.host()].push_back(vm.name());
+  }
+  Vms after;
+  for (const auto& [host, answer] : call_each_host(client, by_host, change)) {
+    RETURN_IF_ERROR(answer.status());
+    after.insert(after.end(), answer->begin(), answer->end());
+  }
+  return after;
+}
+
+}  // namespace
+
+Result<Vms> list_vms(const Client& client, const std::string& host) {
+  Registry& registry = client.registry();
+  if (!host.empty()) RETURN_IF_ERROR(registry.host(host).status());
+  ASSIGN_OR_RETURN(const auto records, host.empty() ? registry.vms() : registry.vms_on(host));
+  return to_vms(look_for(client, records));
+}
+
+Result<Vms> show_vms(const Client& client, const Names& names) {
+  return to_vms(look_for(client, names));
+}
+
+Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
+  ASSIGN_OR_RETURN(const records::Vm record, client.registry().vm(vm));
+  return client.agent(record.host());
+}
+
+Result<Vms> pause_vms(const Client& client, const Names& names) {
+  return change_state(client, names, &AgentClient::pause_vms);
+}
+
+Result<Vms> resume_vms(const Client& client, const Names& names) {
+  return change_state(client, names, &AgentClient::resume_vms);
+}
+
+Status delete_vms(const Client& client, const Names& names, bool force) {
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
+  NamesByHost by_host;
+  std::vector<records::Vm> struck;
+  for (const auto& [record, owner, vm] : sightings) {
+    RETURN_IF_ERROR(check_not_migrating(vm));
+    if (owner == Sighting::Owner::kKnowsIt) {
+      by_host[record.host()].push_back(record.name());
+    } else if (force) {
+      struck.push_back(record);
+    } else {
+      return error(Code::kUnavailable,
+                   "VM {} of host {} is lost ({}): if it is gone for good, remove its record with "
+                   "--force",
+                   vm.name(), vm.host(), vm.note());
+    }
+  }
+  for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
+    RETURN_IF_ERROR(deleted);
+  }
+  return struck.empty() ? ok() : client.registry().remove_vms(struck);
+}
+
+}  // namespace caravan

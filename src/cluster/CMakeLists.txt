@@ -1,0 +1,1 @@
+caravan_library(cluster USES caravan::client)

@@ -1,4 +1,4 @@
-caravan_library(cli USES caravan::agent caravan::cluster absl::strings CLI11::CLI11)
+caravan_library(cli USES caravan::agent caravan::bench absl::strings CLI11::CLI11)
 target_compile_definitions(caravan_cli PRIVATE CARAVAN_VERSION="${PROJECT_VERSION}")
 
 add_executable(caravan main.cc)

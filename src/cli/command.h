@@ -114,6 +114,7 @@ void tell(const std::string& text);
 
 // One file each.
 void add_agent_command(Program& program);
+void add_bench_command(Program& program);
 void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
 void add_host_commands(Program& program);

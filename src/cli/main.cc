@@ -10,5 +10,6 @@ int main(int argc, char** argv) {
   add_vm_commands(program);
   add_scenario_commands(program);
   add_migration_commands(program);
+  add_bench_command(program);
   return program.run(argc, argv);
 }

@@ -1,0 +1,63 @@
+#include "bench/process_stats.h"
+
+#include <absl/strings/numbers.h>
+
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+Status gone(pid_t process) { return error(Code::kNotFound, "process {} has ended", process); }
+
+std::optional<uint64_t> number_after(std::string_view label, const std::string& path) {
+  std::ifstream file(path);
+  uint64_t value = 0;
+  for (std::string word; file >> word;) {
+    if (word == label && file >> value) return value;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint64_t> status_field(pid_t process, std::string_view label) {
+  return number_after(label, fmt::format("/proc/{}/status", process));
+}
+
+}  // namespace
+
+Result<Duration> processor_time(pid_t process) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &time) != 0) {
+    return gone(process);
+  }
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Result<uint64_t> anonymous_bytes(pid_t process) {
+  if (const auto kib = status_field(process, "RssAnon:")) return *kib * kKiB;
+  return gone(process);
+}
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> children;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t process = 0;
+    if (absl::SimpleAtoi(entry.path().filename().string(), &process) &&
+        status_field(process, "PPid:") == static_cast<uint64_t>(parent)) {
+      children.push_back(process);
+    }
+  }
+  return children;
+}
+
+Result<uint64_t> available_memory_bytes() {
+  if (const auto kib = number_after("MemAvailable:", "/proc/meminfo")) return *kib * kKiB;
+  return error(Code::kInternal, "/proc/meminfo does not say how much memory is available");
+}
+
+}  // namespace caravan

@@ -1,0 +1,122 @@
+// caravan bench.
+
+#include <cstdlib>
+
+#include "base/random.h"
+#include "base/units.h"
+#include "bench/benchmark.h"
+#include "bench/keeper.h"
+#include "cli/bench_report.h"
+#include "cli/command.h"
+#include "cli/migration_flags.h"
+#include "cli/progress.h"
+#include "cli/scenario_commands.h"
+#include "client/migrations.h"
+
+namespace caravan {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kFreshSeeds = 1'000'000'000;  // Short to type, and exact in any JSON reader.
+
+struct BenchFlags {
+  ScenarioFlags scenario;
+  BenchOptions options;
+  // These three override the scenario's link.
+  std::optional<double> mbit;
+  std::optional<Duration> round_trip;
+  std::optional<double> loss_percent;
+};
+
+Result<Scenario> scenario_for(const BenchFlags& flags) {
+  ScenarioOptions how = flags.scenario.options;
+  if (!how.seed) how.seed = fresh_seed() % kFreshSeeds;
+  ASSIGN_OR_RETURN(Scenario scenario, load_scenario(flags.scenario.file, how));
+  Scenario::Link& link = scenario.link;
+  link.mbit = flags.mbit.value_or(link.mbit);
+  link.loss_percent = flags.loss_percent.value_or(link.loss_percent);
+  if (flags.round_trip) link.rtt_ms = to_milliseconds(*flags.round_trip);
+  return scenario;
+}
+
+Result<fs::path> make_scratch_in(const fs::path& parent) {
+  std::string path = fs::absolute(parent) / "caravan-bench-XXXXXX";
+  if (::mkdtemp(path.data()) != nullptr) return fs::path(path);
+  return os_error("cannot make a folder in {}", parent.string());
+}
+
+// Makes the folders, and returns in a process whose leavings will be cleared away.
+Status move_in(BenchOptions& options) {
+  std::error_code failure;
+  if (!options.logs.empty()) fs::create_directories(options.logs, failure);
+  if (failure) return invalid("cannot make {}: {}", options.logs.string(), failure.message());
+
+  ASSIGN_OR_RETURN(options.scratch, make_scratch_in(fs::temp_directory_path(failure)));
+  std::vector<fs::path> scratch = {options.scratch};
+  if (!options.store.empty()) {
+    ASSIGN_OR_RETURN(options.store, make_scratch_in(options.store));
+    scratch.push_back(options.store);
+  }
+  return continue_under_keeper(scratch);
+}
+
+Result<Report> bench(const Program& program, const BenchFlags& flags) {
+  BenchOptions options = flags.options;
+  ASSIGN_OR_RETURN(options.scenario, scenario_for(flags));
+  options.content_file = flags.scenario.content_file;
+  options.insecure = program.given_settings().insecure;
+  RETURN_IF_ERROR(check_feasible(options));
+  RETURN_IF_ERROR(move_in(options));
+
+  tell(bench_title(flags.scenario, options.scenario) + "\n");
+  Progress progress = Progress::for_standard_error();
+  const BenchObserver observer{.on_stage = [](const std::string& stage) { tell(stage + "\n"); },
+                               .on_status =
+                                   [&](const api::Migration& status) {
+                                     tell(progress.update(status, Clock::now()));
+                                     if (is_final(status)) tell(progress.finish());
+                                   }};
+  ASSIGN_OR_RETURN(const BenchResult result, run_benchmark(options, observer));
+  return Report{bench_json(flags.scenario, options, result),
+                bench_text(flags.scenario, options, result),
+                result.problems.empty() ? Exit::kDone : Exit::kFailed};
+}
+
+void add_network_flags(CLI::App& command, BenchFlags& flags) {
+  command.add_option("--mbit", flags.mbit, "The link's rate each way; 0 is unshaped")
+      ->check(CLI::Range(0.0, 1e6).description(""))
+      ->type_name("N");
+  add_parsed(command, "--rtt", "TIME", flags.round_trip, parse_duration,
+             "The link's added round trip, such as 30ms");
+  command.add_option("--loss", flags.loss_percent, "The link's packet loss each way")
+      ->check(CLI::Range(0.0, 100.0).description(""))
+      ->type_name("PERCENT");
+  add_parsed(command, "--etcd-rtt", "TIME", flags.options.etcd_round_trip, parse_duration,
+             "The round trip from each host to etcd");
+}
+
+}  // namespace
+
+void add_bench_command(Program& program) {
+  CLI::App& command = add_command(
+      program.root(), "bench", "Measure and verify a scenario's drain, on a cluster of its own",
+      "caravan bench scenarios/lumenfield.toml --scale 1/16\n"
+      "caravan bench scenarios/lumenfield.toml --scale 1/16 --mbit 400 --rtt 30ms --loss 0.1");
+  BenchFlags& flags = program.on<BenchFlags>(
+      command, [&](const BenchFlags& given) { return bench(program, given); });
+  add_scenario_flags(command, flags.scenario);
+  command.get_option("--seed")->description("Default: a fresh one");
+  add_migration_flags(command, flags.options.migration);
+  add_network_flags(command, flags);
+  command.add_option("--timeline", flags.options.timeline, "Write a CSV row for each status")
+      ->type_name("FILE");
+  command
+      .add_option("--store-dir", flags.options.store, "Keep the source's frames in a file there")
+      ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
+      ->type_name("DIR");
+  command.add_option("--keep-logs", flags.options.logs, "Leave the agents' and etcd's logs there")
+      ->type_name("DIR");
+}
+
+}  // namespace caravan

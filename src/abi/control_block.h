@@ -60,7 +60,7 @@ struct ControlBlock {
   std::atomic<bool> booted = false;    // The process is up and has accepted `boot`.
   std::atomic<bool> prepared = false;  // Its private pages are written. It rings for both.
   std::atomic<uint64_t> steps = 0;     // `cpu.steps`, for reading without the gate.
-  // How many times it has marked a clean page dirty.
+  // How many times a clean page was marked dirty. The agent adds the pages that it marks itself.
   std::atomic<uint64_t> pages_dirtied = 0;
   // The checkpoint that its newest held reply waits for. It rings when this grows.
   std::atomic<uint64_t> checkpoint_wanted = 0;

@@ -28,6 +28,15 @@ void fill_with_noise(std::span<std::byte> bytes, uint64_t seed) {
   }
 }
 
+void generate_template_page(uint64_t seed, double zero_fraction, uint32_t page,
+                            std::span<std::byte> out) {
+  if (to_fraction(mix(~seed, page)) < zero_fraction) {
+    std::memset(out.data(), 0, out.size());
+  } else {
+    fill_with_noise(out, mix(seed, page));
+  }
+}
+
 uint64_t fresh_seed() {
   uint64_t seed = 0;
   CHECK(::getrandom(&seed, sizeof seed, 0) == sizeof seed);

@@ -35,6 +35,10 @@ inline uint64_t hash_text(std::string_view text, uint64_t seed = 0) {
 // Fills `bytes` with incompressible noise that depends only on `seed`.
 void fill_with_noise(std::span<std::byte> bytes, uint64_t seed);
 
+// Page `page` of the generated template that `seed` names: noise, or else zeros.
+void generate_template_page(uint64_t seed, double zero_fraction, uint32_t page,
+                            std::span<std::byte> out);
+
 // From the operating system: different every time.
 uint64_t fresh_seed();
 

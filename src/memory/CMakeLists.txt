@@ -1,0 +1,1 @@
+caravan_library(memory USES caravan::abi)

@@ -1,0 +1,61 @@
+#include "memory/free_list.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace caravan {
+
+FreeList::FreeList(const Arena& arena)
+    : arena_(arena), warm_(arena.capacity() + 1), cold_(arena.capacity() + 1) {
+  for (uint32_t frame = 1; frame <= arena.capacity(); ++frame) cold_.insert(frame);
+}
+
+FreeList::Frame FreeList::take() {
+  const bool zeroed = warm_.empty();
+  const std::optional<uint32_t> frame = zeroed ? cold_.take(0) : warm_.take(cursor_);
+  CHECK(frame.has_value());
+  cursor_ = *frame;
+  least_warm_ = std::min(least_warm_, warm_.count());
+  return {FrameId{*frame}, zeroed};
+}
+
+void FreeList::remove(FrameId frame) { CHECK(warm_.erase(raw(frame)) || cold_.erase(raw(frame))); }
+
+void FreeList::assume_all_warm() {
+  CHECK(warm_.empty());
+  std::swap(warm_, cold_);
+}
+
+void FreeList::age() {
+  surplus_ = std::min(least_warm_, warm_.count());
+  least_warm_ = warm_.count();
+}
+
+bool FreeList::trim_some() {
+  // A system call costs about as much as giving back this many frames.
+  constexpr uint32_t kCallCost = 16;
+  constexpr uint32_t kSliceFrames = 512;
+
+  for (uint32_t spent = 0; surplus_ > 0 && spent < kSliceFrames;) {
+    const std::optional<uint32_t> first = warm_.take(trim_cursor_);
+    if (!first) break;
+    uint32_t end = *first + 1;
+    while (end - *first < kSliceFrames && end < warm_.size() && warm_.erase(end)) ++end;
+
+    const uint32_t run = end - *first;
+    CHECK(::fallocate(arena_.frames_file().fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                      static_cast<off_t>(*first * kPageBytes),
+                      static_cast<off_t>(run * kPageBytes)) == 0);
+    for (uint32_t frame = *first; frame < end; ++frame) cold_.insert(frame);
+    trim_cursor_ = end;
+    surplus_ -= std::min(surplus_, run);
+    spent += run + kCallCost;
+  }
+  least_warm_ = std::min(least_warm_, warm_.count());
+  return surplus_ > 0 && !warm_.empty();
+}
+
+}  // namespace caravan

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "abi/arena.h"
+#include "base/bitmap.h"
+#include "base/ids.h"
+
+namespace caravan {
+
+// The frames of an arena that are not in use, and the return of their memory to the system.
+//
+// A free frame is *warm* while it still has memory behind it, and *cold* once that has been given
+// back. Warm frames go out first: they are cheaper to write, and it means that the arena grows
+// only when every frame that it has is in use.
+class FreeList {
+ public:
+  struct Frame {
+    FrameId id;
+    bool zeroed;  // A warm frame still holds what its last user left there.
+  };
+
+  // Every frame starts cold.
+  explicit FreeList(const Arena& arena);
+
+  Frame take();
+  void put(FrameId frame) { warm_.insert(raw(frame)); }
+  void remove(FrameId frame);
+  // Of an arena that has been used before, nothing is known to be zero.
+  void assume_all_warm();
+
+  // Marks the warm frames that nobody has needed since the last call as surplus.
+  void age();
+  // Gives a slice of the surplus back to the system. Returns whether there is more.
+  bool trim_some();
+
+ private:
+  const Arena& arena_;
+  Bitmap warm_;
+  Bitmap cold_;
+  // Both searches go on from where they stopped, so that neighbours in time are neighbours in
+  // memory, and a guest's frames can be given back in long runs.
+  uint32_t cursor_ = 0;
+  uint32_t trim_cursor_ = 0;
+  uint32_t least_warm_ = 0;
+  uint32_t surplus_ = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(vm USES caravan::memory)

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/environment.h"
+#include "memory/frame_store.h"
+#include "vm/guest_process.h"
+#include "vm/vm.h"
+
+namespace caravan {
+
+// An inbound migration, as seen by the residents whose memory it competes for.
+class Tenant {
+ public:
+  virtual ~Tenant() = default;
+
+  // Gives back frames that it can do without. False if it has none.
+  virtual bool spare_frames() = 0;
+  // Gives up altogether, unless it is too late for that.
+  virtual bool give_way() = 0;
+};
+
+// The VMs of one host and the frames under them. It does no I/O of its own.
+class Hypervisor {
+ public:
+  struct Birth {
+    std::string name;
+    VmId id;
+    Epoch epoch;
+    uint32_t pages;
+    std::string boot;
+    Standing standing;
+  };
+
+  struct Recount {
+    uint64_t mapped = 0;
+    uint64_t leaked = 0;
+    uint64_t wrong = 0;
+  };
+
+  Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Launcher& launcher)
+      : environment_(environment), store_(std::move(store)), launcher_(launcher) {}
+
+  Environment& environment() { return environment_; }
+  FrameStore& store() { return *store_; }
+
+  // Every copy that is here and not gone, whatever its standing.
+  const std::map<std::string, std::shared_ptr<Vm>, std::less<>>& vms() const { return vms_; }
+  std::shared_ptr<Vm> find(std::string_view name) const;
+  std::vector<std::shared_ptr<Vm>> select(const std::function<bool(const Vm&)>& wanted) const;
+
+  // A VM with no process yet, and every page on the zero frame.
+  Result<std::shared_ptr<Vm>> create(const Birth& birth);
+  // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
+  Status launch(const std::shared_ptr<Vm>& vm);
+  // Takes over a guest that an earlier agent left in this store's arena. Null if it is gone.
+  std::shared_ptr<Vm> adopt(GuestRegion region);
+
+  // Ends a copy. Its frames are freed by `tidy_some`, once its process can no longer touch them.
+  void destroy(Vm& vm);
+  // The same for a VM that has moved, except that its process lingers to redirect clients.
+  void retire(Vm& vm);
+  // Whether frames are still to be freed.
+  bool dismantling() const { return !gone_.empty(); }
+
+  // Events.
+
+  void guest_rang(Vm& vm);
+  void guest_exited(Vm& vm);
+  static constexpr Duration kTickInterval = 100ms;
+  // Also ends the VMs whose processes have died, unless they are busy.
+  void tick();
+  // Does a slice of housekeeping, and returns whether more can be done right now.
+  bool tidy_some();
+
+  // Inbound migrations. The newest gives way first.
+  void add_tenant(Tenant& tenant) { tenants_.push_front(&tenant); }
+  void remove_tenant(Tenant& tenant) { tenants_.remove(&tenant); }
+  bool has_tenants() const { return !tenants_.empty(); }
+
+  // Counts every reference afresh from page tables and templates, and compares.
+  Recount recount() const;
+
+ private:
+  std::shared_ptr<Vm> add(GuestRegion region);
+  void serve_faults(Vm& vm);
+  void serve_starved();
+  bool make_room();
+
+  Environment& environment_;
+  std::unique_ptr<FrameStore> store_;
+  Launcher& launcher_;
+  std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
+  std::vector<std::shared_ptr<Vm>> gone_;
+  std::list<Tenant*> tenants_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(transfer USES caravan::vm caravan::wire_proto)

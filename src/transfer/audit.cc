@@ -1,0 +1,94 @@
+#include "transfer/audit.h"
+
+#include "base/random.h"
+
+namespace caravan {
+
+Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed)
+    : host_(host),
+      group_(group),
+      seed_(seed),
+      guests_(group.size()),
+      shared_(store_.capacity() + 1UL) {}
+
+void Audit::begin(GuestIndex guest) {
+  const uint32_t pages = group_[guest]->memory().pages();
+  guests_[guest] = {.captured = Bitmap(pages),
+                    .blocks = std::vector<uint64_t>((pages - 1) / kBlockPages + 1)};
+  to_sweep_.push_back(guest);
+}
+
+bool Audit::complete(GuestIndex guest) const {
+  return guests_[guest].captured.count() == group_[guest]->memory().pages();
+}
+
+void Audit::capture(GuestIndex guest, PageNumber page) {
+  if (guests_[guest].captured.contains(raw(page))) return;
+  record(guest, page, hash(group_[guest]->memory().at(page).frame));
+}
+
+std::optional<GuestIndex> Audit::next_guest() {
+  for (const GuestIndex guest : to_sweep_) {
+    const Mapping next = group_[guest]->memory().at(PageNumber{guests_[guest].next_page});
+    if (!store_.arena().absent(next.frame)) return guest;
+  }
+  return std::nullopt;
+}
+
+std::optional<Audit::Sweep> Audit::sweep_some() {
+  constexpr size_t kFramesPerSweep = 256;
+  const std::optional<GuestIndex> guest = next_guest();
+  if (!guest) return std::nullopt;
+  const AddressSpace& memory = group_[*guest]->memory();
+  Guest& state = guests_[*guest];
+
+  Sweep sweep{*guest, state.next_page, state.next_page};
+  const uint32_t limit = std::min(memory.pages(), sweep.first_page + kSliceEntries / 2);
+  Pins frames(store_);
+  std::vector<PageNumber> pages;
+  for (; sweep.end_page < limit && pages.size() < kFramesPerSweep; ++sweep.end_page) {
+    const PageNumber page{sweep.end_page};
+    const FrameId frame = memory.at(page).frame;
+    if (store_.arena().absent(frame)) break;
+    if (state.captured.contains(raw(page))) continue;
+    if (const std::optional<uint64_t> known = recall(frame)) {
+      record(*guest, page, *known);
+    } else {
+      frames.add(frame);
+      pages.push_back(page);
+    }
+  }
+  state.next_page = sweep.end_page;
+  if (state.next_page == memory.pages()) to_sweep_.remove(*guest);
+
+  std::vector<uint64_t> hashes(pages.size());
+  host_.environment().unlocked([&] {
+    for (size_t i = 0; i < pages.size(); ++i) hashes[i] = hash(frames[i]);
+  });
+
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (store_.references(frames[i]) != 1) {
+      shared_[frames[i]] = {hashes[i], store_.identity(frames[i]).generation + 1UL};
+    }
+    record(*guest, pages[i], hashes[i]);
+  }
+  return sweep;
+}
+
+uint64_t Audit::hash(FrameId frame) const { return hash_bytes(store_.arena().read(frame), seed_); }
+
+std::optional<uint64_t> Audit::recall(FrameId frame) const {
+  if (store_.references(frame) == 1) return std::nullopt;
+  const Remembered& remembered = shared_[frame];
+  if (remembered.generation_plus_one != store_.identity(frame).generation + 1UL)
+    return std::nullopt;
+  return remembered.hash;
+}
+
+void Audit::record(GuestIndex guest, PageNumber page, uint64_t hash) {
+  Guest& state = guests_[guest];
+  if (state.captured.insert(raw(page)))
+    state.blocks[raw(page) / kBlockPages] += mix(hash, raw(page));
+}
+
+}  // namespace caravan

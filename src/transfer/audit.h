@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bitmap.h"
+#include "base/sparse_array.h"
+#include "transfer/group.h"
+#include "vm/hypervisor.h"
+
+namespace caravan {
+
+// Hashes every page of each guest as it was at its handover. Both ends run one, and the commit
+// needs them to agree.
+//
+// It trusts neither the dirty log nor the transfer's books: it reads the frames that the page
+// tables point at. It runs in the background, while the guest is already running on loan, so
+// anything that is about to change a page (a lent guest's first write, or a checkpoint) must
+// `capture` that page first.
+//
+// The pages' hashes are keyed by page number and summed over blocks. A sum does not care in which
+// order pages are captured, and what crosses the wire is small.
+class Audit {
+ public:
+  static constexpr uint32_t kBlockPages = 256;
+
+  Audit(Hypervisor& host, const Group& group, uint64_t seed);
+
+  // The guest's memory is as it should be compared, apart from pages that are absent.
+  void begin(GuestIndex guest);
+  // The page must be present. Capturing it again does nothing.
+  void capture(GuestIndex guest, PageNumber page);
+
+  struct Sweep {
+    GuestIndex guest;
+    uint32_t first_page;
+    uint32_t end_page;
+  };
+  // Captures a run of pages, hashing with the lock released, so several threads may sweep at once.
+  // Empty if every page that is left is absent or being swept.
+  std::optional<Sweep> sweep_some();
+
+  bool complete(GuestIndex guest) const;
+  std::span<const uint64_t> digests(GuestIndex guest) const { return guests_[guest].blocks; }
+
+ private:
+  struct Guest {
+    Bitmap captured;
+    std::vector<uint64_t> blocks;
+    uint32_t next_page = 0;
+  };
+
+  // A shared frame is hashed once, for all of its pages.
+  struct Remembered {
+    uint64_t hash;
+    uint64_t generation_plus_one;
+  };
+
+  std::optional<GuestIndex> next_guest();
+  uint64_t hash(FrameId frame) const;
+  std::optional<uint64_t> recall(FrameId frame) const;
+  void record(GuestIndex guest, PageNumber page, uint64_t hash);
+
+  Hypervisor& host_;
+  FrameStore& store_ = host_.store();
+  const Group& group_;
+  uint64_t seed_;
+  PerGuest<Guest> guests_;
+  std::list<GuestIndex> to_sweep_;
+  SparseArray<FrameId, Remembered> shared_;
+};
+
+}  // namespace caravan

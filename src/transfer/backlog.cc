@@ -1,0 +1,32 @@
+#include "transfer/backlog.h"
+
+#include <bit>
+
+namespace caravan {
+
+Backlog::Backlog(uint32_t pages) : writes_(pages) { by_heat_.fill(Bitmap(pages)); }
+
+int Backlog::heat_of(PageNumber page) const { return std::bit_width(writes_[page]); }
+
+bool Backlog::add_written(PageNumber page) {
+  const bool fresh = !erase(page);
+  if (heat_of(page) < kHeats - 1) ++writes_[page];
+  add_unwritten(page);
+  return fresh;
+}
+
+bool Backlog::erase(PageNumber page) {
+  if (!by_heat_[heat_of(page)].erase(raw(page))) return false;
+  --size_;
+  return true;
+}
+
+std::optional<PageNumber> Backlog::take(int heat) {
+  const std::optional<uint32_t> page = by_heat_[heat].take(cursors_[heat]);
+  if (!page) return std::nullopt;
+  cursors_[heat] = *page + 1;
+  --size_;
+  return PageNumber{*page};
+}
+
+}  // namespace caravan

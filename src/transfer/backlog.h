@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/bitmap.h"
+#include "base/ids.h"
+#include "base/sparse_array.h"
+
+namespace caravan {
+
+// The private pages of one guest that the destination lacks, sorted by heat.
+//
+// A page's heat grows by one each time that the number of harvests that found it dirty doubles.
+// Heat 0 has not been seen written at all.
+class Backlog {
+ public:
+  static constexpr int kHeats = 7;
+
+  explicit Backlog(uint32_t pages);
+
+  uint32_t size() const { return size_; }
+  uint32_t count(int heat) const { return by_heat_[heat].count(); }
+
+  void add_unwritten(PageNumber page) {
+    size_ += by_heat_[heat_of(page)].insert(raw(page)) ? 1 : 0;
+  }
+  // Returns whether it was not in the backlog before.
+  bool add_written(PageNumber page);
+  bool erase(PageNumber page);
+  // Takes a page of this heat. Successive calls go round the guest in order.
+  std::optional<PageNumber> take(int heat);
+  // Makes `take` go on from here.
+  void seek(PageNumber page) { cursors_.fill(raw(page)); }
+
+ private:
+  int heat_of(PageNumber page) const;
+
+  std::array<Bitmap, kHeats> by_heat_;
+  std::array<uint32_t, kHeats> cursors_{};
+  SparseArray<PageNumber, uint8_t> writes_;
+  uint32_t size_ = 0;
+};
+
+}  // namespace caravan

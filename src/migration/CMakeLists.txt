@@ -1,0 +1,1 @@
+caravan_library(migration USES caravan::transfer caravan::model_proto)

@@ -1,0 +1,162 @@
+#include "migration/borrower.h"
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+// Pages that a guest can dirty past its limit: its client pages, and a step that is under way.
+constexpr uint32_t kOvershootPages = 32;
+constexpr double kLeastCredit = 16;
+
+}  // namespace
+
+void Borrower::assume_rate(double pages_per_s) {
+  if (credit_pages_ > 0) return;
+  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(round_trip_ + max_stall_ / 3));
+}
+
+void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
+  if (checkpoint_pages <= kOvershootPages) return;
+  checkpoint_pages_ = checkpoint_pages;
+  ControlBlock& control = group_[guest]->control();
+  control.checkpoints_acknowledged = 0;
+  control.lease_end = lease_end_;
+  guests_[guest].checkpointed_at = host_.environment().now();
+  lent_.push_back(guest);
+  share_credit();
+}
+
+void Borrower::renew(Instant lease_end, Duration round_trip) {
+  const bool lapsed = lease_end_ <= host_.environment().now();
+  lease_end_ = lease_end;
+  round_trip_ = round_trip;
+  for (const GuestIndex guest : lent_) {
+    group_[guest]->control().lease_end = lease_end;
+    if (lapsed) group_[guest]->ring();
+  }
+}
+
+bool Borrower::due(GuestIndex guest) const {
+  const ControlBlock& control = group_[guest]->control();
+  if (control.checkpoint_wanted > control.checkpoints_taken) return true;
+  const Guest& state = guests_[guest];
+  const uint64_t dirtied = control.pages_dirtied;
+  if (dirtied == state.dirtied_at_checkpoint) return false;
+  // Waiting lets writes to one page merge, but the next reply would have to wait for them all.
+  return dirtied >= control.dirty_limit ||
+         host_.environment().now() - state.checkpointed_at >= max_stall_ / 5;
+}
+
+Result<bool> Borrower::pack(Parcel& parcel) {
+  constexpr size_t kEnoughPages = 64;
+  wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
+  Pins frames(host_.store());
+  std::vector<std::unique_ptr<Vm::Stop>> stops;
+  for (size_t turns = lent_.size(); turns > 0 && frames.size() < kEnoughPages; --turns) {
+    const GuestIndex guest = lent_[next_turn_++ % lent_.size()];
+    std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
+    if (!stop && due(guest)) stop = std::make_unique<Vm::Stop>(*group_[guest]);
+    // One that is in the middle of a batch rings when it has stopped.
+    if (!stop || !group_[guest]->stopped()) continue;
+    stops.push_back(std::move(stop));
+    RETURN_IF_ERROR(take(guest, *checkpoints.add_checkpoints(), frames));
+  }
+  if (stops.empty()) return false;
+
+  host_.environment().unlocked([&] {
+    parcel.payload.resize(frames.size() * kPageBytes);
+    copy_out(host_.store().arena(), frames.frames(), parcel.payload.bytes());
+  });
+  return true;
+}
+
+Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames) {
+  const Vm& vm = *group_[guest];
+  ControlBlock& control = vm.control();
+  wire::Pages& written = *checkpoint.mutable_written();
+  written.set_guest(raw(guest));
+  vm.region().dirty_log().harvest([&](PageNumber page) {
+    written.add_pages(raw(page));
+    frames.add(vm.memory().at(page).frame);
+  });
+  if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
+    return error(Code::kInternal, "guest {} wrote past its limit", vm.name());
+  }
+  const bool holds_reply = control.checkpoint_wanted > control.checkpoints_taken;
+  checkpoint.set_number(++control.checkpoints_taken);
+  *checkpoint.mutable_cpu() = to_wire(control.cpu);
+
+  Guest& state = guests_[guest];
+  state.dirtied_at_checkpoint = control.pages_dirtied;
+  state.checkpointed_at = host_.environment().now();
+  state.sent.push_back(
+      {checkpoint.number(), state.dirtied_at_checkpoint, state.checkpointed_at, holds_reply});
+  return ok();
+}
+
+Status Borrower::acknowledge(const wire::Applied& applied) {
+  if (lent_.empty()) return ok();
+  const Instant now = host_.environment().now();
+  for (const wire::Applied::Checkpoint& receipt : applied.checkpoints()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(receipt.guest()));
+    Guest& state = guests_[guest];
+    if (state.sent.empty() || state.sent.front().number != receipt.number()) {
+      return protocol_error("checkpoint {} was acknowledged out of turn", receipt.number());
+    }
+    const Unacknowledged checkpoint = state.sent.front();
+    state.sent.pop_front();
+    state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
+    group_[guest]->control().checkpoints_acknowledged = checkpoint.number;
+    if (checkpoint.holds_reply) {
+      group_[guest]->ring();
+      state.longest_hold = std::max(state.longest_hold, now - checkpoint.taken_at);
+    }
+    adapt(now - checkpoint.taken_at);
+  }
+  share_credit();
+  return ok();
+}
+
+// The way back may be slower than the way here, or busy, so the credit follows the delay.
+void Borrower::adapt(Duration latency) {
+  const Instant now = host_.environment().now();
+  if (now - adapted_at_ < latency + 1ms) return;
+  adapted_at_ = now;
+  if (latency > round_trip_ + max_stall_ / 3) {
+    credit_pages_ = std::max(kLeastCredit, credit_pages_ * 0.9);
+  } else if (credit_short_) {
+    credit_pages_ *= 1.05;
+  }
+}
+
+void Borrower::share_credit() {
+  double left = credit_pages_;
+  credit_short_ = false;
+  for (const GuestIndex guest : lent_) {
+    const ControlBlock& control = group_[guest]->control();
+    left -= static_cast<double>(control.pages_dirtied - guests_[guest].dirtied_at_acknowledgement);
+    credit_short_ |= control.pages_dirtied >= control.dirty_limit;
+  }
+  const double fair = credit_pages_ / static_cast<double>(2 * lent_.size());
+  const auto allowed = static_cast<uint64_t>(
+      std::clamp<double>(std::max(left / 2, fair), 1, checkpoint_pages_ - kOvershootPages));
+  for (const GuestIndex guest : lent_) {
+    group_[guest]->set_dirty_limit(guests_[guest].dirtied_at_acknowledgement + allowed);
+  }
+}
+
+void Borrower::end() {
+  const Instant now = host_.environment().now();
+  for (const GuestIndex guest : std::exchange(lent_, {})) {
+    Guest& state = guests_[guest];
+    state.stop.reset();
+    const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
+    if (held != state.sent.end())
+      state.longest_hold = std::max(state.longest_hold, now - held->taken_at);
+  }
+}
+
+Duration Borrower::longest_hold(GuestIndex guest) const { return guests_[guest].longest_hold; }
+
+}  // namespace caravan

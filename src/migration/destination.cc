@@ -1,0 +1,241 @@
+#include "migration/destination.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "migration/admission.h"
+
+namespace caravan {
+
+Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
+    : Party(host, std::move(wake)), ticket_(std::move(ticket)) {
+  host_.add_tenant(*this);
+}
+
+Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopted)
+    : Destination(host, std::move(ticket), std::move(wake)) {
+  group_ = std::move(adopted);
+  stages_.resize(group_.size(), Stage::kAudited);
+  for (const auto& vm : group_) {
+    vm->supervisor = this;
+    vm->busy = fmt::format("in migration {}", ticket_.id);
+  }
+  phase_ = Phase::kInDoubt;
+  link_up_ = false;
+  proposal_ = Outcome::kAbort;
+  reason_ = fmt::format("the agent on {} restarted", ticket_.destination);
+}
+
+Destination::~Destination() {
+  host_.remove_tenant(*this);
+  for (const auto& vm : group_) {
+    if (vm->supervisor == this) vm->supervisor = nullptr;
+  }
+}
+
+Status Destination::handle(Lane lane, const Parcel& parcel) {
+  using Kind = wire::Message::KindCase;
+  const wire::Message& message = parcel.message;
+  const Kind kind = message.kind_case();
+  if (phase_ > Phase::kConfirming || kind == Kind::kPadding) return ok();
+  if (lane == Lane::kBulk && kind != Kind::kFrames && kind != Kind::kMap) {
+    return protocol_error("message {} is on the wrong lane", static_cast<int>(kind));
+  }
+
+  if (kind == Kind::kPulse) {
+    if (borrower_) borrower_->renew(heartbeat_.echoed() + kLease, heartbeat_.round_trip());
+    return ok();
+  }
+  if (kind == Kind::kAbort) {
+    abort(message.abort().reason());
+    return ok();
+  }
+  if (kind == Kind::kOffer && phase_ == Phase::kWaiting && !receiver_)
+    return on_offer(message.offer());
+  if (kind == Kind::kMap && phase_ == Phase::kBuilding) {
+    RETURN_IF_ERROR(explain(receiver_->install(message.map())));
+    announce_if_ready();
+    return ok();
+  }
+  if (receiving()) {
+    if (kind == Kind::kFrames) return on_frames(parcel);
+    if (kind == Kind::kStale) return explain(receiver_->forget(message.stale()));
+    if (kind == Kind::kHandover) return on_handover(message.handover());
+    if (kind == Kind::kApplied) return borrower_->acknowledge(message.applied());
+    if (kind == Kind::kLeave) return on_leave();
+  }
+  return protocol_error("message {} came out of turn", static_cast<int>(kind));
+}
+
+bool Destination::produce_more(Lane lane, Parcel& parcel) {
+  if (!receiving()) return false;
+  if (lane == Lane::kControl) {
+    if (!fetcher_.has_requests()) return false;
+    *parcel.message.mutable_fetch() = fetcher_.take_requests();
+    return true;
+  }
+  const Result<bool> packed = borrower_->pack(parcel);
+  if (!packed.ok()) give_up(message_of(packed.status()));
+  return packed.value_or(false);
+}
+
+bool Destination::work() {
+  // While frames are still being freed, the figures would be those of a moment ago.
+  constexpr Duration kPatience = 2s;
+  if (phase_ == Phase::kWaiting && receiver_ &&
+      (!host_.dismantling() || now() - offered_at_ > kPatience)) {
+    consider_offer();
+    return true;
+  }
+  if (phase_ == Phase::kBuilding) return launch_next();
+  if (phase_ < Phase::kReceiving || !receiver_) return false;
+
+  if (std::exchange(templates_to_index_, false)) {
+    tidying_ = true;
+    receiver_->index_templates();
+    tidying_ = false;
+    wake_(Duty::kAttend);
+  }
+  if (receiver_->unlink_some()) return true;
+  return receiving() ? audit_some() : host_.dismantling() && host_.tidy_some();
+}
+
+void Destination::on_tick() {
+  if (link_up_) tally(*send_pulse().mutable_tally());
+  receive_rate_.sample(bytes_received_, now());
+  if (phase_ == Phase::kBuilding || phase_ == Phase::kReceiving) {
+    for (const auto& vm : group_) vm->control().exit_at = now() + kOrphanLimit;
+  }
+  if (phase_ == Phase::kReceiving)
+    reservation_.grow_to(headroom(receiver_->offer().splits_per_s()));
+  if (phase_ == Phase::kStopping) confirm_if_stopped();
+  if (receiving()) wake_(Duty::kSendBulk);
+  wake_(Duty::kWork);
+}
+
+void Destination::tally(wire::Tally& tally) const {
+  fetcher_.tally(tally);
+  if (receiver_) tally.set_shared_frames_resent(receiver_->shares_resent());
+}
+
+void Destination::guest_rang(Vm& vm) {
+  if (phase_ == Phase::kBuilding) announce_if_ready();
+  if (!receiving() || !link_up_) return;
+  const GuestIndex guest = index_of(vm);
+  if (stages_[guest] == Stage::kArriving) return;
+  serve_faults(guest);
+  if (receiving() && (borrower_->due(guest) || vm.control().gate.closing())) wake_(Duty::kSendBulk);
+}
+
+void Destination::guest_exited(Vm& vm) {
+  give_up(fmt::format("the process of guest {} died on {}", vm.name(), ticket_.destination));
+}
+
+bool Destination::spare_frames() {
+  // Until the tables are built, the reservation is what the group is known to need.
+  if (!receiving() || reservation_.frames() == 0) return false;
+  reservation_.shrink_to(reservation_.frames() / 2);
+  return true;
+}
+
+bool Destination::give_way() {
+  if (phase_ != Phase::kBuilding && phase_ != Phase::kReceiving) return false;
+  abort(fmt::format("{} is full, and the drain gave way to the growth of its own guests",
+                    ticket_.destination));
+  return true;
+}
+
+Status Destination::on_leave() {
+  if (phase_ != Phase::kReceiving ||
+      std::ranges::count(stages_, Stage::kAudited) != std::ssize(stages_)) {
+    return protocol_error("leave to commit came before the audit");
+  }
+  for (const auto& vm : group_) {
+    vm->control().exit_at = kNever;
+    vm->notes().standing = Standing::kInDoubt;
+  }
+  phase_ = Phase::kInDoubt;
+  wake_(Duty::kAttend);
+  return ok();
+}
+
+std::optional<Outcome> Destination::proposal() const {
+  return phase_ == Phase::kInDoubt ? std::optional(proposal_) : std::nullopt;
+}
+
+void Destination::give_up(const std::string& reason) {
+  if (phase_ < Phase::kInDoubt) abort(reason);
+  if (phase_ == Phase::kInDoubt && proposal_ == Outcome::kCommit) {
+    // An earlier attempt to commit may still win.
+    proposal_ = Outcome::kAbort;
+    reason_ = reason;
+  }
+}
+
+void Destination::decided(Outcome outcome) {
+  if (phase_ != Phase::kInDoubt) return;
+  if (outcome == Outcome::kAbort)
+    return abort(reason_.empty() ? "the source aborted first" : reason_);
+  phase_ = Phase::kConfirming;
+}
+
+void Destination::abort(const std::string& reason) {
+  if (phase_ >= Phase::kConfirming) return;
+  phase_ = Phase::kStopping;
+  reason_ = reason;
+  for (const auto& vm : group_) host_.destroy(*vm);
+  if (borrower_) borrower_->end();
+  reservation_.shrink_to(0);
+  confirm_if_stopped();
+  wake_(Duty::kWork);
+}
+
+void Destination::confirm_if_stopped() {
+  if (!std::ranges::all_of(group_, &Vm::inert)) return;
+  phase_ = Phase::kAborted;
+  send().mutable_abort()->set_reason(reason_);
+  wake_(Duty::kAttend);
+}
+
+std::vector<std::string> Destination::survivors() const {
+  std::vector<std::string> names;
+  for (const auto& vm : group_) {
+    if (vm->alive()) names.push_back(vm->name());
+  }
+  return names;
+}
+
+void Destination::confirmed(std::span<const std::string> running) {
+  CHECK(confirming());
+  phase_ = Phase::kCommitted;
+  reason_.clear();
+  reservation_.shrink_to(0);
+  for (const auto& vm : group_) {
+    vm->supervisor = nullptr;
+    vm->busy.clear();
+    if (std::ranges::count(running, vm->name()) > 0) {
+      vm->take_residence();
+      vm->notes().migration = "";
+    } else {
+      host_.destroy(*vm);
+    }
+  }
+  if (borrower_) borrower_->end();
+
+  wire::Committed& committed = *send().mutable_committed();
+  committed.mutable_running()->Add(running.begin(), running.end());
+  tally(*committed.mutable_tally());
+  for (const GuestIndex guest : group_.indexes()) {
+    committed.add_longest_hold_us(borrower_ ? borrower_->longest_hold(guest) / 1us : 0);
+  }
+  templates_to_index_ = receiver_.has_value();
+  wake_(Duty::kWork);
+}
+
+bool Destination::finished() const {
+  // The source hangs up first, so that the last word is sure to reach it.
+  return (phase_ == Phase::kCommitted || phase_ == Phase::kAborted) && !link_up_ &&
+         !templates_to_index_ && !tidying_;
+}
+
+}  // namespace caravan

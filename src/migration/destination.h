@@ -1,0 +1,127 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/meters.h"
+#include "migration/borrower.h"
+#include "migration/fetcher.h"
+#include "migration/party.h"
+#include "transfer/audit.h"
+#include "transfer/receiver.h"
+
+namespace caravan {
+
+// The destination's state machine.
+//
+//   kWaiting ─▶ kAdmitting ─▶ kBuilding ─▶ kReceiving ─▶ kInDoubt ─▶ kConfirming ─▶ kCommitted
+//       └───────────┴─────────────┴────────────┴────────────┴─▶ kStopping ─▶ kAborted
+//
+// Until it has leave it aborts on its own, and that is final: only it could ever write `commit`.
+// With leave it is in doubt, and does only what etcd or the source says.
+class Destination final : public Party, public Tenant {
+ public:
+  struct Guest {
+    std::string name;
+    VmId id;
+    Epoch epoch;  // After the commit.
+  };
+
+  // What the registry says of the migration.
+  struct Ticket {
+    std::string id;
+    std::string source;
+    std::string destination;
+    std::vector<Guest> guests;  // None for a dry run, which has no record.
+    std::string refusal;        // Why this host takes no guests just now.
+  };
+
+  Destination(Hypervisor& host, Ticket ticket, Wake wake);
+  // Carries on for an agent that died in doubt, with the guests that it left.
+  Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopted);
+  ~Destination() override;
+
+  bool work() override;
+  std::optional<Outcome> proposal() const override;
+  void decided(Outcome outcome) override;
+  bool finished() const override;
+
+  // After a commit, the driver tells the registry which guests are alive to be taken over, and
+  // reports the list that stands there. The loan lasts until then, so an operator can safely give
+  // the source back any guest that is not on the list.
+  bool confirming() const { return phase_ == Phase::kConfirming; }
+  std::vector<std::string> survivors() const;
+  void confirmed(std::span<const std::string> running);
+
+  bool committed() const { return phase_ == Phase::kCommitted; }
+  const std::string& reason() const { return reason_; }
+
+ private:
+  enum class Phase {
+    kWaiting,    // For the Offer.
+    kAdmitting,  // Linking templates.
+    kBuilding,   // Page tables and processes.
+    kReceiving,
+    kInDoubt,
+    kConfirming,
+    kCommitted,
+    kStopping,  // Aborted, but a guest may still be executing.
+    kAborted,
+  };
+
+  enum class Stage { kArriving, kHandedOver, kAudited };
+
+  Status handle(Lane lane, const Parcel& parcel) override;
+  bool produce_more(Lane lane, Parcel& parcel) override;
+  void on_tick() override;
+  void give_up(const std::string& reason) override;
+  std::string peer() const override { return ticket_.source; }
+  void guest_rang(Vm& vm) override;
+  void guest_exited(Vm& vm) override;
+  bool spare_frames() override;
+  bool give_way() override;
+
+  // destination_intake.cc: from the Offer to the last digest.
+  Status on_offer(const wire::Offer& offer);
+  void consider_offer();
+  Status take_in(uint64_t frames);
+  bool launch_next();
+  void announce_if_ready();
+  Status on_frames(const Parcel& parcel);
+  Status on_handover(const wire::Handover& handover);
+  void serve_faults(GuestIndex guest);
+  bool audit_some();
+  void report_if_audited(GuestIndex guest);
+  // Puts figures to a lack of frames.
+  Status explain(const Status& status) const;
+
+  // destination.cc: the ending.
+  Status on_leave();
+  void abort(const std::string& reason);
+  void confirm_if_stopped();
+  void tally(wire::Tally& tally) const;
+
+  bool receiving() const { return phase_ >= Phase::kReceiving && phase_ <= Phase::kConfirming; }
+
+  const Ticket ticket_;
+  Phase phase_ = Phase::kWaiting;
+  Outcome proposal_ = Outcome::kCommit;
+  std::string reason_;
+
+  Reservation reservation_{host_.store()};
+  std::optional<Receiver> receiver_;
+  std::optional<Audit> audit_;
+  std::optional<Borrower> borrower_;
+  Fetcher fetcher_;
+  PerGuest<Stage> stages_;
+
+  Instant offered_at_{};
+  uint64_t admitted_frames_ = 0;
+  uint32_t launches_begun_ = 0;
+  bool templates_to_index_ = false;
+  bool tidying_ = false;
+  RateMeter receive_rate_{300ms};
+};
+
+}  // namespace caravan

@@ -1,0 +1,187 @@
+// The Destination, from the Offer to the last digest.
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "migration/admission.h"
+#include "migration/destination.h"
+
+namespace caravan {
+
+Status Destination::on_offer(const wire::Offer& offer) {
+  Status valid = Receiver::validate(offer, host_.store());
+  if (valid.ok() && !offer.dry_run() &&
+      !std::ranges::equal(offer.guests(), ticket_.guests, {}, &wire::Offer::Guest::name,
+                          &Guest::name)) {
+    valid = protocol_error("the offer is not the migration that the registry has");
+  }
+  if (!valid.ok()) {
+    send().mutable_refuse()->set_reason(message_of(valid));
+    return valid;
+  }
+  receiver_.emplace(host_, group_, reservation_, offer);
+  offered_at_ = now();
+  wake_(Duty::kWork);
+  return ok();
+}
+
+void Destination::consider_offer() {
+  phase_ = Phase::kAdmitting;
+  wire::Accept accept = receiver_->link();
+  if (phase_ != Phase::kAdmitting) return;
+
+  const wire::Offer& offer = receiver_->offer();
+  wire::Capacity& capacity = *accept.mutable_capacity();
+  capacity.set_free_frames(host_.store().available());
+  const Status admitted = [&]() -> Status {
+    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+    ASSIGN_OR_RETURN(const uint64_t frames,
+                     admit(offer, capacity.linked_frames(), host_.store(), ticket_.destination));
+    admitted_frames_ = offer.frames() - std::min(offer.frames(), capacity.linked_frames());
+    return offer.dry_run() ? ok() : take_in(frames);
+  }();
+
+  if (admitted.ok()) {
+    *send().mutable_accept() = std::move(accept);
+    return;
+  }
+  wire::Refuse& refuse = *send().mutable_refuse();
+  *refuse.mutable_capacity() = capacity;
+  refuse.set_reason(message_of(admitted));
+  abort(message_of(admitted));
+}
+
+Status Destination::take_in(uint64_t frames) {
+  const wire::Offer& offer = receiver_->offer();
+  CHECK(reservation_.grow_to(frames));
+  for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
+    const Guest& known = ticket_.guests[i++];
+    ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
+                     host_.create({known.name, known.id, known.epoch, offered.pages(),
+                                   offered.boot(), Standing::kArriving}));
+    group_.push_back(vm);
+    vm->supervisor = this;
+    vm->busy = fmt::format("in migration {}", ticket_.id);
+    vm->notes().migration = ticket_.id;
+    vm->set_paused(offered.paused());
+    ControlBlock& control = vm->control();
+    control.started = true;
+    control.prepared = true;
+    control.lease_end = Instant{};
+    control.exit_at = now() + kOrphanLimit;
+  }
+  stages_.resize(group_.size(), Stage::kArriving);
+  audit_.emplace(host_, group_, offer.audit_seed());
+  borrower_.emplace(host_, group_,
+                    std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
+  phase_ = Phase::kBuilding;
+  return ok();
+}
+
+bool Destination::launch_next() {
+  if (launches_begun_ == group_.size()) return false;
+  wake_(Duty::kWork);
+  const Status launched = host_.launch(group_[GuestIndex{launches_begun_++}]);
+  if (!launched.ok()) give_up(message_of(launched));
+  announce_if_ready();
+  return true;
+}
+
+void Destination::announce_if_ready() {
+  const auto booted = [](const auto& vm) { return vm->alive() && vm->control().booted; };
+  if (phase_ != Phase::kBuilding || !receiver_->mapped() || !std::ranges::all_of(group_, booted))
+    return;
+  phase_ = Phase::kReceiving;
+  wire::Ready& ready = *send().mutable_ready();
+  for (const auto& vm : group_) {
+    wire::Ready::Guest& guest = *ready.add_guests();
+    guest.set_address(vm->address().pack());
+    guest.set_pid(vm->pid());
+  }
+}
+
+Status Destination::on_frames(const Parcel& parcel) {
+  std::vector<GuestIndex> woken;
+  RETURN_IF_ERROR(
+      explain(receiver_->land(parcel.message.frames(), parcel.payload,
+                              [&](FrameId frame) { fetcher_.landed(frame, now(), woken); })));
+  for (const GuestIndex guest : woken) {
+    if (receiving()) serve_faults(guest);
+  }
+  return ok();
+}
+
+Status Destination::on_handover(const wire::Handover& handover) {
+  const uint32_t checkpoint_pages = std::min(handover.checkpoint_pages(), kMaxCheckpointPages);
+  borrower_->assume_rate(
+      std::max(receive_rate_.per_second() / kPageBytes,
+               assumed_pages_per_s(receiver_->offer().bandwidth_bits_per_s()) / 4));
+  wire::Running running;
+  for (const wire::Handover::Guest& handed : handover.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(handed.guest()));
+    ASSIGN_OR_RETURN(const CpuState cpu, from_wire(handed.cpu()));
+    if (stages_[guest] != Stage::kArriving) return protocol_error("a guest was handed over twice");
+    stages_[guest] = Stage::kHandedOver;
+    receiver_->seal(guest);
+    audit_->begin(guest);
+    group_[guest]->set_cpu(cpu);
+    borrower_->borrow(guest, checkpoint_pages);
+    group_[guest]->start();
+    running.add_guests(raw(guest));
+    if (!receiving()) return ok();
+  }
+  *send().mutable_running() = std::move(running);
+  wake_(Duty::kWork);
+  return ok();
+}
+
+void Destination::serve_faults(GuestIndex guest) {
+  Vm& vm = *group_[guest];
+  vm.serve_faults([&](PageNumber page, Access access) {
+    const FrameId frame = vm.memory().at(page).frame;
+    if (host_.store().arena().absent(frame)) {
+      fetcher_.wait(guest, page, frame, now());
+      return false;
+    }
+    if (access == Access::kRead) return true;
+    audit_->capture(guest, page);
+    return vm.allow_write(page, Access::kWrite, reservation_);
+  });
+  if (fetcher_.has_requests()) wake_(Duty::kSendControl);
+  report_if_audited(guest);
+  // In doubt, the guest waits for a frame like any resident: the group is about to become one.
+  if (vm.waiting_for_memory() && phase_ == Phase::kReceiving) {
+    abort(message_of(explain(error(Code::kResourceExhausted, "no frame"))));
+  }
+}
+
+bool Destination::audit_some() {
+  const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
+  if (!sweep || !receiving()) return false;
+  for (uint32_t page = sweep->first_page; page < sweep->end_page; ++page) {
+    receiver_->unprotect(sweep->guest, PageNumber{page});
+  }
+  report_if_audited(sweep->guest);
+  return true;
+}
+
+void Destination::report_if_audited(GuestIndex guest) {
+  if (stages_[guest] != Stage::kHandedOver || !audit_->complete(guest)) return;
+  stages_[guest] = Stage::kAudited;
+  wire::Digests& digests = *send(Lane::kBulk).mutable_digests();
+  digests.set_guest(raw(guest));
+  digests.mutable_blocks()->Add(audit_->digests(guest).begin(), audit_->digests(guest).end());
+}
+
+Status Destination::explain(const Status& status) const {
+  if (status.code() != Code::kResourceExhausted) return status;
+  return error(
+      Code::kResourceExhausted,
+      "the group outgrew {}: it needed {} at admission, and its growth, then {} a second, has "
+      "filled the host's {}; pause the busiest VMs, or choose a host with more room",
+      ticket_.destination, format_frames(admitted_frames_),
+      format_frames(static_cast<uint64_t>(receiver_->offer().splits_per_s())),
+      format_frames(host_.store().capacity()));
+}
+
+}  // namespace caravan

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/clock.h"
+#include "migration/timing.h"
+#include "proto/wire.pb.h"
+
+namespace caravan {
+
+// One end of the exchange of pulses, which shows liveness, measures the round trip and carries the
+// lease. Neither end ever reads the other's clock: it only hands its readings back.
+class Heartbeat {
+ public:
+  explicit Heartbeat(Instant now) : heard_at_(now) {}
+
+  void fill(wire::Pulse& pulse, Instant now) const {
+    pulse.set_sent_ns(now.time_since_epoch().count());
+    pulse.set_echo_ns(peer_sent_ns_);
+    pulse.set_held_ns((now - heard_at_).count());
+  }
+
+  void hear(const wire::Pulse& pulse, Instant now) {
+    heard_at_ = now;
+    peer_sent_ns_ = pulse.sent_ns();
+    const Instant echoed{Duration(pulse.echo_ns())};
+    if (echoed <= echoed_ || echoed > now) return;
+    echoed_ = echoed;
+    const Duration held = std::clamp(Duration(pulse.held_ns()), Duration::zero(), now - echoed);
+    round_trip_ = std::min(round_trip_.value_or(Duration::max()), now - echoed - held);
+  }
+
+  bool silent(Instant now) const { return now - heard_at_ > kSilenceLimit; }
+  // When the peer's newest pulse arrived: no earlier than it was sent.
+  Instant heard_at() const { return heard_at_; }
+  // When our newest pulse that the peer has answered was sent: no later than the peer heard it.
+  Instant echoed() const { return echoed_; }
+  // The shortest seen, which is that of an empty link.
+  Duration round_trip() const { return round_trip_.value_or(Duration::zero()); }
+
+ private:
+  Instant heard_at_;
+  Instant echoed_{};
+  int64_t peer_sent_ns_ = 0;
+  std::optional<Duration> round_trip_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+
+#include "transfer/audit.h"
+#include "transfer/group.h"
+#include "transfer/parcel.h"
+#include "vm/hypervisor.h"
+
+namespace caravan {
+
+// The source's side of a loan. It keeps each lent guest's copy up with the checkpoints that come
+// back, so that an abort loses nothing that a client has seen.
+class Lender {
+ public:
+  Lender(Hypervisor& host, const Group& group, Audit& audit)
+      : host_(host), group_(group), audit_(audit), guests_(group.size()) {}
+
+  // Sets frames aside for checkpoints to be staged in. With too few there is no loan.
+  void reserve();
+  // The largest checkpoint that can be staged. 0 if there is no loan.
+  uint32_t checkpoint_pages() const { return checkpoint_pages_; }
+
+  void lend(GuestIndex guest) { guests_[guest].lent = true; }
+  // Applies each checkpoint whole, and lists those that were applied. It releases the lock.
+  Status apply(const wire::Checkpoints& checkpoints, const Payload& payload,
+               wire::Applied& applied);
+  // No checkpoint is applied after this, not even one that is being copied at this moment.
+  void end();
+
+  uint64_t checkpoints_applied() const { return applied_; }
+
+ private:
+  struct Guest {
+    bool lent = false;
+    // One of its checkpoints found no frames. It gets no more acknowledgements, so it stalls on the
+    // destination until the commit, and its copy here stays the last that any client saw.
+    bool starved = false;
+    uint64_t last_checkpoint = 0;
+  };
+
+  Result<bool> apply_one(const wire::Checkpoints::Checkpoint& checkpoint,
+                         std::span<const std::byte> bytes);
+
+  Hypervisor& host_;
+  const Group& group_;
+  Audit& audit_;
+  PerGuest<Guest> guests_;
+  Reservation staging_{host_.store()};
+  uint32_t checkpoint_pages_ = 0;
+  uint64_t applied_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace caravan

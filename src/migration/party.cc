@@ -1,0 +1,61 @@
+#include "migration/party.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace caravan {
+
+bool Party::produce(Lane lane, Parcel& parcel) {
+  if (!link_up_) return false;
+  parcel.clear();
+  if (std::deque<wire::Message>& queued = outbox(lane); !queued.empty()) {
+    parcel.message = std::move(queued.front());
+    queued.pop_front();
+  } else if (!produce_more(lane, parcel)) {
+    return false;
+  }
+  bytes_sent_ += parcel.wire_bytes();
+  return true;
+}
+
+void Party::consume(Lane lane, const Parcel& parcel) {
+  if (!link_up_) return;
+  bytes_received_ += parcel.wire_bytes();
+  if (parcel.message.has_pulse()) heartbeat_.hear(parcel.message.pulse(), now());
+  if (const Status status = handle(lane, parcel); !status.ok()) give_up(message_of(status));
+}
+
+void Party::tick() {
+  if (link_up_ && heartbeat_.silent(now())) {
+    link_failed(fmt::format("nothing was heard for {}", format_duration(kSilenceLimit)));
+  }
+  on_tick();
+}
+
+void Party::link_failed(const std::string& why) {
+  if (!std::exchange(link_up_, false)) return;
+  give_up(fmt::format("lost the link to {}: {}", peer(), why));
+  wake_(Duty::kAttend);
+}
+
+wire::Message& Party::send(Lane lane) {
+  if (!link_up_) outbox(lane).clear();
+  wake_(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
+  return outbox(lane).emplace_back();
+}
+
+wire::Pulse& Party::send_pulse() {
+  wire::Pulse& pulse = *send().mutable_pulse();
+  heartbeat_.fill(pulse, now());
+  pulse.set_bytes_received(bytes_received_);
+  return pulse;
+}
+
+GuestIndex Party::index_of(const Vm& vm) const {
+  const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
+  CHECK(found != group_.end());
+  return static_cast<GuestIndex>(found - group_.begin());
+}
+
+}  // namespace caravan

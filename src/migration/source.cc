@@ -1,0 +1,252 @@
+#include "migration/source.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kDefaultMaxStall = 50ms;
+
+}  // namespace
+
+Source::Source(Hypervisor& host, Order order, Group group, Wake wake)
+    : Party(host, std::move(wake), std::move(group)),
+      options_(std::move(order.options)),
+      max_stall_(options_.max_stall_us() > 0 ? options_.max_stall_us() * 1us : kDefaultMaxStall),
+      audit_seed_(order.seed),
+      status_(std::move(order.status)),
+      guests_(group_.size()),
+      sender_(host, group_, !options_.no_sharing()),
+      audit_(host, group_, audit_seed_),
+      lender_(host, group_, audit_),
+      planner_(options_.mode(), max_stall_, group_, sender_),
+      throttle_(group_) {
+  for (const auto& vm : group_) {
+    vm->supervisor = this;
+    vm->busy = fmt::format("in migration {}", status_.id());
+    vm->notes().migration = status_.id();
+    status_.set_unshared_bytes(status_.unshared_bytes() + vm->memory().pages() * kPageBytes);
+  }
+}
+
+void Source::recover() {
+  for (const GuestIndex guest : group_.indexes()) {
+    if (group_[guest]->notes().standing == Standing::kLent)
+      guests_[guest].stage = Stage::kHandedOver;
+  }
+  phase_ = Phase::kInDoubt;
+  link_up_ = false;
+  give_up(fmt::format("the agent on {} restarted", status_.source()));
+}
+
+Source::~Source() {
+  for (const auto& vm : group_) {
+    if (vm->supervisor == this) vm->supervisor = nullptr;
+  }
+}
+
+Status Source::handle(Lane lane, const Parcel& parcel) {
+  using Kind = wire::Message::KindCase;
+  const wire::Message& message = parcel.message;
+  const Kind kind = message.kind_case();
+  if ((lane == Lane::kBulk) != (kind == Kind::kCheckpoints || kind == Kind::kDigests)) {
+    return protocol_error("message {} is on the wrong lane", static_cast<int>(kind));
+  }
+
+  if (kind == Kind::kAbort && phase_ != Phase::kKeeping) {
+    destination_stopped_ = true;
+    end(api::Migration::ABORTED, wants_abort_ ? status_.reason() : message.abort().reason());
+    recall_if_safe();
+    return ok();
+  }
+  if (kind == Kind::kCommitted && (phase_ == Phase::kInDoubt || phase_ == Phase::kKeeping)) {
+    on_committed(message.committed());
+    return ok();
+  }
+  if (phase_ > Phase::kInDoubt) return ok();
+
+  if (kind == Kind::kPulse) {
+    on_pulse(message.pulse());
+    return ok();
+  }
+  if (phase_ == Phase::kOffering && kind == Kind::kRefuse) {
+    note_capacity(message.refuse().capacity());
+    refuse(message.refuse().reason());
+    return ok();
+  }
+  if (phase_ == Phase::kOffering && kind == Kind::kAccept) return on_accept(message.accept());
+  if (phase_ == Phase::kMapping && kind == Kind::kReady) return on_ready(message.ready());
+  if (copying()) {
+    if (kind == Kind::kFetch) return on_fetch(message.fetch());
+    if (kind == Kind::kRunning) return on_running(message.running());
+    if (kind == Kind::kCheckpoints) return on_checkpoints(parcel);
+    if (kind == Kind::kDigests) return on_digests(message.digests());
+  }
+  return protocol_error("message {} came out of turn", static_cast<int>(kind));
+}
+
+void Source::on_tick() {
+  constexpr Duration kProbeTime = 600ms;
+  // Each pulse grants a lease, so they stop with the migration.
+  if (link_up_ && phase_ <= Phase::kInDoubt) send_pulse();
+  if (const Duration limit = options_.timeout_ms() * 1ms;
+      limit > 0ms && now() - started_at_ > limit) {
+    give_up(fmt::format("timed out after {}", format_duration(limit)));
+  }
+
+  if (phase_ == Phase::kProbing || phase_ == Phase::kCopying) harvest();
+  if (phase_ == Phase::kProbing &&
+      now() - phase_since_ > kProbeTime + 4 * heartbeat_.round_trip()) {
+    status_.set_seconds_left(to_seconds(planner_.time_left(dirty_rate_.per_second())));
+    end(api::Migration::FITS, "");
+  }
+  if (phase_ == Phase::kCopying) hand_over_due();
+  if (phase_ == Phase::kRecalling) recall_if_safe();
+  if (phase_ == Phase::kReleasing) wake_(Duty::kWork);
+}
+
+void Source::guest_rang(Vm& vm) {
+  if (phase_ == Phase::kCopying && guests_[index_of(vm)].stage == Stage::kStopping) hand_over_due();
+}
+
+void Source::guest_exited(Vm& vm) {
+  // One that was handed over is whole without its process, and is better off where it is.
+  if (guests_[index_of(vm)].stage >= Stage::kHandedOver) return;
+  give_up(fmt::format("the process of guest {} died on {}", vm.name(), status_.source()));
+}
+
+void Source::give_leave() {
+  phase_ = Phase::kInDoubt;
+  send().mutable_leave();
+  wake_(Duty::kAttend);
+}
+
+std::optional<Outcome> Source::proposal() const {
+  return phase_ == Phase::kInDoubt && wants_abort_ ? std::optional(Outcome::kAbort) : std::nullopt;
+}
+
+void Source::give_up(const std::string& reason) {
+  if (phase_ < Phase::kInDoubt) end(api::Migration::ABORTED, reason);
+  if (phase_ == Phase::kInDoubt && !std::exchange(wants_abort_, true)) {
+    status_.set_reason(reason);
+    wake_(Duty::kAttend);
+  }
+  if (phase_ == Phase::kRecalling) recall_if_safe();
+}
+
+void Source::refuse(const std::string& reason) {
+  if (!admitted_) end(api::Migration::REFUSED, reason);
+}
+
+void Source::decided(Outcome outcome) {
+  if (phase_ != Phase::kInDoubt) return;
+  if (outcome == Outcome::kCommit) return keep();
+  end(api::Migration::ABORTED, status_.reason());
+  recall_if_safe();
+}
+
+void Source::end(api::Migration::State state, const std::string& reason) {
+  if (phase_ > Phase::kInDoubt) return;
+  phase_ = Phase::kRecalling;
+  send().mutable_abort()->set_reason(reason);
+  status_.set_reason(reason);
+  status_.set_state(state);
+  lender_.end();
+  for (const GuestIndex guest : group_.indexes()) {
+    // Clients may as well wait here as be sent to a host that has lost.
+    group_[guest]->control().moved_to = 0;
+    group_[guest]->set_dirty_limit(ControlBlock::kUnlimited);
+    guests_[guest].stop.reset();
+  }
+  recall_if_safe();
+}
+
+void Source::recall_if_safe() {
+  if (phase_ != Phase::kRecalling) return;
+  const bool none_left = count(Stage::kHandedOver) + count(Stage::kVerified) == 0;
+  if (!destination_stopped_ && !lease_over() && !none_left) return;
+  for (const GuestIndex guest : group_.indexes()) {
+    if (group_[guest]->notes().standing == Standing::kLent) group_[guest]->take_residence();
+  }
+  // Its word is waited for so that an operator who sees the end finds the destination clean.
+  if (!destination_stopped_ && link_up_) return;
+  for (const GuestIndex guest : group_.indexes()) settle(guest, true);
+  finish();
+}
+
+void Source::keep() {
+  phase_ = Phase::kKeeping;
+  phase_since_ = now();
+  status_.set_state(api::Migration::COMMITTED);
+  status_.clear_reason();
+  *status_.mutable_committed_vms() = status_.vms();
+  lender_.end();
+  release({});
+  wake_(Duty::kAttend);
+}
+
+void Source::on_committed(const wire::Committed& committed) {
+  note_tally(committed.tally());
+  for (const GuestIndex guest : group_.indexes()) {
+    Guest& state = guests_[guest];
+    if (lender_.checkpoint_pages() == 0 || !state.stall) state.stall = now() - state.stopped_at;
+    if (std::cmp_less(raw(guest), committed.longest_hold_us_size())) {
+      state.stall = std::max<Duration>(
+          *state.stall, committed.longest_hold_us(static_cast<int>(raw(guest))) * 1us);
+    }
+  }
+  if (phase_ == Phase::kInDoubt) keep();
+  release(std::vector(committed.running().begin(), committed.running().end()));
+}
+
+std::vector<std::shared_ptr<Vm>> Source::kept() const {
+  std::vector<std::shared_ptr<Vm>> kept;
+  for (const GuestIndex guest : group_.indexes()) {
+    if (keeping() && guests_[guest].stage != Stage::kSettled) kept.push_back(group_[guest]);
+  }
+  return kept;
+}
+
+void Source::release(std::span<const std::string> names) {
+  if (!keeping()) return;
+  for (const auto& vm : kept()) {
+    if (std::ranges::count(names, vm->name()) > 0) settle(index_of(*vm), false);
+  }
+  if (kept().empty()) phase_ = Phase::kReleasing;
+  wake_(Duty::kWork);
+}
+
+void Source::reclaim(Vm& vm, Epoch epoch) {
+  CHECK(lease_over());
+  if (vm.supervisor != this) return;
+  vm.notes().epoch = epoch;
+  settle(index_of(vm), true);
+  release({});
+}
+
+void Source::settle(GuestIndex guest, bool stays) {
+  Vm& vm = *group_[guest];
+  guests_[guest].stage = Stage::kSettled;
+  vm.supervisor = nullptr;
+  vm.busy.clear();
+  if (stays) {
+    vm.take_residence();
+    vm.notes().migration = "";
+  } else {
+    host_.retire(vm);
+  }
+}
+
+void Source::finish() {
+  phase_ = Phase::kDone;
+  ended_at_ = now();
+  wake_(Duty::kAttend);
+}
+
+size_t Source::count(Stage stage) const {
+  return std::ranges::count(guests_, stage, &Guest::stage);
+}
+
+}  // namespace caravan

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/meters.h"
+#include "migration/lender.h"
+#include "migration/party.h"
+#include "migration/planner.h"
+#include "migration/throttle.h"
+#include "proto/model.pb.h"
+#include "transfer/audit.h"
+#include "transfer/sender.h"
+
+namespace caravan {
+
+// The source's state machine. Every mode takes the same path; the Planner chooses when.
+//
+//   kSurveying ─▶ kOffering ─▶ kMapping ─▶ kCopying ─▶ kInDoubt ─▶ kKeeping ─▶ kReleasing ─▶ kDone
+//       │             ├─▶ kProbing │           │           │                                   ▲
+//       └─────────────┴──────┴─────┴───────────┴───────────┴─▶ kRecalling ─────────────────────┘
+//
+// Until it gives leave it aborts on its own, and that is final: without leave there can be no
+// `commit`. After that it is in doubt, and does only what etcd or the destination says.
+//
+// A guest that was handed over runs here again only when it surely does not run there: the
+// destination has said so, or the last lease that it could have been given has ended.
+class Source final : public Party {
+ public:
+  struct Order {
+    api::Migration status;  // With the id, the hosts and the VMs' names filled in.
+    api::MigrationOptions options;
+    uint64_t seed = 0;
+  };
+
+  Source(Hypervisor& host, Order order, Group group, Wake wake);
+  // Carries on for an agent that died, with the guests that it left. It cannot know whether leave
+  // was given, so it starts in doubt.
+  void recover();
+  ~Source() override;
+
+  bool work() override;
+  std::optional<Outcome> proposal() const override;
+  void decided(Outcome outcome) override;
+  bool finished() const override { return phase_ == Phase::kDone; }
+
+  void cancel(const std::string& reason) { give_up(reason); }
+  // Turns it down, before anything has been sent.
+  void refuse(const std::string& reason);
+  bool admitted() const { return admitted_; }
+
+  // The commit won. A guest's copy here is kept, stopped, until the destination confirms that it
+  // runs that guest, or an operator says what to do with it.
+  bool keeping() const { return phase_ == Phase::kKeeping; }
+  std::vector<std::shared_ptr<Vm>> kept() const;
+  void release(std::span<const std::string> names);
+  // The registry says that a kept guest is this host's again. The lease must be over.
+  void reclaim(Vm& vm, Epoch epoch);
+  bool lease_over() const { return now() >= last_grant_ + kLeaseWait; }
+
+  api::Migration::State phase_for_operator() const;
+  api::Migration status() const;
+  // Puts in where a guest of the group executes, if that is not here.
+  void locate(const Vm& vm, api::Vm& description) const;
+
+ private:
+  enum class Phase {
+    kSurveying,
+    kOffering,
+    kProbing,  // A dry run measures the link.
+    kMapping,
+    kCopying,  // Handovers and the audit included.
+    kInDoubt,
+    kKeeping,
+    kReleasing,
+    kRecalling,  // Aborted, and waiting to be sure of the destination.
+    kDone,
+  };
+
+  enum class Stage { kHome, kStopping, kHandedOver, kVerified, kSettled };
+
+  struct Guest {
+    Stage stage = Stage::kHome;
+    std::unique_ptr<Vm::Stop> stop;
+    wire::Ready::Guest there;
+    std::optional<std::vector<uint64_t>> digests;  // The destination's.
+    Instant stopped_at{};
+    std::optional<Duration> stall;
+  };
+
+  Status handle(Lane lane, const Parcel& parcel) override;
+  bool produce_more(Lane lane, Parcel& parcel) override;
+  void on_tick() override;
+  void give_up(const std::string& reason) override;
+  std::string peer() const override { return status_.destination(); }
+  void guest_rang(Vm& vm) override;
+  void guest_exited(Vm& vm) override;
+
+  // source_outflow.cc: from the survey to the audit.
+  void send_offer();
+  Status on_accept(const wire::Accept& accept);
+  Status on_ready(const wire::Ready& ready);
+  void on_pulse(const wire::Pulse& pulse);
+  Status on_fetch(const wire::Fetch& fetch);
+  Status on_running(const wire::Running& running);
+  Status on_checkpoints(const Parcel& parcel);
+  Status on_digests(const wire::Digests& digests);
+  bool pack_fetched(Parcel& parcel);
+  bool pack_bulk(Parcel& parcel);
+  size_t batch_pages() const;
+  void harvest();
+  void send_stale(wire::Stale stale);
+  void hand_over_due();
+  void verify(GuestIndex guest);
+
+  // source.cc: the ending.
+  void give_leave();
+  void end(api::Migration::State state, const std::string& reason);
+  void recall_if_safe();
+  void keep();
+  void on_committed(const wire::Committed& committed);
+  void settle(GuestIndex guest, bool stays);
+  void finish();
+
+  // source_status.cc
+  double link_pages_per_s() const;
+  void note_capacity(const wire::Capacity& capacity);
+  void note_tally(const wire::Tally& tally);
+
+  bool copying() const { return phase_ == Phase::kCopying || phase_ == Phase::kInDoubt; }
+  size_t count(Stage stage) const;
+
+  const api::MigrationOptions options_;
+  const Duration max_stall_;
+  const uint64_t audit_seed_;
+  const Instant started_at_ = now();
+  api::Migration status_;  // The parts that are not computed on demand.
+
+  Phase phase_ = Phase::kSurveying;
+  Instant phase_since_ = now();
+  std::optional<Instant> ended_at_;
+  PerGuest<Guest> guests_;
+  // When the newest request for a lease that may have been granted was heard.
+  Instant last_grant_ = now();
+  bool admitted_ = false;
+  bool wants_abort_ = false;
+  bool destination_stopped_ = false;
+
+  Sender sender_;
+  Audit audit_;
+  Lender lender_;
+  Planner planner_;
+  Throttle throttle_;
+  std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
+
+  RateMeter link_rate_{300ms};
+  std::optional<double> link_bytes_per_s_;
+  RateMeter dirty_rate_{1s};
+};
+
+}  // namespace caravan

@@ -1,0 +1,117 @@
+// The Source, as an operator sees it.
+
+#include <algorithm>
+
+#include "migration/admission.h"
+#include "migration/source.h"
+
+namespace caravan {
+namespace {
+
+// How long a commit may go unconfirmed before the operator is told that it is over.
+constexpr Duration kConfirmationWait = 5s;
+
+}  // namespace
+
+api::Migration::State Source::phase_for_operator() const {
+  const size_t away = count(Stage::kHandedOver) + count(Stage::kVerified);
+  const bool lent = away > 0 && lender_.checkpoint_pages() > 0;
+  switch (phase_) {
+    case Phase::kSurveying:
+    case Phase::kOffering:
+    case Phase::kProbing:
+      return api::Migration::ADMITTING;
+    case Phase::kMapping:
+      return api::Migration::COPYING;
+    case Phase::kCopying:
+      if (away == group_.size() && sender_.frames_left() == 0) return api::Migration::AUDITING;
+      return lent ? api::Migration::LENT : api::Migration::COPYING;
+    case Phase::kInDoubt:
+      return api::Migration::COMMITTING;
+    case Phase::kKeeping:
+      return now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING
+                                                      : api::Migration::COMMITTED;
+    case Phase::kReleasing:
+      return api::Migration::RELEASING;
+    case Phase::kRecalling:
+      return admitted_ && !options_.dry_run() ? api::Migration::RELEASING
+                                              : api::Migration::ADMITTING;
+    case Phase::kDone:
+      break;
+  }
+  return status_.state();
+}
+
+api::Migration Source::status() const {
+  api::Migration status = status_;
+  status.set_state(phase_for_operator());
+  status.set_mode(planner_.mode());
+  if (admitted_) status.set_strategy(planner_.strategy());
+  status.set_seconds(to_seconds(ended_at_.value_or(now()) - started_at_));
+  status.set_in_doubt(proposal().has_value());
+  if (status.in_doubt()) {
+    status.set_reason(fmt::format("in doubt until etcd answers, after: {}", status_.reason()));
+  } else if (keeping() && status.state() == api::Migration::COMMITTED) {
+    status.set_reason(fmt::format(
+        "{1} has not confirmed that it runs {2} of the guests, so {0} keeps their copies, stopped; "
+        "see `caravan migration reclaim` and `caravan migration discard`",
+        status.source(), status.destination(), kept().size()));
+  }
+
+  status.set_wire_bytes(bytes_sent_);
+  status.set_reverse_wire_bytes(bytes_received_);
+  status.set_round_trip_ms(to_milliseconds(heartbeat_.round_trip()));
+  status.set_shared_frames_sent(sender_.counts().shares_sent);
+  status.set_private_pages_sent(sender_.counts().pages_sent);
+  status.set_pages_dirtied(sender_.counts().pages_dirtied);
+  status.set_checkpoints(lender_.checkpoints_applied());
+  status.set_rate_bytes_per_s(static_cast<uint64_t>(link_bytes_per_s_.value_or(0)));
+  status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
+  if (phase_ == Phase::kMapping || copying()) {
+    status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
+    status.set_seconds_left(to_seconds(planner_.time_left(dirty_rate_.per_second())));
+    status.set_vms_lent(
+        lender_.checkpoint_pages() > 0 ? count(Stage::kHandedOver) + count(Stage::kVerified) : 0);
+    status.set_vms_throttled(throttle_.guests_slowed());
+  }
+
+  std::vector<Duration> stalls;
+  for (const Guest& guest : guests_) {
+    if (guest.stall) stalls.push_back(*guest.stall);
+  }
+  std::ranges::sort(stalls);
+  status.mutable_stall_ms()->set_median(
+      stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
+  status.mutable_stall_ms()->set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));
+  return status;
+}
+
+void Source::locate(const Vm& vm, api::Vm& description) const {
+  const Guest& guest = guests_[index_of(vm)];
+  if (vm.control().moved_to == 0 || guest.there.pid() == 0) return;
+  description.set_address(Endpoint::unpack(guest.there.address()).to_string());
+  description.set_pid(guest.there.pid());
+}
+
+double Source::link_pages_per_s() const {
+  if (!link_bytes_per_s_) return assumed_pages_per_s(options_.bandwidth_bits_per_s());
+  return std::max(1.0, *link_bytes_per_s_ / kPageBytes);
+}
+
+void Source::note_capacity(const wire::Capacity& capacity) {
+  const uint64_t linked = std::min(capacity.linked_frames(), sender_.footprint());
+  status_.set_footprint_bytes((sender_.footprint() - linked) * kPageBytes);
+  status_.set_linked_bytes(linked * kPageBytes);
+  status_.set_destination_free_bytes(capacity.free_frames() * kPageBytes);
+}
+
+void Source::note_tally(const wire::Tally& tally) {
+  status_.set_shared_frames_resent(tally.shared_frames_resent());
+  status_.set_faults(tally.faults());
+  status_.set_fault_requests(tally.fault_requests());
+  status_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);
+  status_.mutable_fault_ms()->set_p99(tally.fault_p99_us() / 1e3);
+  status_.mutable_fault_ms()->set_max(tally.fault_max_us() / 1e3);
+}
+
+}  // namespace caravan

@@ -1,0 +1,29 @@
+#pragma once
+
+// The clocks that the promises rest on.
+
+#include "base/clock.h"
+
+namespace caravan {
+
+// How often each side pulses, and the source harvests dirty logs.
+inline constexpr Duration kTickInterval = 10ms;
+
+// A peer, or any one stream from it, that says nothing for this long is given up.
+inline constexpr Duration kSilenceLimit = 3s;
+
+// A lent guest may execute for this long after the destination asked for a renewal that was
+// granted.
+inline constexpr Duration kLease = 1500ms;
+
+// The source waits this long after hearing that request before it runs the guest itself. The slack
+// covers clocks that run at different rates, and a batch of steps that was under way.
+inline constexpr Duration kLeaseWait = kLease + 200ms;
+
+// If only one stream falls silent, renewals go on until that is noticed.
+static_assert(kSilenceLimit + kLeaseWait < 5s, "P4: a guest runs on the source again within 5 s");
+
+// An arriving guest whose agent has died exits after this long, which sends its clients home.
+inline constexpr Duration kOrphanLimit = 3500ms;
+
+}  // namespace caravan

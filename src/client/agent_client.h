@@ -58,6 +58,8 @@ class AgentClient {
   Status get_page_map(const std::string& name, const Sink& sink) const;
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
+  Result<api::Names> reclaim_migration(const std::string& id) const;
+  Result<api::Names> discard_migration(const std::string& id) const;
 
  private:
   using Stub = api::Agent::Stub;

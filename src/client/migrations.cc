@@ -49,12 +49,6 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
 
 }  // namespace
 
-bool is_final(const api::Migration& status) {
-  const auto state = status.state();
-  return state == api::Migration::COMMITTED || state == api::Migration::ABORTED ||
-         state == api::Migration::REFUSED || state == api::Migration::FITS;
-}
-
 Result<std::vector<api::Migration>> list_migrations(const Client& client) {
   ASSIGN_OR_RETURN(const std::vector<MigrationEntry> entries, client.registry().migrations());
   std::vector<api::Migration> migrations = map_in_parallel(

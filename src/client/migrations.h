@@ -11,8 +11,6 @@
 namespace caravan {
 
 // Committed, aborted, refused, or a dry run that fits.
-bool is_final(const api::Migration& status);
-
 Result<std::vector<api::Migration>> list_migrations(const Client& client);  // Oldest first.
 Result<api::Migration> show_migration(const Client& client, const std::string& id);
 

@@ -74,7 +74,7 @@ Status replay(const ReplayOptions& options) {
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
-  app.add_option("--agent", "The address of its agent");
+  app.add_option("--agent", "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
   ReplayOptions options;
   const CLI::Option* const replaying = add_replay_options(app, options);

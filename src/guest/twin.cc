@@ -16,11 +16,7 @@ namespace caravan {
 
 Origin Origin::generated(uint32_t pages, uint64_t seed, double zero_fraction) {
   return {pages, [=](uint32_t page, MutablePageView out) {
-            if (to_fraction(mix(~seed, page)) < zero_fraction) {
-              std::ranges::fill(out, std::byte{0});
-            } else {
-              fill_with_noise(out, mix(seed, page));
-            }
+            generate_template_page(seed, zero_fraction, page, out);
           }};
 }
 

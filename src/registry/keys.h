@@ -16,11 +16,12 @@
 //   vms-on/HOST/NAME          an index of those, with the same value
 //
 //   migrations/ID/record      records::Migration, as it was opened
-//   migrations/ID/group       a digest of which VMs go where, to check a caller's copy of the
-//   record migrations/ID/outcome     "commit" or "abort", written once migrations/ID/final
-//   api::Migration, once it is closed open/HOST/ID              "source" or "destination", until it
-//   is closed moving/ID                 there from the commit until its VMs' own keys are up to
-//   date
+//   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
+//   migrations/ID/outcome     "commit" or "abort", written once
+//   migrations/ID/arrivals    records::Arrivals, written once after a commit
+//   migrations/ID/final       api::Migration, once it is closed
+//   open/HOST/ID              "source" or "destination", until it is closed
+//   moving/ID                 there from the commit until its VMs' own keys are up to date
 //
 // An index changes in the same transaction as what it indexes. With its last argument left out,
 // each function below gives the prefix of all such keys.
@@ -56,6 +57,7 @@ inline std::string migration(Name id) { return migrations() + id + "/"; }
 inline std::string migration_record(Name id) { return migration(id) + "record"; }
 inline std::string group(Name id) { return migration(id) + "group"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
+inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string open(Name host, Name id = "") { return "/caravan/open/" + host + "/" + id; }
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }

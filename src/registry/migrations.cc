@@ -30,6 +30,10 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
     ASSIGN_OR_RETURN(entry.record,
                      decode<records::Migration>(snapshot, keys::migration_record(id)));
   }
+  if (snapshot.find(keys::arrivals(id)) != nullptr) {
+    ASSIGN_OR_RETURN(const auto arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
+    entry.arrivals.emplace(arrivals.vms().begin(), arrivals.vms().end());
+  }
   if (closed) {
     ASSIGN_OR_RETURN(*entry.record.mutable_status(),
                      decode<api::Migration>(snapshot, keys::final_status(id)));

@@ -11,12 +11,6 @@
 namespace caravan {
 namespace {
 
-records::Vm after_move(records::Vm vm, const records::Migration& move) {
-  vm.set_host(move.status().destination());
-  vm.set_epoch(vm.epoch() + 1);
-  return vm;
-}
-
 Transaction plan_transfer(const records::Migration& move) {
   const std::string& id = move.status().id();
   std::vector<Transaction> parts;
@@ -93,6 +87,12 @@ Status Ownership::settle(Store& store, std::span<const records::Vm> vms) const {
     if (std::ranges::any_of(move.vms(), named)) RETURN_IF_ERROR(transfer(store, move));
   }
   return ok();
+}
+
+records::Vm after_move(records::Vm vm, const records::Migration& move) {
+  vm.set_host(move.status().destination());
+  vm.set_epoch(vm.epoch() + 1);
+  return vm;
 }
 
 bool same_place(const records::Vm& a, const records::Vm& b) {

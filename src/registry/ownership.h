@@ -40,6 +40,7 @@ class Ownership {
   std::map<std::string, records::Vm> vms_;
 };
 
+records::Vm after_move(records::Vm vm, const records::Migration& move);
 bool same_place(const records::Vm& a, const records::Vm& b);
 Status check_group(const std::string& host, std::span<const records::Vm> vms);
 

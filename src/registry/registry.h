@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/outcome.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
 #include "registry/store.h"
@@ -24,11 +25,14 @@ struct Incarnation {
   uint64_t number = 0;
 };
 
-enum class Outcome { kCommit, kAbort };
+inline bool is_final(const api::Migration& status) {
+  return status.state() >= api::Migration::COMMITTED;
+}
 
 struct MigrationEntry {
   records::Migration record;
   std::optional<Outcome> outcome;
+  std::optional<std::vector<std::string>> arrivals;  // See confirm_arrivals.
   bool open = false;  // Not closed yet: `record.status` is not final.
 };
 
@@ -85,6 +89,15 @@ class Registry {
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
   Status transfer_ownership(const records::Migration& record);
+  // After a commit: transfers ownership, and records which VMs the destination takes over. That is
+  // written once, and the list that stands is returned. No other may run there beyond its loan.
+  Result<std::vector<std::string>> confirm_arrivals(const Incarnation& self,
+                                                    const records::Migration& move,
+                                                    std::span<const std::string> alive);
+  // Gives the source back those of `kept` that the destination has not taken over, and now never
+  // will. Returns their new records.
+  Result<std::vector<records::Vm>> reclaim(const Incarnation& self, const std::string& id,
+                                           std::span<const std::string> kept);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
   // has its ownership transferred before it closes. The source's account is the fuller one, so only
   // it may `overwrite` the status of a migration that is already closed. One that was never opened,

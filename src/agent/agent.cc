@@ -1,0 +1,202 @@
+#include "agent/agent.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <grpcpp/server_builder.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "agent/orphans.h"
+#include "agent/service.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "registry/etcd_store.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+Status check(const AgentOptions& options) {
+  constexpr uint64_t kMostBytes = 4096 * kGiB;
+  RETURN_IF_ERROR(check_name("host", options.name));
+  if (options.memory_bytes < kPageBytes || options.memory_bytes > kMostBytes) {
+    return invalid("--memory must be from {} to {}", format_bytes(kPageBytes),
+                   format_bytes(kMostBytes));
+  }
+  if (options.listen.is_wildcard())
+    return invalid("--listen needs an address that other hosts and clients can reach, not 0.0.0.0");
+  return ok();
+}
+
+// Returns the signals that end the agent, which from here on only sigwait takes.
+sigset_t set_up_process(const std::string& name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f %l host=%n %v");
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+
+  std::signal(SIGPIPE, SIG_IGN);
+  sigset_t endings;
+  ::sigemptyset(&endings);
+  ::sigaddset(&endings, SIGTERM);
+  ::sigaddset(&endings, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
+  return endings;
+}
+
+// Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
+Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>& attempt) {
+  while (true) {
+    Status status = attempt();
+    if (status.code() != Code::kUnavailable) return status;
+    spdlog::warn("waiting for etcd: {}", message_of(status));
+    constexpr timespec kPause{.tv_nsec = 500'000'000};
+    if (::sigtimedwait(&endings, nullptr, &kPause) > 0) return status;
+  }
+}
+
+// The token of the host's earlier agents, if it has had any.
+Result<std::string> token_of(Registry& registry, const std::string& name) {
+  const Result<HostEntry> known = registry.host(name);
+  if (known.ok()) return known->record.token();
+  if (known.status().code() != Code::kNotFound) return known.status();
+  return fmt::format("{}-{:016x}", name, fresh_seed());
+}
+
+Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options,
+                                               std::optional<Arena> left) {
+  const auto capacity = static_cast<uint32_t>(options.memory_bytes / kPageBytes);
+  if (!left) return FrameStore::create(capacity, options.store_file);
+  if (left->capacity() != capacity) {
+    spdlog::warn("the cap stays at {} while the host has guests", format_frames(left->capacity()));
+  }
+  return FrameStore::adopt(*std::move(left));
+}
+
+Result<GuestProcesses::Options> guest_options(const AgentOptions& options,
+                                              const std::string& token) {
+  std::error_code failure;
+  std::filesystem::create_directories(options.state_dir, failure);
+  if (failure)
+    return invalid("cannot make the state folder {}: {}", options.state_dir.string(),
+                   failure.message());
+  ASSIGN_OR_RETURN(Fd log,
+                   open_file(options.state_dir / "guests.log", O_WRONLY | O_CREAT | O_APPEND));
+  return GuestProcesses::Options{
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"), token,
+      options.listen, std::move(log)};
+}
+
+void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
+  for (Orphans::Guest& guest : guests) {
+    const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
+    if (vm) vm->attach(processes.watch(vm, std::move(guest.handles), vm->address()));
+  }
+  hypervisor.store().finish_recovery();
+  if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
+}
+
+// The name is taken while an agent at another address shows signs of life, which last a few seconds
+// longer than it does.
+Result<Incarnation> enrol(Registry& registry, const records::Host& record,
+                          const sigset_t& endings) {
+  const Instant deadline = Clock::now() + 7s;
+  Result<Incarnation> self;
+  RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
+    while ((self = registry.register_host(record)).status().code() == Code::kAlreadyExists &&
+           Clock::now() < deadline) {
+      std::this_thread::sleep_for(250ms);
+    }
+    return self.status();
+  }));
+  return self;
+}
+
+// Other threads are using everything, so the process ends without unwinding.
+[[noreturn]] void quit(const Status& why) {
+  if (!why.ok()) spdlog::error("{}", message_of(why));
+  std::_Exit(why.ok() ? 0 : 1);
+}
+
+[[noreturn]] void live(Host& host, Migrations& migrations, const sigset_t& endings) {
+  constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
+                               .tv_nsec = (Registry::kAliveInterval % 1s).count()};
+  while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
+    if (const Status alive = host.registry.keep_alive(host.self); alive.code() == Code::kAborted)
+      quit(alive);
+  }
+  spdlog::info("stopping; the guests run on");
+  migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
+  host.registry.sign_off(host.self).IgnoreError();
+  host.lock.lock();
+  quit(ok());
+}
+
+}  // namespace
+
+Status run_agent(const AgentOptions& options) {
+  RETURN_IF_ERROR(check(options));
+  const sigset_t endings = set_up_process(options.name);
+  ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
+                   connect_to_etcd(options.etcd_urls, options.security));
+  Registry registry(etcd);
+
+  Service service(options.security);
+  grpc::ServerBuilder builder;
+  int port = 0;
+  configure_agent_server(builder);
+  builder.AddListeningPort(options.listen.to_string(), agent_server_credentials(options.security),
+                           &port);
+  const std::unique_ptr<grpc::Server> server = builder.RegisterService(&service).BuildAndStart();
+  if (!server)
+    return error(Code::kInternal,
+                 "cannot listen on {}: the port is in use, or the address is not this machine's",
+                 options.listen.to_string());
+  const absl::Cleanup cancel_calls = [&] { server->Shutdown(std::chrono::system_clock::now()); };
+  ASSIGN_OR_RETURN(const Fd data_port, listen_on(options.listen.with_port(0)));
+
+  Result<std::string> token;
+  RETURN_IF_ERROR(once_etcd_answers(
+      endings, [&] { return (token = token_of(registry, options.name)).status(); }));
+  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token));
+  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
+                   open_store(options, std::move(orphans.arena)));
+  ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
+  ASSIGN_OR_RETURN(GuestProcesses::Options launching, guest_options(options, *token));
+
+  records::Host record;
+  record.set_name(options.name);
+  record.set_token(*token);
+  record.set_api_address(options.listen.with_port(port).to_string());
+  record.set_data_address(Endpoint::of_socket(data_port).to_string());
+  record.set_memory_cap_bytes(store->capacity() * kPageBytes);
+  record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
+  ASSIGN_OR_RETURN(const Incarnation self, enrol(registry, record, endings));
+
+  HostLock lock;
+  GuestProcesses processes(lock, store->arena(), std::move(launching));
+  Hypervisor hypervisor(lock, std::move(store), processes);
+  adopt(std::move(orphans.guests), hypervisor, processes);
+  Host host{options, lock, hypervisor, registry, self, tls};
+  Templates templates(host);
+  Migrations migrations(host);
+  std::thread([&] { processes.serve(hypervisor); }).detach();
+
+  Status caught_up = once_etcd_answers(endings, [&] { return templates.reconcile(); });
+  caught_up.Update(once_etcd_answers(endings, [&] { return migrations.recover(); }));
+  if (!caught_up.ok()) quit(caught_up);
+  std::thread([&] { migrations.serve(data_port); }).detach();
+  service.open(host, templates, migrations);
+  spdlog::info("listening on {} with {}", record.api_address(),
+               format_bytes(record.memory_cap_bytes()));
+  live(host, migrations, endings);
+}
+
+}  // namespace caravan

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/socket.h"
+#include "base/status.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+struct AgentOptions {
+  std::string name;
+  uint64_t memory_bytes = 0;
+  Endpoint listen;  // Port 0 is any free port.
+  std::filesystem::path state_dir;
+  std::map<std::string, std::string> labels;
+  std::optional<Endpoint> http;
+  std::string etcd_urls;
+  Security security;
+  std::optional<std::filesystem::path> store_file;  // Keeps the arena there, and not in memory.
+};
+
+// Runs a host's agent, and returns only if it cannot start. Call it before any thread exists.
+//
+// On SIGTERM or SIGINT it cancels its migrations and ends the process. Its guests run on, for the
+// next agent to adopt, exactly as if it had crashed.
+Status run_agent(const AgentOptions& options);
+
+}  // namespace caravan

@@ -1,0 +1,111 @@
+#include "agent/driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+Party::Wake Driver::wake() {
+  return [this](Duty duty) {
+    switch (duty) {
+      case Duty::kSendControl:
+        return link_.wake(Lane::kControl);
+      case Duty::kSendBulk:
+        return link_.wake(Lane::kBulk);
+      case Duty::kWork:
+        return work_wanted_.signal();
+      case Duty::kAttend:
+        return attention_wanted_.signal();
+    }
+  };
+}
+
+void Driver::start(Party& party, std::function<void()> on_tick) {
+  party_ = &party;
+  threads_.emplace_back([this, on_tick = std::move(on_tick)] {
+    ::pthread_setname_np(::pthread_self(), "tick");
+    while (ending_.wait(kTickInterval)) {
+      const Locked locked(host_.lock);
+      party_->tick();
+      on_tick();
+    }
+  });
+  const unsigned workers = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+  for (unsigned i = 0; i < workers; ++i) threads_.emplace_back([this] { work(); });
+  work_wanted_.signal();
+}
+
+void Driver::work() {
+  ::pthread_setname_np(::pthread_self(), "work");
+  while (work_wanted_.wait(1s)) {
+    const Locked locked(host_.lock);
+    while (party_->work()) host_.lock.yield();
+  }
+}
+
+void Driver::plug_in() {
+  link_.start({
+      .produce =
+          [this](Lane lane, Parcel& parcel) {
+            const Locked locked(host_.lock);
+            return party_->produce(lane, parcel);
+          },
+      .consume =
+          [this](Lane lane, const Parcel& parcel) {
+            const Locked locked(host_.lock);
+            party_->consume(lane, parcel);
+          },
+      .failed =
+          [this](const Status& why) {
+            const Locked locked(host_.lock);
+            party_->link_failed(message_of(why));
+          },
+  });
+}
+
+void Driver::run_to_end(const std::function<void()>& attend) {
+  const auto finished = [&] {
+    const Locked locked(host_.lock);
+    return party_->finished();
+  };
+  for (bool last = false; !last;) {
+    last = finished();
+    settle_proposal();
+    attend();
+    if (!last) attention_wanted_.wait(kRetryInterval);
+  }
+  link_.close();
+  ending_.close();
+  work_wanted_.close();
+  threads_.clear();
+}
+
+void Driver::settle_proposal() {
+  std::unique_lock locked(host_.lock);
+  const std::optional<Outcome> proposal = party_->proposal();
+  if (!proposal) return;
+  locked.unlock();
+  const Result<Outcome> outcome = host_.registry.decide(host_.self, id_, *proposal);
+  if (!outcome.ok())
+    return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));
+  spdlog::info("migration={} etcd says {}", id_, *outcome == Outcome::kCommit ? "commit" : "abort");
+  locked.lock();
+  party_->decided(*outcome);
+}
+
+Status Driver::insist(const std::function<Status()>& attempt) const {
+  while (true) {
+    Status status = attempt();
+    if (!status.ok()) spdlog::warn("migration={} {}", id_, message_of(status));
+    if (status.code() != Code::kUnavailable) return status;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+}  // namespace caravan

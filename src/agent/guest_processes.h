@@ -1,0 +1,60 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "abi/doorbell.h"
+#include "agent/host_lock.h"
+#include "vm/hypervisor.h"
+
+namespace caravan {
+
+// The agent's ends of one guest process.
+struct GuestHandles {
+  int pid;
+  Fd process;  // A pidfd, which cannot come to mean another process.
+  Doorbell to_guest;
+  Doorbell from_guest;
+};
+
+// Runs guests as processes, and is the thread that answers their doorbells.
+class GuestProcesses final : public Launcher {
+ public:
+  struct Options {
+    std::filesystem::path program;
+    std::string token;
+    Endpoint host;  // Guests listen on its IP.
+    Fd log;
+  };
+
+  GuestProcesses(HostLock& lock, const Arena& arena, Options options);
+
+  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
+  // Listens to a process that is running already. Call it with the lock.
+  std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
+                                      Endpoint address);
+
+  // Passes on the guests' events, and does the hypervisor's housekeeping in between.
+  [[noreturn]] void serve(Hypervisor& hypervisor);
+
+ private:
+  // A process outlives its Vm when it stays behind to redirect clients.
+  struct Watched {
+    std::weak_ptr<Vm> vm;
+    std::shared_ptr<GuestHandles> handles;
+  };
+
+  Result<GuestHandles> spawn(const Vm& vm, const Fd& listener) const;
+  void dispatch(Hypervisor& hypervisor, uint64_t event);
+
+  HostLock& lock_;
+  const Arena& arena_;
+  const Options options_;
+  Fd epoll_;
+  std::map<uint64_t, Watched> watched_;  // Guarded by the lock, as is the next.
+  uint64_t next_key_ = 0;
+};
+
+}  // namespace caravan

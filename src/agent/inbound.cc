@@ -1,0 +1,97 @@
+#include "agent/inbound.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+namespace caravan {
+
+Inbound::Inbound(Host& host, std::string id, std::string source, uint64_t bandwidth_bits_per_s)
+    : host_(host),
+      id_(std::move(id)),
+      source_(std::move(source)),
+      driver_(host, id_, bandwidth_bits_per_s) {}
+
+void Inbound::run() {
+  Destination::Ticket ticket = fetch_ticket();
+  spdlog::info("migration={} {} offers {} guests", id_, source_, ticket.guests.size());
+  {
+    const Locked locked(host_.lock);
+    destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());
+  }
+  driver_.start(*destination_);
+  driver_.plug_in();
+  finish();
+}
+
+void Inbound::recover(Group adopted) {
+  driver_
+      .insist([&]() -> Status {
+        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
+        record_ = entry.record;
+        return ok();
+      })
+      .IgnoreError();
+  {
+    const Locked locked(host_.lock);
+    destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
+                         driver_.wake(), std::move(adopted));
+  }
+  driver_.start(*destination_);
+  finish();
+}
+
+Destination::Ticket Inbound::fetch_ticket() {
+  Destination::Ticket ticket{id_, source_, host_.name()};
+  std::future<Status> open = std::async(std::launch::async, [&] { return host_.check_open(); });
+  const Result<MigrationEntry> entry = host_.registry.migration(id_);
+  ticket.refusal = message_of(open.get());
+  if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
+
+  // Anybody else gets no further than a dry run would.
+  if (!entry.ok() || entry->outcome || entry->record.status().source() != source_ ||
+      entry->record.status().destination() != host_.name()) {
+    return ticket;
+  }
+  record_ = entry->record;
+  for (const records::Vm& vm : record_->vms())
+    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}});
+  return ticket;
+}
+
+void Inbound::finish() {
+  driver_.run_to_end([this] { attend(); });
+  std::unique_lock locked(host_.lock);
+  const bool committed = destination_->committed();
+  const std::string reason = destination_->reason();
+  destination_.reset();
+  locked.unlock();
+  spdlog::info("migration={} {}", id_, committed ? "committed" : "ended: " + reason);
+  if (record_) close_record(committed, reason);
+}
+
+void Inbound::attend() {
+  std::unique_lock locked(host_.lock);
+  if (!destination_->confirming()) return;
+  const std::vector<std::string> survivors = destination_->survivors();
+  locked.unlock();
+  const Result<std::vector<std::string>> arrivals =
+      host_.registry.confirm_arrivals(host_.self, *record_, survivors);
+  if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
+  locked.lock();
+  destination_->confirmed(*arrivals);
+}
+
+// In case the source is gone. If it is not, its own account takes the place of this one.
+void Inbound::close_record(bool committed, const std::string& reason) {
+  constexpr Duration kSourcesTurn = 2s;
+  std::this_thread::sleep_for(kSourcesTurn);
+  api::Migration status = record_->status();
+  status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
+  status.set_reason(reason);
+  if (committed) *status.mutable_committed_vms() = status.vms();
+  driver_.insist([&] { return host_.registry.close_migration(status, /*overwrite=*/false); })
+      .IgnoreError();
+}
+
+}  // namespace caravan

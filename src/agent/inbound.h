@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agent/driver.h"
+#include "migration/destination.h"
+
+namespace caravan {
+
+// A migration to this host, from the source's first connection to its record in the registry.
+class Inbound {
+ public:
+  Inbound(Host& host, std::string id, std::string source, uint64_t bandwidth_bits_per_s);
+
+  Link& link() { return driver_.link(); }
+
+  // Each of these takes the migration to its end, in the calling thread.
+  void run();
+  // With the guests that an earlier agent left, which may be none.
+  void recover(Group adopted);
+
+ private:
+  Destination::Ticket fetch_ticket();
+  void finish();
+  void attend();
+  void close_record(bool committed, const std::string& reason);
+
+  Host& host_;
+  const std::string id_;
+  const std::string source_;
+  std::optional<records::Migration> record_;
+  Driver driver_;
+  std::optional<Destination> destination_;  // Guarded by the host's lock.
+};
+
+}  // namespace caravan

@@ -1,0 +1,168 @@
+#include "agent/migrations.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <semaphore>
+#include <set>
+
+#include "base/random.h"
+
+namespace caravan {
+namespace {
+
+Status check_options(const api::MigrationOptions& options) {
+  constexpr uint64_t kLeastBandwidth = 1'000'000;
+  constexpr Duration kYear = 365 * 24h;
+  if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
+  if (options.mode() == api::MigrationOptions::RELAY || options.commit_each()) {
+    return invalid("this version has neither --mode relay nor --commit each");
+  }
+  if (options.bandwidth_bits_per_s() > 0 && options.bandwidth_bits_per_s() < kLeastBandwidth) {
+    return invalid("the bandwidth must be at least 1mbit");
+  }
+  if (options.max_stall_us() > uint64_t{1h / 1us} || options.timeout_ms() > uint64_t{kYear / 1ms}) {
+    return invalid("the stall can be at most an hour, and the timeout at most a year");
+  }
+  return ok();
+}
+
+api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
+                            const std::string& operator_name) {
+  api::Migration status;
+  status.set_id(fmt::format("m-{:012x}", fresh_seed() >> 16));
+  status.set_source(host.name());
+  status.set_destination(request.destination());
+  status.set_mode(request.options().mode());
+  status.set_started_by(operator_name);
+  status.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  return status;
+}
+
+}  // namespace
+
+Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
+                                         const std::string& operator_name) {
+  RETURN_IF_ERROR(check_options(request.options()));
+  if (request.destination() == host_.name())
+    return invalid("the VMs are on {} already; choose another host", host_.name());
+  ASSIGN_OR_RETURN(const HostEntry destination, host_.registry.host(request.destination()));
+  api::Migration status = describe_new(host_, request, operator_name);
+
+  std::unique_lock locked(host_.lock);
+  ASSIGN_OR_RETURN(Group group, choose_group(request));
+  if (group.empty()) {
+    locked.unlock();
+    return drain_nothing(std::move(status), request.options().dry_run());
+  }
+  for (const auto& vm : group) status.add_vms(vm->name());
+  spdlog::info("migration={} {} moves {} guests to {}", status.id(), operator_name, group.size(),
+               request.destination());
+  const auto outbound =
+      std::make_shared<Outbound>(host_, Source::Order{status, request.options(), fresh_seed()},
+                                 std::move(group), request.drain());
+  launch(outbound, [outbound, destination] { outbound->run(destination); });
+  return outbound->status();
+}
+
+Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {
+  std::set<std::string> names(request.vms().begin(), request.vms().end());
+  if (request.drain()) {
+    const std::set<std::string> staying = std::exchange(names, {});
+    for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
+    for (const auto& [name, vm] : host_.hypervisor.vms()) {
+      if (!staying.contains(name) && (vm->alive() || !vm->busy.empty())) names.insert(name);
+    }
+  } else if (names.empty()) {
+    return invalid("name at least one VM to migrate");
+  }
+  if (names.size() > Group::kMaxGuests) {
+    return invalid(
+        "a group holds at most {} VMs, and this one has {}; move some with `caravan migrate` first",
+        Group::kMaxGuests, names.size());
+  }
+  Group group;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(group.emplace_back(), host_.idle(name));
+  }
+  return group;
+}
+
+Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry_run) {
+  status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
+  status.set_reason("there was nothing to move");
+  if (dry_run) return status;
+  RETURN_IF_ERROR(host_.registry.set_cordoned(host_.name(), true));
+  RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
+  return status;
+}
+
+void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run) {
+  constexpr size_t kRemembered = 64;
+  const std::string id = outbound->status().id();
+  const std::lock_guard lock(mutex_);
+  outbound_[id] = outbound;
+  std::thread([this, id, run = std::move(run)] {
+    run();
+    const std::lock_guard ending(mutex_);
+    ended_.push_back(id);
+    for (; ended_.size() > kRemembered; ended_.pop_front()) outbound_.erase(ended_.front());
+  }).detach();
+}
+
+Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = outbound_.find(id); found != outbound_.end()) return found->second;
+  return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
+}
+
+void Migrations::cancel_all(const std::string& reason) {
+  std::unique_lock lock(mutex_);
+  const auto all = outbound_;
+  lock.unlock();
+  for (const auto& [id, outbound] : all) outbound->cancel(reason);
+  const Locked locked(host_.lock);
+  host_.lock.wait_until(
+      [&] {
+        return std::ranges::all_of(
+            all, [](const auto& entry) { return is_final(entry.second->status()); });
+      },
+      kSilenceLimit + kLeaseWait);
+}
+
+void Migrations::serve(const Fd& listener) {
+  // Strangers can hold up only this many threads, each for a few seconds.
+  std::counting_semaphore<> greeters(256);
+  while (true) {
+    wait_for(listener.get(), POLLIN, 1h);
+    greeters.acquire();
+    std::thread([this, &greeters, socket = accept_from(listener)]() mutable {
+      const Status admitted = socket ? admit_caller(std::move(socket)) : ok();
+      if (!admitted.ok())
+        spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
+      greeters.release();
+    }).detach();
+  }
+}
+
+Status Migrations::admit_caller(Fd socket) {
+  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), host_.tls, kSilenceLimit));
+  const std::pair key(caller.hello.source(), caller.hello.migration());
+  std::unique_lock lock(mutex_);
+  const auto [slot, fresh] = inbound_.try_emplace(key);
+  if (fresh) {
+    slot->second = std::make_shared<Inbound>(host_, key.second, key.first,
+                                             caller.hello.bandwidth_bits_per_s());
+    std::thread([this, key, inbound = slot->second] {
+      inbound->run();
+      const std::lock_guard ending(mutex_);
+      inbound_.erase(key);
+    }).detach();
+  }
+  const std::shared_ptr<Inbound> inbound = slot->second;
+  lock.unlock();
+  return caller.join(inbound->link());
+}
+
+}  // namespace caravan

@@ -1,0 +1,74 @@
+// How a new agent settles what the last one left. Each guest's notes say where it stood, and the
+// registry says what has been decided since.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "agent/migrations.h"
+
+namespace caravan {
+
+Status Migrations::recover() {
+  ASSIGN_OR_RETURN(const std::vector<MigrationEntry> open,
+                   host_.registry.open_migrations_of(host_.name()));
+  std::set<std::string> ids;
+  for (const MigrationEntry& entry : open) ids.insert(entry.record.status().id());
+  std::vector<records::Vm> unborn;
+  {
+    const Locked locked(host_.lock);
+    for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
+      const Standing standing = vm->notes().standing;
+      if (standing == Standing::kLent || standing == Standing::kInDoubt)
+        ids.insert(vm->notes().migration.str());
+      if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
+      // Without leave, no commit can have been written.
+      if (standing == Standing::kCreating || standing == Standing::kArriving)
+        host_.hypervisor.destroy(*vm);
+    }
+  }
+  for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
+  for (const std::string& id : ids) RETURN_IF_ERROR(recover(id));
+
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host_.registry.vms_on(host_.name()));
+  const Locked locked(host_.lock);
+  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
+    if (std::ranges::count(owned, raw(vm->notes().id), &records::Vm::uid) > 0) {
+      vm->take_residence();
+    } else {
+      spdlog::warn("guest {} was deleted while this host had no agent", vm->name());
+      host_.hypervisor.destroy(*vm);
+    }
+  }
+  return ok();
+}
+
+Status Migrations::recover(const std::string& id) {
+  ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id));
+  const api::Migration& status = entry.record.status();
+  spdlog::info("migration={} was under way when the last agent ended", id);
+
+  const Locked locked(host_.lock);
+  const std::vector<std::shared_ptr<Vm>> members =
+      host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
+  Group group(members.begin(), members.end());
+  for (const auto& vm : group) {
+    vm->busy = fmt::format("in migration {}", id);
+    if (vm->notes().standing == Standing::kResident) vm->take_residence();
+  }
+
+  if (status.source() == host_.name()) {
+    api::Migration fresh = status;
+    fresh.clear_unshared_bytes();
+    const auto outbound =
+        std::make_shared<Outbound>(host_, Source::Order{fresh}, std::move(group), /*drain=*/false);
+    launch(outbound, [outbound] { outbound->recover(); });
+  } else {
+    const auto inbound = std::make_shared<Inbound>(host_, id, status.source(), 0);
+    std::thread([inbound, group] { inbound->recover(group); }).detach();
+  }
+  return ok();
+}
+
+}  // namespace caravan

@@ -1,0 +1,34 @@
+#pragma once
+
+// Finding what an earlier agent of this host left running.
+//
+// It needs nothing from the state folder, and no help from the guests, which may be frozen. Their
+// command lines carry the host's token, and their shared memory is opened again through /proc.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "abi/arena.h"
+#include "abi/guest_region.h"
+#include "agent/guest_processes.h"
+
+namespace caravan {
+
+struct Orphans {
+  struct Guest {
+    GuestRegion region;
+    GuestHandles handles;
+  };
+
+  std::optional<Arena> arena;
+  std::vector<Guest> guests;
+};
+
+Result<Orphans> find_orphans(const std::string& token);
+
+// Only the holder of this may change an arena. It fails while an earlier agent exists, however
+// frozen that is.
+Result<Fd> lock_arena(const Arena& arena);
+
+}  // namespace caravan

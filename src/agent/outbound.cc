@@ -1,0 +1,188 @@
+#include "agent/outbound.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <future>
+
+namespace caravan {
+namespace {
+
+constexpr Duration kPublishInterval = 100ms;
+
+// A small group is over before a second stream could help it.
+size_t bulk_streams_for(const records::Migration& record) {
+  constexpr uint64_t kPagesPerStream = 1 << 16;
+  uint64_t pages = 0;
+  for (const records::Vm& vm : record.vms()) pages += vm.pages();
+  return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
+}
+
+std::vector<std::string> names_of(const std::vector<std::shared_ptr<Vm>>& vms) {
+  std::vector<std::string> names;
+  for (const auto& vm : vms) names.push_back(vm->name());
+  return names;
+}
+
+}  // namespace
+
+Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
+    : host_(host),
+      id_(order.status.id()),
+      options_(order.options),
+      drain_(drain && !options_.dry_run()),
+      driver_(host, id_, options_.bandwidth_bits_per_s()),
+      cordon_settled_(!drain_) {
+  for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
+  record_.set_source_incarnation(host.self.number);
+  source_.emplace(host.hypervisor, std::move(order), std::move(group), driver_.wake());
+  status_ = *record_.mutable_status() = source_->status();
+  if (drain_) host_.drain = id_;
+}
+
+void Outbound::run(const HostEntry& destination) {
+  driver_.start(*source_, [this] { publish(); });
+  if (const Status connected = connect(destination); !connected.ok()) {
+    const Locked locked(host_.lock);
+    source_->refuse(message_of(connected));
+    source_->link_failed(message_of(connected));
+  } else {
+    driver_.plug_in();
+  }
+  finish();
+}
+
+void Outbound::recover() {
+  {
+    const Locked locked(host_.lock);
+    source_->recover();
+  }
+  driver_.start(*source_, [this] { publish(); });
+  finish();
+}
+
+Status Outbound::connect(const HostEntry& destination) {
+  const std::string& name = destination.record.name();
+  if (!destination.alive)
+    return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
+  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
+  if (!options_.dry_run()) RETURN_IF_ERROR(host_.registry.open_migration(host_.self, record_));
+
+  wire::Hello hello;
+  hello.set_migration(id_);
+  hello.set_source(host_.name());
+  hello.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
+  const Status dialled = dial(driver_.link(), {name, address}, hello, bulk_streams_for(record_),
+                              host_.tls, kSilenceLimit);
+  if (dialled.ok()) return ok();
+  return error(dialled.code(), "cannot reach host {}: {}", name, message_of(dialled));
+}
+
+void Outbound::finish() {
+  driver_.run_to_end([this] { attend(); });
+  {
+    const Locked locked(host_.lock);
+    cordon_settled_ = true;
+    publish();
+    source_.reset();
+    if (host_.drain == id_) host_.drain.clear();
+  }
+  if (options_.dry_run()) return;
+  driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
+      .IgnoreError();
+}
+
+void Outbound::attend() {
+  std::unique_lock locked(host_.lock);
+  if (!cordon_settled_ && source_->admitted()) {
+    locked.unlock();
+    const Status cordoned = host_.registry.set_cordoned(host_.name(), true);
+    locked.lock();
+    cordon_settled_ = cordoned.ok();
+  }
+  publish();
+  if (!source_->keeping()) return;
+
+  // The destination's word may have been lost with the link, but it leaves it in the registry too.
+  locked.unlock();
+  const Result<MigrationEntry> entry = host_.registry.migration(id_);
+  if (!closed_ && is_final(status()))
+    closed_ = host_.registry.close_migration(status(), /*overwrite=*/true).ok();
+  locked.lock();
+  if (entry.ok() && entry->arrivals) source_->release(*entry->arrivals);
+}
+
+void Outbound::publish() {
+  const api::Migration::State state = source_->phase_for_operator();
+  // An operator who sees a drain end must find its host cordoned.
+  if (state >= api::Migration::COMMITTED && !cordon_settled_) return;
+  const std::lock_guard lock(mutex_);
+  if (state == status_.state() && !source_->finished() &&
+      Clock::now() - published_at_ < kPublishInterval)
+    return;
+  published_at_ = Clock::now();
+  const bool news = state != status_.state();
+  status_ = source_->status();
+  if (news)
+    spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(state), status_.reason());
+  changed_.notify_all();
+}
+
+api::Migration Outbound::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+api::Migration Outbound::next_status(const api::Migration& seen) const {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, 2 * kPublishInterval, [&] {
+    return status_.state() != seen.state() || status_.seconds() != seen.seconds();
+  });
+  return status_;
+}
+
+void Outbound::cancel(const std::string& reason) {
+  const Locked locked(host_.lock);
+  if (source_) source_->cancel(reason);
+}
+
+void Outbound::locate(const Vm& vm, api::Vm& description) const {
+  if (source_ && vm.supervisor == &*source_) source_->locate(vm, description);
+}
+
+Status Outbound::check_keeping() const {
+  if (source_ && source_->keeping() && source_->lease_over()) return ok();
+  return error(Code::kFailedPrecondition, "host {} keeps no copies from migration {}", host_.name(),
+               id_);
+}
+
+Result<api::Names> Outbound::reclaim() {
+  const Locked locked(host_.lock);
+  RETURN_IF_ERROR(check_keeping());
+  const std::vector<std::shared_ptr<Vm>> kept = source_->kept();
+  Result<std::vector<records::Vm>> reclaimed;
+  host_.lock.unlocked(
+      [&, names = names_of(kept)] { reclaimed = host_.registry.reclaim(host_.self, id_, names); });
+  RETURN_IF_ERROR(reclaimed.status());
+
+  api::Names names;
+  for (const records::Vm& record : *reclaimed) {
+    const auto vm =
+        std::ranges::find(kept, record.name(), [](const auto& each) { return each->name(); });
+    if (source_ && vm != kept.end()) source_->reclaim(**vm, Epoch{record.epoch()});
+    names.add_names(record.name());
+  }
+  return names;
+}
+
+Result<api::Names> Outbound::discard() {
+  const Locked locked(host_.lock);
+  RETURN_IF_ERROR(check_keeping());
+  const std::vector<std::string> kept = names_of(source_->kept());
+  source_->release(kept);
+  api::Names names;
+  names.mutable_names()->Add(kept.begin(), kept.end());
+  return names;
+}
+
+}  // namespace caravan

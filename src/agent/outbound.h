@@ -1,0 +1,61 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "agent/driver.h"
+#include "link/greeting.h"
+#include "migration/source.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// A migration away from this host, from the command to its record in the registry. Thread-safe;
+// unless they say otherwise, call its methods without the lock.
+class Outbound {
+ public:
+  // Call this with the lock. From here on the group is busy.
+  Outbound(Host& host, Source::Order order, Group group, bool drain);
+
+  // Each of these takes the migration to its end, in the calling thread.
+  void run(const HostEntry& destination);
+  void recover();
+
+  api::Migration status() const;
+  // Waits until the status has changed from `seen`, or for a tenth of a second.
+  api::Migration next_status(const api::Migration& seen) const;
+
+  void cancel(const std::string& reason);
+  // What to do with the copies that were kept after an unconfirmed commit.
+  Result<api::Names> reclaim();
+  Result<api::Names> discard();
+  // With the lock.
+  void locate(const Vm& vm, api::Vm& description) const;
+
+ private:
+  Status connect(const HostEntry& destination);
+  void finish();
+  void attend();
+  // With the lock.
+  void publish();
+  Status check_keeping() const;
+
+  Host& host_;
+  const std::string id_;
+  const api::MigrationOptions options_;
+  const bool drain_;
+  records::Migration record_;
+  Driver driver_;
+  std::optional<Source> source_;  // Guarded by the host's lock, as are the next two.
+  bool cordon_settled_;
+  Instant published_at_{};
+  bool closed_ = false;  // In the registry. Only the running thread uses it.
+
+  mutable std::mutex mutex_;  // Taken after the host's lock.
+  mutable std::condition_variable changed_;
+  api::Migration status_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,217 @@
+#include "agent/service.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "agent/vm_factory.h"
+#include "agent/vms.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+
+void Service::open(Host& host, Templates& templates, Migrations& migrations) {
+  host_ = &host;
+  templates_ = &templates;
+  migrations_ = &migrations;
+  open_ = true;
+}
+
+grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
+  if (const Status allowed = calling_operator(security_, *context).status(); !allowed.ok())
+    return to_grpc(allowed);
+  while (!open_) {
+    if (context->IsCancelled()) return grpc::Status::CANCELLED;
+    std::this_thread::sleep_for(2ms);
+  }
+  return to_grpc(call());
+}
+
+template <typename Reply, typename Call>
+grpc::Status Service::serve(const Context* context, Reply* reply, Call call) const {
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(*reply, Result<Reply>(call()));
+    return ok();
+  });
+}
+
+std::string Service::caller(const Context* context) const {
+  return *calling_operator(security_, *context);
+}
+
+grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
+  return serve(context, reply, [&] {
+    const Locked locked(host_->lock);
+    const FrameStore& store = host_->store();
+    api::Host host;
+    host.set_name(host_->name());
+    host.mutable_labels()->insert(host_->options.labels.begin(), host_->options.labels.end());
+    host.set_memory_cap_bytes(store.capacity() * kPageBytes);
+    host.set_frames_used(store.used());
+    host.set_frames_reserved(store.reserved());
+    host.set_frames_peak(store.peak());
+    host.set_store_path(
+        fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
+    host.set_vms(host_->hypervisor.vms().size());
+    host.set_vms_waiting_for_memory(host_->hypervisor.select(&Vm::waiting_for_memory).size());
+    host.set_pid(::getpid());
+    return host;
+  });
+}
+
+grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
+  return serve(context, reply, [&] {
+    const Locked locked(host_->lock);
+    const Hypervisor::Recount recount = host_->hypervisor.recount();
+    api::HostCheck check;
+    check.set_frames_used(host_->store().used());
+    check.set_frames_reserved(host_->store().reserved());
+    check.set_frames_mapped(recount.mapped);
+    check.set_frames_leaked(recount.leaked);
+    check.set_wrong_counts(recount.wrong);
+    if (recount.leaked > 0)
+      check.add_problems(fmt::format("{} frames are in use but nothing maps them", recount.leaked));
+    if (recount.wrong > 0)
+      check.add_problems(fmt::format("{} frames have the wrong reference count", recount.wrong));
+    return check;
+  });
+}
+
+grpc::Status Service::CreateTemplate(Context* context,
+                                     grpc::ServerReader<api::TemplatePiece>* reader,
+                                     api::Template* reply) {
+  return serve(context, reply, [&] {
+    return templates_->create([&](api::TemplatePiece& piece) { return reader->Read(&piece); });
+  });
+}
+
+grpc::Status Service::ListTemplates(Context* context, const api::Empty*, api::TemplateList* reply) {
+  return serve(context, reply, [&] { return templates_->list(); });
+}
+
+grpc::Status Service::DeleteTemplate(Context* context, const api::Name* request, api::Empty*) {
+  return serve(context, [&] { return templates_->remove(request->name()); });
+}
+
+api::Vm Service::describe(const Vm& vm) const {
+  api::Vm description;
+  description.set_name(vm.name());
+  description.set_host(host_->name());
+  description.set_state(vm.paused() ? api::Vm::PAUSED : api::Vm::RUNNING);
+  description.set_address(vm.address().to_string());
+  description.set_pid(vm.pid());
+  description.set_steps(vm.control().steps);
+  description.set_pages(vm.memory().pages());
+  description.set_waiting_for_memory(vm.waiting_for_memory());
+  if (vm.supervisor != nullptr) {
+    description.set_state(api::Vm::MIGRATING);
+    description.set_migration(vm.notes().migration.str());
+    if (const auto outbound = migrations_->find(description.migration()); outbound.ok())
+      (*outbound)->locate(vm, description);
+  }
+  return description;
+}
+
+api::VmList Service::describe(const api::Names& names) const {
+  const Locked locked(host_->lock);
+  api::VmList list;
+  const auto add = [&](const std::string& name) {
+    if (const auto vm = host_->owned(name); vm.ok()) *list.add_vms() = describe(**vm);
+  };
+  for (const std::string& name : names.names()) add(name);
+  if (names.names().empty()) {
+    for (const auto& [name, vm] : host_->hypervisor.vms()) add(name);
+  }
+  return list;
+}
+
+grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* request,
+                                api::VmList* reply) {
+  return serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(create_vms(*host_, *request));
+    api::Names names;
+    for (const auto& guest : request->guests()) names.add_names(guest.name());
+    return describe(names);
+  });
+}
+
+grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
+  return serve(context, reply, [&] { return describe(*request); });
+}
+
+grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
+  return serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(set_paused(*host_, *request, true));
+    return describe(*request);
+  });
+}
+
+grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
+  return serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(set_paused(*host_, *request, false));
+    return describe(*request);
+  });
+}
+
+grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
+  return serve(context, [&] { return delete_vms(*host_, *request); });
+}
+
+grpc::Status Service::DumpVm(Context* context, const api::Name* request,
+                             Writer<api::Chunk>* writer) {
+  return serve(context, [&] {
+    return dump_vm(*host_, request->name(),
+                   [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+  });
+}
+
+grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
+                                 Writer<api::Chunk>* writer) {
+  return serve(context, [&] {
+    return dump_page_map(*host_, request->name(),
+                         [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+  });
+}
+
+grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
+                                     api::Migration* reply) {
+  return serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
+}
+
+grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
+                                     Writer<api::Migration>* writer) {
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    api::Migration status = outbound->status();
+    while (writer->Write(status) && !is_final(status)) status = outbound->next_status(status);
+    return ok();
+  });
+}
+
+grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
+                                      api::Migration* reply) {
+  return serve(context, reply, [&]() -> Result<api::Migration> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    outbound->cancel(fmt::format("cancelled by {}", caller(context)));
+    return outbound->status();
+  });
+}
+
+grpc::Status Service::ReclaimMigration(Context* context, const api::Name* request,
+                                       api::Names* reply) {
+  return serve(context, reply, [&]() -> Result<api::Names> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    spdlog::info("migration={} {} reclaims the kept copies", request->name(), caller(context));
+    return outbound->reclaim();
+  });
+}
+
+grpc::Status Service::DiscardMigration(Context* context, const api::Name* request,
+                                       api::Names* reply) {
+  return serve(context, reply, [&]() -> Result<api::Names> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    spdlog::info("migration={} {} discards the kept copies", request->name(), caller(context));
+    return outbound->discard();
+  });
+}
+
+}  // namespace caravan

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "agent/migrations.h"
+#include "agent/templates.h"
+#include "proto/agent.grpc.pb.h"
+
+namespace caravan {
+
+// The gRPC face of an agent: it checks who is calling, and passes the call on.
+class Service final : public api::Agent::Service {
+ public:
+  explicit Service(Security security) : security_(std::move(security)) {}
+
+  // The port is bound early, to learn its number. Calls wait until the agent has caught up.
+  void open(Host& host, Templates& templates, Migrations& migrations);
+
+ private:
+  using Context = grpc::ServerContext;
+  template <typename T>
+  using Writer = grpc::ServerWriter<T>;
+
+  grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
+  grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
+  grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
+                              api::Template*) override;
+  grpc::Status ListTemplates(Context*, const api::Empty*, api::TemplateList*) override;
+  grpc::Status DeleteTemplate(Context*, const api::Name*, api::Empty*) override;
+  grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
+  grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status PauseVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status ResumeVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;
+  grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
+  grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
+  grpc::Status StartMigration(Context*, const api::StartMigrationRequest*,
+                              api::Migration*) override;
+  grpc::Status WatchMigration(Context*, const api::Name*, Writer<api::Migration>*) override;
+  grpc::Status CancelMigration(Context*, const api::Name*, api::Migration*) override;
+  grpc::Status ReclaimMigration(Context*, const api::Name*, api::Names*) override;
+  grpc::Status DiscardMigration(Context*, const api::Name*, api::Names*) override;
+
+  grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
+  template <typename Reply, typename Call>
+  grpc::Status serve(const Context* context, Reply* reply, Call call) const;
+  std::string caller(const Context* context) const;
+  api::VmList describe(const api::Names& names) const;
+  api::Vm describe(const Vm& vm) const;
+
+  const Security security_;
+  Host* host_ = nullptr;
+  Templates* templates_ = nullptr;
+  Migrations* migrations_ = nullptr;
+  std::atomic<bool> open_ = false;
+};
+
+}  // namespace caravan

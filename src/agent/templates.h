@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <string>
+
+#include "agent/host.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// An operator's commands on a host's templates. Thread-safe.
+class Templates {
+ public:
+  explicit Templates(Host& host) : host_(host) {}
+
+  // `read` gives the request's next piece, or false at its end.
+  Result<api::Template> create(const std::function<bool(api::TemplatePiece&)>& read);
+  api::TemplateList list() const;
+  Status remove(const std::string& name);
+  // Makes the registry agree with what this agent found when it started.
+  Status reconcile();
+
+ private:
+  // `frames` has one for each page, unless the template is held already.
+  Result<api::Template> hold(const TemplateIdentity& identity, const Pins& frames);
+  api::Template describe(TemplateSlot slot) const;
+  void release(TemplateSlot slot);
+
+  Host& host_;
+  std::mutex
+      changing_;  // Keeps the registry's holds in step with ours. Taken before the host's lock.
+};
+
+}  // namespace caravan

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/event.h"
+#include "base/meters.h"
+#include "link/pacer.h"
+#include "link/stream.h"
+#include "transfer/parcel.h"
+
+namespace caravan {
+
+// The streams of one migration, with a thread for each. Thread-safe.
+//
+// Senders pull: a parcel is asked for only when its stream has room, so nothing waits in a queue of
+// ours, and little in the kernel's. If any stream breaks or falls silent, the link has failed.
+class Link {
+ public:
+  static constexpr size_t kMaxBulkStreams = 12;
+
+  enum class Direction { kSend, kReceive };
+
+  // Called from the streams' threads.
+  struct Ports {
+    std::function<bool(Lane, Parcel&)> produce;
+    std::function<void(Lane, const Parcel&)> consume;
+    std::function<void(const Status&)> failed;
+  };
+
+  explicit Link(uint64_t bandwidth_bits_per_s) : pacer_(bandwidth_bits_per_s) {}
+  ~Link() { close(); }
+
+  // Streams may be added before or after the start. It takes at `most` so many of a kind.
+  Status add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most);
+  void start(Ports ports);
+  void wake(Lane lane) { (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal(); }
+  // Once this returns, the ports are not called again.
+  void close();
+
+ private:
+  struct Pump {
+    std::unique_ptr<Stream> stream;
+    Lane lane;
+    Direction direction;
+    size_t rank;  // Among those of its lane and direction.
+    std::thread thread;
+  };
+
+  void run(Pump& pump);
+  Status receive(const Pump& pump) const;
+  Status send(const Pump& pump);
+  // Waits until the stream should carry more. False if that is not soon.
+  bool wait_for_turn(const Pump& pump);
+  void choose_width(const Pump& first);
+
+  Ports ports_;
+  Pacer pacer_;
+  Event control_wanted_;
+  Event bulk_wanted_;
+  Event closing_;
+
+  // How many of the bulk streams are in use. More of them than the link needs only add queueing.
+  std::atomic<size_t> width_ = 1;
+  std::atomic<uint64_t> bulk_bytes_ = 0;
+  RateMeter bulk_rate_{30ms};  // These two belong to the first bulk stream's thread.
+  Instant width_chosen_at_{};
+
+  std::mutex mutex_;
+  std::list<Pump> pumps_;  // Guarded by mutex_, as are the two below.
+  bool started_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace caravan

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <mutex>
+
+#include "base/clock.h"
+
+namespace caravan {
+
+// Holds one direction of a link to a rate, across all of its streams. Thread-safe.
+class Pacer {
+ public:
+  // 0 is no limit.
+  explicit Pacer(uint64_t bits_per_s) : bytes_per_s_(static_cast<double>(bits_per_s) / 8) {}
+
+  void charge(size_t bytes, Instant now) {
+    // A sender that wakes a little late may catch up.
+    constexpr Duration kSlack = 3ms;
+    if (bytes_per_s_ == 0) return;
+    const std::lock_guard lock(mutex_);
+    paid_until_ = std::max(paid_until_, now - kSlack) +
+                  from_seconds(static_cast<double>(bytes) / bytes_per_s_);
+  }
+
+  // How long it is until all that was sent has been paid for.
+  Duration debt(Instant now) const {
+    const std::lock_guard lock(mutex_);
+    return paid_until_ - now;
+  }
+
+ private:
+  const double bytes_per_s_;
+  mutable std::mutex mutex_;
+  Instant paid_until_{};
+};
+
+}  // namespace caravan

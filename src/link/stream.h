@@ -1,0 +1,59 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "link/tls.h"
+#include "transfer/parcel.h"
+
+namespace caravan {
+
+// One TCP connection between two agents, with TLS on it unless the cluster is insecure.
+//
+// After the greeting it carries parcels one way only, so a single thread owns it and may block on
+// it. Any other thread may call `shut_down`.
+class Stream {
+ public:
+  enum class Role { kDialled, kAccepted };
+
+  // Shakes hands. A read or write that makes no progress for `patience` fails.
+  static Result<std::unique_ptr<Stream>> open(Fd socket, Role role, const TlsContext& tls,
+                                              Duration patience);
+
+  int fd() const { return socket_.get(); }
+  // Empty in plain text, where anybody may claim to be anybody.
+  const std::optional<std::string>& peer_host() const { return peer_host_; }
+
+  // Writes are buffered until `flush`.
+  Status write(const google::protobuf::MessageLite& message,
+               std::span<const std::byte> payload = {});
+  Status flush();
+  // With no `payload` to read into, only a short message will do.
+  Status read(google::protobuf::MessageLite& message, Payload* payload = nullptr);
+  void shut_down() const;
+
+ private:
+  struct FreeChain {
+    void operator()(BIO* chain) const;
+  };
+
+  Stream(Fd socket, Duration patience) : socket_(std::move(socket)), patience_(patience) {}
+  Status write_bytes(std::span<const std::byte> bytes);
+  Status read_bytes(std::span<std::byte> bytes);
+  // OK if the call that just failed should simply be made again.
+  Status diagnose() const;
+
+  Fd socket_;
+  Duration patience_;
+  std::unique_ptr<BIO, FreeChain> chain_;  // TLS, if any; then a buffer; then the socket.
+  std::optional<std::string> peer_host_;
+  std::string scratch_;
+};
+
+}  // namespace caravan

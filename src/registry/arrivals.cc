@@ -1,0 +1,77 @@
+// What follows a commit: the destination takes its guests over, or the source takes them back.
+//
+// The list of arrivals is written once. The destination runs a guest beyond its loan only if the
+// guest is on it, and the source may reclaim only those that are not, so never both.
+
+#include <algorithm>
+
+#include "registry/access.h"
+#include "registry/keys.h"
+#include "registry/ownership.h"
+#include "registry/registry.h"
+
+namespace caravan {
+namespace {
+
+// Proposes a list, and returns the one that stands. The VMs' own keys are up to date afterwards.
+Result<std::vector<std::string>> settle_arrivals(Store& store, const Incarnation& self,
+                                                 const records::Migration& move,
+                                                 std::span<const std::string> names) {
+  const std::string& id = move.status().id();
+  RETURN_IF_ERROR(transfer(store, move));
+  records::Arrivals proposal;
+  proposal.mutable_vms()->Add(names.begin(), names.end());
+  const KeyRange key = KeyRange::only(keys::arrivals(id));
+  ASSIGN_OR_RETURN(
+      const Snapshot after,
+      store.transact({.conditions = {is_current(self), Condition::absent(key)},
+                      .writes = {{key.begin, proposal.SerializeAsString()}},
+                      .reads = {{key}, {KeyRange::only(keys::incarnation(self.host))}}}));
+  RETURN_IF_ERROR(check_current(self, after));
+  ASSIGN_OR_RETURN(const auto standing, decode<records::Arrivals>(after, key.begin));
+  return std::vector(standing.vms().begin(), standing.vms().end());
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> Registry::confirm_arrivals(const Incarnation& self,
+                                                            const records::Migration& move,
+                                                            std::span<const std::string> alive) {
+  return settle_arrivals(*store_, self, move, alive);
+}
+
+Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, const std::string& id,
+                                                   std::span<const std::string> kept) {
+  ASSIGN_OR_RETURN(const MigrationEntry entry, migration(id));
+  const records::Migration& move = entry.record;
+  ASSIGN_OR_RETURN(const std::vector<std::string> arrivals,
+                   settle_arrivals(*store_, self, move, {}));
+
+  std::vector<records::Vm> wanted;
+  std::vector<Transaction> parts;
+  for (const records::Vm& before : move.vms()) {
+    if (std::ranges::count(kept, before.name()) == 0 ||
+        std::ranges::count(arrivals, before.name()) > 0)
+      continue;
+    const records::Vm there = after_move(before, move);
+    records::Vm& back = wanted.emplace_back(before);
+    back.set_epoch(there.epoch() + 1);
+    parts.push_back(
+        {.conditions = {Condition::equals(keys::vm(there.name()), there.SerializeAsString())},
+         .writes = placement_of(back)});
+    parts.back().writes.push_back(Write::erase(keys::vm_on(there.host(), there.name())));
+  }
+  Transaction all{.conditions = {is_current(self)}};
+  all.add_parts(std::move(parts));
+  RETURN_IF_ERROR(store_->transact(all).status());
+
+  // One that an operator has deleted meanwhile stays deleted.
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, vms_on(self.host));
+  std::erase_if(wanted, [&](const records::Vm& vm) {
+    return std::ranges::none_of(owned,
+                                [&](const records::Vm& mine) { return same_place(mine, vm); });
+  });
+  return wanted;
+}
+
+}  // namespace caravan

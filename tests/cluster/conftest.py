@@ -1,0 +1,32 @@
+"""Black-box tests: real agents, guests and etcd, driven through the command line."""
+
+import contextlib
+import itertools
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import MODES, Cluster  # noqa: E402 (its asserts are rewritten only from here on)
+
+
+@pytest.fixture
+def make_cluster(tmp_path):
+    """Makes clusters without hosts, and ends them with the test. Takes Cluster's keywords."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(
+            Cluster(tmp_path / f"cluster-{next(numbers)}", **options)
+        )
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """etcd and certificates. The test adds the hosts that it needs."""
+    return make_cluster()
+
+
+@pytest.fixture(params=MODES)
+def mode(request):
+    """Runs the test once for each mode, as flags for `drain`, `migrate` or `bench`."""
+    return MODES[request.param]

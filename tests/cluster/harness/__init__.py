@@ -1,0 +1,16 @@
+"""What the cluster tests are written with. It knows only the outside interface."""
+
+# flake8: noqa (the imports are this package's exports)
+
+from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, REFUSED, ROOT, Cli
+from .clients import GuestClient, Writers
+from .cluster import Cluster, Etcd, Host, free_address
+from .daemon import Daemon, assert_sound, wait_until
+from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, page_map, snapshot, structure
+from .scenarios import SCENARIOS, write_scenario
+
+# Every test that takes the `mode` fixture runs with each of these.
+MODES = {
+    "precopy": ("--mode", "precopy"),
+    "postcopy": ("--mode", "postcopy"),
+}

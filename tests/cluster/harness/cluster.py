@@ -1,0 +1,215 @@
+"""etcd, certificates and hosts."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+from .cli import ABORTED, DONE, REFUSED, Cli
+from .daemon import PATIENCE_S, Daemon, assert_sound, wait_until
+
+_ports = itertools.count(10_000)  # Below those that the kernel hands out.
+
+
+def free_address():
+    """An IP:PORT that nobody else can take: each test process has a loopback address of its own."""
+    high, middle, low = os.getpid().to_bytes(3, "big")
+    return f"127.{high + 128}.{middle}.{low}:{next(_ports)}"
+
+
+class Etcd(Daemon):
+    """One member. It speaks plain text, unless `flags` and `scheme` say otherwise."""
+
+    def __init__(self, directory, address=None, scheme="http", flags=(), prefix=()):
+        self.address = address or free_address()
+        self.url = f"{scheme}://{self.address}"
+        command = [
+            *prefix,
+            "etcd",
+            "--data-dir=data",
+            "--logger=zap",
+            "--log-level=warn",
+            "--heartbeat-interval=20",
+            "--election-timeout=200",
+            "--listen-peer-urls=unix://peers:0",
+            f"--listen-client-urls={self.url}",
+            f"--advertise-client-urls={self.url}",
+            *flags,
+        ]
+        super().__init__(command, directory)
+
+    def start(self):
+        super().start()
+        wait_until(self._listening, "etcd to listen")
+
+    def close(self):
+        super().close()
+        shutil.rmtree(self.directory / "data", ignore_errors=True)
+
+    def _listening(self):
+        assert self.running(), self.log()
+        with contextlib.suppress(OSError), socket.create_connection(self.address.split(":"), 1):
+            return True
+
+
+class Host(Daemon):
+    """An agent and its guests. `kill`, `freeze` and `thaw` act on all of them."""
+
+    def __init__(self, cluster, name, memory, address=None, flags=(), prefix=()):
+        self.name = name
+        self.address = address or free_address()
+        self._cli = cluster.cli
+        self._ended_on_purpose = False
+        directory = cluster.directory / name
+        self.state_dir = directory / "state"
+        agent = self._cli.command("agent", "--name", name, "--memory", memory)
+        command = [*prefix, *agent, "--listen", self.address, "--state-dir", self.state_dir, *flags]
+        super().__init__(command, directory, self._cli.environment)
+
+    def start(self):
+        """Starts an agent, for the first time or again, and waits until it answers."""
+        super().start()
+        self._ended_on_purpose = False
+        wait_until(self._answers, f"the agent of {self.name}")
+
+    def kill(self):
+        self._ended_on_purpose = True
+        super().kill()
+
+    def kill_agent(self, number=signal.SIGKILL):
+        """Ends the agent alone."""
+        self._ended_on_purpose = True
+        os.kill(self.pid, number)
+        wait_until(lambda: not self.running(), f"the agent of {self.name} to end")
+
+    def freeze_agent(self):
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def show(self):
+        return self._cli("host", "show", self.name)
+
+    def store_bytes(self):
+        """What the arena really takes from the system."""
+        return os.stat(self.show()["store_path"]).st_blocks * 512
+
+    def wait_for_frames(self, used, within_s=PATIENCE_S):
+        """Waits until that many are in use and none is reserved, then recounts them."""
+
+        def settled():
+            host = self.show()
+            figures = host["frames_used"], host["frames_reserved"]
+            return host["state"] != "unreachable" and figures == (used, 0)
+
+        wait_until(settled, f"{self.name} to use {used} frames and reserve none", within_s)
+        self._cli("host", "check", self.name)
+
+    def close(self):
+        crashed = not self._ended_on_purpose and not self.running()
+        super().close()
+        print(f"--- {self.log_path}\n{self.log()[-4000:]}")  # Shown if the test has failed.
+        for log in (self.log_path, *self.state_dir.glob("*.log")):
+            assert_sound(log.read_text(errors="replace"), log)
+        assert not crashed, f"the agent of {self.name} ended by itself"
+
+    def _answers(self):
+        assert self.running(), self.log()
+        return self._cli("host", "show", self.name, expect=None).get("pid") == self.pid
+
+
+class Cluster:
+    """Ends all that it started, and then fails if an agent crashed or a log shows a defect.
+
+    `make_etcd(cluster)` may give another etcd than the usual: anything with `url`, `start` and
+    `close`. The certificates exist by then.
+    """
+
+    def __init__(self, directory, make_etcd=lambda cluster: Etcd(cluster.directory / "etcd")):
+        self.directory = directory
+        self.certs = directory / "certs"
+        self.hosts = {}
+        self._closing = contextlib.ExitStack()
+        directory.mkdir(parents=True)
+        Cli()("certs", "init", self.certs)
+        self.etcd = make_etcd(self)
+        self.cli = Cli(CARAVAN_ETCD=self.etcd.url, CARAVAN_CERTS=self.certs)
+
+    def __enter__(self):
+        with contextlib.ExitStack() as stack:
+            stack.callback(self.etcd.close)
+            self.etcd.start()
+            self._closing = stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._closing.close()
+
+    def add_host(self, name, memory="256MiB", **options):
+        """Takes Host's keywords."""
+        self.cli("certs", "issue", self.certs, "--host", name)
+        host = self.hosts[name] = Host(self, name, memory, **options)
+        self._closing.callback(host.close)
+        host.start()
+        return host
+
+    def add_hosts(self, *names, memory="256MiB"):
+        return [self.add_host(name, memory) for name in names]
+
+    def apply(self, scenario, *flags, source="a", destination="b"):
+        """Makes a scenario's templates and guests, and returns the names of all VMs."""
+        hosts = ("--source", source, "--destination", destination)
+        self.cli("scenario", "apply", scenario, *hosts, *flags)
+        return list(self.vms())
+
+    def vms(self):
+        return {vm["name"]: vm for vm in self.cli("vm", "list")}
+
+    def placement(self):
+        """The set of every VM's (host, state)."""
+        return {(vm["host"], vm["state"]) for vm in self.vms().values()}
+
+    def wait_for_steps(self, steps):
+        """Waits until every guest has taken at least so many."""
+        wait_until(lambda: all(vm["steps"] >= steps for vm in self.vms().values()), "the workloads")
+
+    def begin(self, *command):
+        """Starts a `drain` or `migrate`, and returns the migration's id."""
+        return self.cli(*command, "--detach")["id"]
+
+    def migration(self, id):
+        return self.cli("migration", "show", id)
+
+    def wait_for_migration(self, id, condition):
+        """Returns the first status that meets `condition`, and fails if it ends otherwise."""
+
+        def met():
+            status = self.migration(id)
+            if condition(status):
+                return status
+            assert status["state"] not in ("committed", "aborted", "refused"), status
+
+        return wait_until(met, f"migration {id} to get there")
+
+    def outcome(self, id):
+        """Waits for a migration to end, and returns its last status."""
+        return self.cli("migration", "watch", id, expect=(DONE, REFUSED, ABORTED))
+
+    def each(self, function, items):
+        """`function` of each item, a few at a time: for one command a VM."""
+        with ThreadPoolExecutor(4) as pool:
+            return dict(zip(items, pool.map(function, items)))
+
+    def assert_no_leaks(self):
+        """Deletes every VM and template. Every host must then give back all of its memory."""
+        for host in self.hosts:
+            self.cli("host", "check", host)
+        if names := list(self.vms()):
+            self.cli("vm", "delete", *names)
+        for template in self.cli("template", "list"):
+            if template["held"]:
+                self.cli("template", "delete", template["name"], "--host", template["host"])
+        for host in self.hosts.values():
+            host.wait_for_frames(0)
+            wait_until(lambda: host.store_bytes() == 0, f"{host.name} to give its memory back")

@@ -1,0 +1,99 @@
+"""Processes that a test starts, and how to wait for things without counting on speed."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+PATIENCE_S = 60
+_UNSOUND = re.compile(r"broken invariant|Sanitizer|runtime error:|terminate called")
+
+
+def wait_until(condition, what, within_s=PATIENCE_S):
+    """Polls `condition` and returns its first true value."""
+    deadline = time.monotonic() + within_s
+    while True:
+        asked_at = time.monotonic()
+        if value := condition():
+            return value
+        assert asked_at < deadline, f"waited {within_s:.1f} s for {what}"
+        time.sleep(0.02)
+
+
+def assert_sound(log, origin):
+    """Fails if the text shows a sanitizer's report or a broken invariant."""
+    if found := _UNSOUND.search(log):
+        raise AssertionError(f"{origin}:\n{log[max(0, found.start() - 500):][:8000]}")
+
+
+def _living_groups():
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
+            if state != "Z":
+                yield int(group)
+
+
+class Daemon:
+    """A command in a process group of its own. Each `start` makes a new group.
+
+    Leaders are not reaped before `close`, so a group's number cannot come to mean another's.
+    """
+
+    def __init__(self, command, directory, environment=None):
+        self.command = [str(word) for word in command]
+        self.directory = directory
+        self.log_path = directory / "log"
+        self._environment = environment
+        self._leaders = []
+        directory.mkdir(parents=True, exist_ok=True)
+
+    def start(self):
+        with self.log_path.open("ab") as log:
+            self._leaders.append(
+                subprocess.Popen(
+                    self.command,
+                    cwd=self.directory,
+                    env=self._environment,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+            )
+
+    @property
+    def pid(self):
+        return self._leaders[-1].pid
+
+    def running(self):
+        """Whether the process that `start` made is alive, frozen or not."""
+        return os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+
+    def log(self):
+        return self.log_path.read_text(errors="replace")
+
+    def freeze(self):
+        self._signal_groups(signal.SIGSTOP)
+
+    def thaw(self):
+        self._signal_groups(signal.SIGCONT)
+
+    def kill(self):
+        """Kills the process and all that it and its forerunners started."""
+        groups = {leader.pid for leader in self._leaders}
+        self._signal_groups(signal.SIGKILL)
+        wait_until(lambda: groups.isdisjoint(_living_groups()), "the processes to end")
+
+    def close(self):
+        self.kill()
+        while self._leaders:
+            self._leaders.pop().wait()
+
+    def _signal_groups(self, number):
+        for leader in self._leaders:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(leader.pid, number)

@@ -6,6 +6,10 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 enable_testing()
 
+if(CARAVAN_SANITIZE STREQUAL "thread")
+  add_subdirectory(tests/tsan)
+endif()
+
 add_subdirectory(proto)
 
 # One target a folder. Each may use only those listed above it.

@@ -95,7 +95,7 @@ Result<Incarnation> Registry::register_host(records::Host host) {
         KeyRange::only(keys::incarnation(self.host)), before.revision));
     claim.writes.push_back({keys::incarnation(self.host), std::to_string(self.number)});
     claim.writes.push_back({keys::host_record(self.host), host.SerializeAsString()});
-    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(claim));
+    ASSIGN_OR_RETURN(const auto after, store_->transact(claim));
     if (lease_in(after, self.host) != lease) return false;
     leases_->set(self, lease);
     return true;
@@ -111,7 +111,7 @@ Status Registry::keep_alive(const Incarnation& self) {
   ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
   Transaction write = revival(self.host, lease);
   write.conditions.push_back(is_current(self));
-  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(write));
+  ASSIGN_OR_RETURN(const auto after, store_->transact(write));
   RETURN_IF_ERROR(check_current(self, after));
   // Not always `lease`: an earlier call that seemed to fail may have written the key.
   leases_->set(self, lease_in(after, self.host));
@@ -150,7 +150,7 @@ Status Registry::set_cordoned(const std::string& host, bool cordoned) {
         .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
         .writes = {{key, value}},
         .reads = {{KeyRange::only(key)}}};
-    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(write));
+    ASSIGN_OR_RETURN(const auto after, store_->transact(write));
     return after.has(key, value);
   });
 }

@@ -99,7 +99,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
                                        {keys::open(destination, id), keys::kDestination}},
                             .reads = {{KeyRange::only(keys::incarnation(source.host))},
                                       {KeyRange::only(keys::migration_record(id))}}};
-  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(opening));
+  ASSIGN_OR_RETURN(const auto after, store_->transact(opening));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
   return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
@@ -112,11 +112,11 @@ Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id,
     commit.conditions.push_back(is_current(self));
     commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
     commit.writes.push_back({keys::moving(id), ""});
-    ASSIGN_OR_RETURN(const Snapshot after, store_->transact(commit));
+    ASSIGN_OR_RETURN(const auto after, store_->transact(commit));
     if (const auto outcome = outcome_in(after, id)) return *outcome;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
-  ASSIGN_OR_RETURN(const Snapshot after, store_->transact(proposal_of(id, keys::kAbort)));
+  ASSIGN_OR_RETURN(const auto after, store_->transact(proposal_of(id, keys::kAbort)));
   if (const auto outcome = outcome_in(after, id)) return *outcome;
   return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
@@ -131,7 +131,7 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
   Transaction decision = proposal_of(id, keys::kAbort);
   decision.reads = {{KeyRange::only(keys::migration_record(id))},
                     {KeyRange::only(keys::moving(id))}};
-  ASSIGN_OR_RETURN(const Snapshot decided, store_->transact(decision));
+  ASSIGN_OR_RETURN(const auto decided, store_->transact(decision));
 
   Transaction closing{.writes = {{keys::final_status(id), status.SerializeAsString()}}};
   if (!overwrite) closing.conditions = {Condition::absent(KeyRange::only(keys::final_status(id)))};

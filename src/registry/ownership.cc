@@ -128,7 +128,7 @@ std::string group_digest(const records::Migration& move) {
 
 Status transfer(Store& store, const records::Migration& move) {
   const std::string& id = move.status().id();
-  ASSIGN_OR_RETURN(const Snapshot after, store.transact(plan_transfer(move)));
+  ASSIGN_OR_RETURN(const auto after, store.transact(plan_transfer(move)));
   if (!after.has(keys::outcome(id), keys::kCommit)) {
     return error(Code::kFailedPrecondition, "migration {} has not committed", id);
   }

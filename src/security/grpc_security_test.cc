@@ -2,7 +2,12 @@
 
 #include <fcntl.h>
 #include <grpcpp/server.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <array>
+#include <csignal>
 #include <thread>
 
 #include "base/socket.h"
@@ -13,7 +18,7 @@
 namespace caravan {
 namespace {
 
-// An agent that does nothing but say who is calling.
+// An agent that does nothing but say who is calling, and dump zeros without end.
 class TestAgent final : public api::Agent::Service {
  public:
   explicit TestAgent(Security security) : security_(std::move(security)) {
@@ -37,10 +42,9 @@ class TestAgent final : public api::Agent::Service {
                       grpc::ServerWriter<api::Chunk>* stream) override {
     api::Chunk chunk;
     chunk.mutable_data()->resize(1 << 20);
-    for (int i = 0; i < kChunks; ++i) stream->Write(chunk);
+    while (stream->Write(chunk)) continue;
     return {};
   }
-  static constexpr int kChunks = 64;
 
  private:
   Security security_;
@@ -126,16 +130,53 @@ TEST_F(GrpcSecurityTest, GivesUpOnAPortThatNeverAnswers) {
               FailsWith(Code::kUnavailable, ""));
 }
 
-TEST_F(GrpcSecurityTest, AStreamOutlastsASlowReader) {
-  api::Agent::Stub stub(channel_to_agent(operator_, "a", agent_.address()));
+// An agent in a process of its own, which dies with this object.
+class RemoteAgent {
+ public:
+  explicit RemoteAgent(const Credentials& credentials) {
+    std::array<int, 2> ends{};
+    CHECK(::pipe(ends.data()) == 0);
+    const Fd reader(ends[0]);
+    const Fd writer(ends[1]);
+    pid_ = ::fork();
+    if (pid_ == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      const TestAgent agent(credentials);
+      const uint64_t word = must(Endpoint::parse(agent.address())).pack();
+      CHECK(::write(writer.get(), &word, sizeof word) == sizeof word);
+      for (;;) ::pause();
+    }
+    CHECK(pid_ > 0 && ::read(reader.get(), &endpoint_, sizeof endpoint_) == sizeof endpoint_);
+  }
+  RemoteAgent(const RemoteAgent&) = delete;
+  ~RemoteAgent() {
+    ::kill(pid_, SIGKILL);
+    ::waitpid(pid_, nullptr, 0);
+  }
+
+  std::string address() const { return Endpoint::unpack(endpoint_).to_string(); }
+  void freeze() const { ::kill(pid_, SIGSTOP); }
+
+ private:
+  pid_t pid_;
+  uint64_t endpoint_ = 0;
+};
+
+// A suite named *DeathTest runs first, while there are no threads and forking is safe.
+TEST(AgentDeathTest, AStreamOutlastsASlowReaderButNotAFrozenAgent) {
+  const TestAuthority authority;
+  const RemoteAgent agent(authority.of_host("a"));
+  api::Agent::Stub stub(channel_to_agent(authority.of_operator(), "a", agent.address()));
   grpc::ClientContext context;
   const auto stream = stub.DumpVm(&context, {});
-  int chunks = 0;
-  for (api::Chunk chunk; stream->Read(&chunk);) {
-    if (++chunks == 1) std::this_thread::sleep_for(6s);  // Longer than a ping may go unanswered.
-  }
-  must(from_grpc(stream->Finish()));
-  EXPECT_EQ(chunks, TestAgent::kChunks);
+  api::Chunk chunk;
+  ASSERT_TRUE(stream->Read(&chunk));
+  std::this_thread::sleep_for(6s);  // Longer than a ping may go unanswered.
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(stream->Read(&chunk));  // More than buffers hold.
+
+  agent.freeze();
+  while (stream->Read(&chunk)) continue;
+  EXPECT_THAT(from_grpc(stream->Finish()), FailsWith(Code::kUnavailable, ""));
 }
 
 }  // namespace

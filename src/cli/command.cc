@@ -1,9 +1,11 @@
 #include "cli/command.h"
 
 #include <absl/strings/str_replace.h>
+#include <grpc/support/log.h>
 
 #include <charconv>
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -82,6 +84,8 @@ Result<Settings> Program::settings() const {
 }
 
 Result<Client> Program::connect() const {
+  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   ASSIGN_OR_RETURN(const Settings complete, settings());
   return Client::connect(complete);
 }

@@ -44,6 +44,13 @@ Result<Migration> follow(const Client& client, const Migration& from) {
   return last;
 }
 
+// Other commands can find a migration by its id only once the source has put it in the registry.
+Result<Migration> wait_until_recorded(const Client& client, const Migration& started) {
+  return watch_migration(client, started, [&](const Migration&) {
+    return absl::IsNotFound(client.registry().migration(started.id()).status());
+  });
+}
+
 Exit exit_for(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Exit::kRefused;
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
@@ -72,9 +79,9 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   *request.mutable_options() = flags.options;
   request.mutable_options()->set_dry_run(flags.dry_run);
   ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
-  if (flags.detach) return report_outcome(status);
-
   if (!flags.dry_run) {
+    ASSIGN_OR_RETURN(status, wait_until_recorded(client, status));
+    if (flags.detach) return report_outcome(status);
     tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, flags.destination));
   }
   ASSIGN_OR_RETURN(status, follow(client, status));
@@ -94,8 +101,10 @@ Result<Report> migrate(const Client& client, MoveFlags flags) {
     ASSIGN_OR_RETURN(const records::Vm vm, client.registry().vm(name));
     if (flags.source.empty()) flags.source = vm.host();
     if (vm.host() == flags.source) continue;
-    return invalid("{} is on {} and {} is on {}, but a group comes from one host: move them apart",
-                   flags.vms.front(), flags.source, name, vm.host());
+    return invalid(
+        "{} is on {} and {} is on {}, but a group comes from one host: move each host's VMs "
+        "separately",
+        flags.vms.front(), flags.source, name, vm.host());
   }
   return move(client, flags, /*drain=*/false);
 }

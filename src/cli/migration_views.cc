@@ -25,6 +25,7 @@ std::string start_of(const Migration& status) {
 }
 
 uint64_t saved_bytes(const Migration& status) {
+  if (status.state() == Migration::ADMITTING) return 0;  // The footprint is not known yet.
   return status.unshared_bytes() - std::min(status.unshared_bytes(), status.footprint_bytes());
 }
 
@@ -116,9 +117,10 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
   Row parts = {fmt::format("{:10}", enum_name(status.state()))};
   if (const uint64_t total = status.wire_bytes() + status.remaining_bytes();
       status.state() != Migration::ADMITTING && total > 0) {
+    const std::string sent = format_bytes(status.wire_bytes());
     const std::string done(bar_cells * status.wire_bytes() / total, '#');
-    if (bar_cells > 0) parts.push_back(fmt::format("[{:.<{}}]", done, bar_cells));
-    parts.push_back(format_bytes(status.wire_bytes()) + " of " + format_bytes(total));
+    parts.push_back(bar_cells > 0 ? fmt::format("[{:.<{}}] {}", done, bar_cells, sent)
+                                  : fmt::format("{} of {}", sent, format_bytes(total)));
     if (status.remaining_bytes() > 0 && status.rate_bytes_per_s() > 0) {
       parts.push_back(format_rate(static_cast<double>(status.rate_bytes_per_s())));
       parts.push_back(format_seconds(status.seconds_left()) + " left");
@@ -127,7 +129,8 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
   if (!status.reason().empty()) {
     parts.push_back(status.reason());
   } else if (saved_bytes(status) > 0) {
-    parts.push_back("sharing saves " + format_bytes(saved_bytes(status)));
+    parts.push_back(format_bytes(saved_bytes(status)) + " saved" +
+                    (bar_cells > 0 ? "" : " by sharing"));
   }
   if (status.vms_lent() > 0) parts.push_back(fmt::format("{} lent", status.vms_lent()));
   if (status.vms_throttled() > 0) parts.push_back(fmt::format("{} slowed", status.vms_throttled()));

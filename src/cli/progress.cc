@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kEraseLine = "\r\x1b[K";
 constexpr size_t kDefaultColumns = 80;
-constexpr size_t kColumnsForFigures = 84;
+constexpr size_t kColumnsForFigures = 72;
 constexpr size_t kFewestBarCells = 8;
 constexpr size_t kMostBarCells = 30;
 

@@ -25,8 +25,9 @@ TEST(Progress, LogsChangesAtOnceAndOtherwiseSeldom) {
   Progress log(std::nullopt);
   api::Migration status = a_quarter_copied();
   const Instant start = Clock::now();
-  EXPECT_EQ(log.update(status, start),
-            "copying     1.00 GiB of 4.00 GiB  800 Mbit/s  32.2 s left  sharing saves 6.00 GiB\n");
+  EXPECT_EQ(
+      log.update(status, start),
+      "copying     1.00 GiB of 4.00 GiB  800 Mbit/s  32.2 s left  6.00 GiB saved by sharing\n");
   EXPECT_EQ(log.update(status, start + 1s), "");
   EXPECT_NE(log.update(status, start + Progress::kLogInterval), "");
   status.set_state(api::Migration::AUDITING);
@@ -35,7 +36,8 @@ TEST(Progress, LogsChangesAtOnceAndOtherwiseSeldom) {
 }
 
 TEST(Progress, RedrawsOneLineThatFitsTheTerminal) {
-  EXPECT_THAT(Progress(104).update(a_quarter_copied(), {}), HasSubstr("[#####...............]"));
+  EXPECT_THAT(Progress(92).update(a_quarter_copied(), {}), HasSubstr("[#####...............]"));
+  EXPECT_THAT(Progress(80).update(a_quarter_copied(), {}), HasSubstr("6.00 GiB saved"));
   Progress narrow(40);
   EXPECT_EQ(narrow.update(a_quarter_copied(), {}).size(), narrow.finish().size() + 39);
 }

@@ -58,7 +58,9 @@ Result<Report> create(const Client& client, const NewVmFlags& flags) {
 }
 
 Result<Report> clone(const Client& client, NewVmFlags flags) {
-  ASSIGN_OR_RETURN(const records::Vm parent, client.registry().vm(flags.set.clone_of));
+  ASSIGN_OR_RETURN(const std::vector<api::Vm> found, show_vms(client, {flags.set.clone_of}));
+  const api::Vm& parent = found.front();
+  RETURN_IF_ERROR(check_not_migrating(parent));
   flags.host = parent.host();
   flags.set.workload.set = flags.set.workload.name;  // It picks its pages on its own.
   return make(client, flags, parent.pages());

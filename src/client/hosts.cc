@@ -21,6 +21,7 @@ api::Host from_record(const records::Host& record) {
 api::Host from_agent(const Client& client, const HostEntry& entry) {
   Result<api::Host> host = client.agent(entry.record).get_host();
   if (!host.ok() || host->name() != entry.record.name()) return from_record(entry.record);
+  host->set_address(entry.record.api_address());
   host->set_state(!entry.alive     ? api::Host::UNREACHABLE
                   : entry.cordoned ? api::Host::CORDONED
                                    : api::Host::READY);

@@ -14,7 +14,16 @@ constexpr Duration kPatience = 30s;
 
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
-  if (!entry.open) return entry.record.status();
+  if (!entry.open) {
+    // When it was the destination that closed the record, the source's last figures are newer.
+    const api::Migration& closed = entry.record.status();
+    if (closed.seconds() >= status.seconds()) return closed;
+    status.set_state(closed.state());
+    status.set_reason(closed.reason());
+    status.set_in_doubt(false);
+    *status.mutable_committed_vms() = closed.committed_vms();
+    return status;
+  }
   if (!entry.outcome) return status;
   const bool committed = *entry.outcome == Outcome::kCommit;
   status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);

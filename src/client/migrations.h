@@ -10,7 +10,6 @@
 
 namespace caravan {
 
-// Committed, aborted, refused, or a dry run that fits.
 Result<std::vector<api::Migration>> list_migrations(const Client& client);  // Oldest first.
 Result<api::Migration> show_migration(const Client& client, const std::string& id);
 

@@ -119,13 +119,6 @@ Result<Vms> to_vms(const Result<std::vector<Sighting>>& sightings) {
   return vms;
 }
 
-Status check_not_migrating(const api::Vm& vm) {
-  if (vm.state() != api::Vm::MIGRATING) return ok();
-  return error(Code::kFailedPrecondition,
-               "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
-               vm.name(), vm.migration());
-}
-
 Result<Vms> change_state(const Client& client, const Names& names,
                          Result<Vms> (AgentClient::*change)(const Names&) const) {
   ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
@@ -159,6 +152,13 @@ Result<Vms> show_vms(const Client& client, const Names& names) {
   return to_vms(look_for(client, names));
 }
 
+Status check_not_migrating(const api::Vm& vm) {
+  if (vm.state() != api::Vm::MIGRATING) return ok();
+  return error(Code::kFailedPrecondition,
+               "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
+               vm.name(), vm.migration());
+}
+
 Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
   ASSIGN_OR_RETURN(const records::Vm record, client.registry().vm(vm));
   return client.agent(record.host());
@@ -178,15 +178,15 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   std::vector<records::Vm> struck;
   for (const auto& [record, owner, vm] : sightings) {
     RETURN_IF_ERROR(check_not_migrating(vm));
-    if (owner == Sighting::Owner::kKnowsIt) {
+    if (owner != Sighting::Owner::kSilent) {
       by_host[record.host()].push_back(record.name());
     } else if (force) {
       struck.push_back(record);
     } else {
       return error(Code::kUnavailable,
-                   "VM {} of host {} is lost ({}): if it is gone for good, remove its record with "
-                   "--force",
-                   vm.name(), vm.host(), vm.note());
+                   "VM {} is on host {}, which does not answer: if the host is gone for good, "
+                   "remove the VM's record with --force",
+                   vm.name(), vm.host());
     }
   }
   for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {

@@ -15,6 +15,9 @@ Result<std::vector<api::Vm>> list_vms(const Client& client, const std::string& h
 // In the order given, without repeats. NOT_FOUND if any does not exist.
 Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
 
+// A VM that is moving is its migration's alone. The error names the migration.
+Status check_not_migrating(const api::Vm& vm);
+
 Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 
 // The VMs may be on several hosts. All are checked before any is touched.

@@ -82,6 +82,9 @@ Status Network::add_nodes() {
     ASSIGN_OR_RETURN(NetworkNamespace space, NetworkNamespace::create());
     node->space = &spaces_.emplace_back(std::move(space));
     RETURN_IF_ERROR(node->space->run("ip link set dev lo up"));
+    // A node's address is on its loopback device, which these inherited settings could hide.
+    RETURN_IF_ERROR(node->space->run(
+        "cd /proc/sys/net/ipv4/conf && echo 0 | tee */arp_ignore */rp_filter >/dev/null"));
   }
   etcd_.space = clients_.space;
   for (const Node& node : {source_, destination_, clients_, etcd_}) {

@@ -23,7 +23,7 @@ Result<std::vector<std::string>> settle_arrivals(Store& store, const Incarnation
   proposal.mutable_vms()->Add(names.begin(), names.end());
   const KeyRange key = KeyRange::only(keys::arrivals(id));
   ASSIGN_OR_RETURN(
-      const Snapshot after,
+      const auto after,
       store.transact({.conditions = {is_current(self), Condition::absent(key)},
                       .writes = {{key.begin, proposal.SerializeAsString()}},
                       .reads = {{key}, {KeyRange::only(keys::incarnation(self.host))}}}));

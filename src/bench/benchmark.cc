@@ -14,10 +14,15 @@
 namespace caravan {
 namespace {
 
-constexpr Duration kRestTime = 2s;
 // A guest may be stalled at the drain's last instant, while its client is between two requests.
 constexpr Duration kAftermath = 100ms;
 constexpr Duration kClientPatience = 20s;
+
+// Guests split frames at their full rate at any scale, so a long rest would change a small
+// scenario.
+Duration rest_time(double scale) {
+  return std::clamp<Duration>(from_seconds(32 * scale), 250ms, 2s);
+}
 
 // Each client has two descriptors, and a group may have a thousand guests.
 void allow_many_files() {
@@ -76,12 +81,13 @@ class Trial {
         observer_(observer),
         clients_(targets_of(testbed), testbed.options().scenario.seed) {
     result_.shaped_by_kernel = testbed.network() != nullptr;
+    result_.think_time = ClientCrowd::think_time(testbed.guests().size());
   }
 
   Result<BenchResult> run() {
     RETURN_IF_ERROR(clients_.warm_up(kClientPatience));
     ASSIGN_OR_RETURN(const StepCounts rest_begin, count_steps(testbed_));
-    std::this_thread::sleep_for(kRestTime);
+    std::this_thread::sleep_for(rest_time(testbed_.options().scale));
     ASSIGN_OR_RETURN(const StepCounts rest_end, count_steps(testbed_));
 
     observer_.on_stage("Draining");
@@ -188,10 +194,8 @@ Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserv
   observer.on_stage("Measuring at rest");
   RETURN_IF_ERROR(testbed->resume_vms());
   Result<BenchResult> result = Trial(*testbed, baseline, observer).run();
-  if (result.ok()) return result;
-  RETURN_IF_ERROR(testbed->check_agents_live());
-  return error(Code::kInternal, "{}",
-               message_of(result.status()));  // It was not the input's fault.
+  if (!result.ok()) RETURN_IF_ERROR(testbed->check_agents_live());
+  return result;
 }
 
 }  // namespace caravan

@@ -22,12 +22,18 @@ size_t threads_for(size_t clients) {
 
 }  // namespace
 
+Duration ClientCrowd::think_time(size_t clients) {
+  constexpr double kMaxRequestsPerS = 20'000;
+  return std::max<Duration>(5ms, from_seconds(static_cast<double>(clients) / kMaxRequestsPerS));
+}
+
 ClientCrowd::ClientCrowd(const std::vector<Target>& targets, uint64_t seed)
     : teams_(threads_for(targets.size())), cold_(targets.size()) {
   for (Team& team : teams_) team.epoll = Fd(::epoll_create1(EPOLL_CLOEXEC));
   for (size_t i = 0; i < targets.size(); ++i) {
     Team& team = teams_[i % teams_.size()];
-    team.members.emplace_back(targets[i].name, targets[i].address, seed, team.epoll);
+    team.members.emplace_back(targets[i].name, targets[i].address, think_time(targets.size()), seed,
+                              team.epoll);
   }
   for (Team& team : teams_) {
     threads_.emplace_back([this, &team](const std::stop_token& stop) { serve(team, stop); });

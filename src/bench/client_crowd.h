@@ -32,6 +32,10 @@ class ClientCrowd {
     Endpoint address;
   };
 
+  // The mean time from a reply to the next request: 5 ms, so that no stall worth reporting goes
+  // unseen, until there are so many clients that their requests would swamp the machine.
+  static Duration think_time(size_t clients);
+
   ClientCrowd(const std::vector<Target>& targets, uint64_t seed);
 
   // Returns once every client page of every guest has been written.

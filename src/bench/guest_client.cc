@@ -13,8 +13,6 @@
 namespace caravan {
 namespace {
 
-// Between a reply and the next request: short enough that no stall worth reporting goes unseen.
-constexpr Duration kMeanThinkTime = 5ms;
 constexpr double kShareOfWrites = 0.25;
 constexpr Duration kRetryDelay = 1ms;
 constexpr Duration kConnectTimeout = 100ms;
@@ -37,10 +35,12 @@ bool page_holds(std::string_view page, std::string_view value) {
          page.find_first_not_of('\0', value.size()) == std::string_view::npos;
 }
 
-GuestClient::GuestClient(std::string name, Endpoint home, uint64_t seed, const Fd& epoll)
+GuestClient::GuestClient(std::string name, Endpoint home, Duration mean_think_time, uint64_t seed,
+                         const Fd& epoll)
     : name_(std::move(name)),
       home_(home),
       address_(home),
+      mean_think_time_(mean_think_time),
       seed_(hash_text(name_, seed)),
       epoll_(epoll.get()),
       timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)),
@@ -126,7 +126,7 @@ Result<std::optional<GuestClient::Reply>> GuestClient::handle(const redisReply& 
   }
   if (value) values_[page] = *value;
   ++answered_;
-  wake_in(from_seconds(to_seconds(kMeanThinkTime) * (0.5 + to_fraction(draw()))));
+  wake_in(from_seconds(to_seconds(mean_think_time_) * (0.5 + to_fraction(draw()))));
   return Reply{asked, now};
 }
 

@@ -37,7 +37,8 @@ class GuestClient {
     Instant answered;
   };
 
-  GuestClient(std::string name, Endpoint home, uint64_t seed, const Fd& epoll);
+  GuestClient(std::string name, Endpoint home, Duration mean_think_time, uint64_t seed,
+              const Fd& epoll);
   GuestClient(const GuestClient&) = delete;
   GuestClient& operator=(const GuestClient&) = delete;
   ~GuestClient();
@@ -71,6 +72,7 @@ class GuestClient {
   std::string name_;
   Endpoint home_;
   Endpoint address_;
+  Duration mean_think_time_;
   uint64_t seed_;
   uint64_t draws_ = 0;
   int epoll_;

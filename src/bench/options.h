@@ -11,6 +11,7 @@ namespace caravan {
 // Paths other than `scratch` may be empty.
 struct BenchOptions {
   Scenario scenario;  // With its scale, seed and link settled.
+  double scale = 1;
   std::filesystem::path content_file;
   api::MigrationOptions migration;
   Duration etcd_round_trip{};

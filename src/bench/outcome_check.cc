@@ -40,12 +40,15 @@ bool ended_as_expected(const BenchOptions& options, const BenchResult& result) {
   return false;
 }
 
-// An offer may describe the frames, in a byte or so each. One frame takes 4,096.
+// The link may carry TLS handshakes, and an offer that describes each guest, and each frame in a
+// byte.
 Status check_nothing_was_sent(const BenchResult& result) {
-  constexpr uint64_t kHandshakeBytes = 64 * kKiB;
+  constexpr uint64_t kHandshakeBytes = 128 * kKiB;
+  constexpr uint64_t kBytesAGuest = 2 * kKiB;
   const uint64_t frames =
       result.migration.shared_frames_sent() + result.migration.private_pages_sent();
-  const uint64_t offer_bytes = kHandshakeBytes + result.footprint.bytes / kPageBytes;
+  const uint64_t offer_bytes = kHandshakeBytes + kBytesAGuest * result.migration.vms_size() +
+                               result.footprint.bytes / kPageBytes;
   return require(frames == 0 && result.traffic.sent_bytes <= offer_bytes,
                  "the drain was refused, yet it counts {} frames as sent and the link carried {}",
                  frames, format_bytes(result.traffic.sent_bytes));

@@ -12,7 +12,7 @@
 namespace caravan {
 namespace {
 
-Status gone(pid_t process) { return error(Code::kNotFound, "process {} has ended", process); }
+Status gone(pid_t process) { return error(Code::kUnavailable, "process {} has ended", process); }
 
 std::optional<uint64_t> number_after(std::string_view label, const std::string& path) {
   std::ifstream file(path);

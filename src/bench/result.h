@@ -36,6 +36,7 @@ struct BenchResult {
   Duration drain_time{};
   std::optional<Duration> floor;  // An unshaped link has none.
   Traffic traffic;
+  Duration think_time{};
   Experience at_rest;
   Experience in_drain;
   std::array<HostFigures, 2> hosts;

@@ -3,3 +3,4 @@ target_compile_definitions(caravan_cli PRIVATE CARAVAN_VERSION="${PROJECT_VERSIO
 
 add_executable(caravan main.cc)
 target_link_libraries(caravan PRIVATE caravan::cli)
+add_dependencies(cli_test caravan caravan-guest)

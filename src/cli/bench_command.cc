@@ -64,6 +64,7 @@ Status move_in(BenchOptions& options) {
 Result<Report> bench(const Program& program, const BenchFlags& flags) {
   BenchOptions options = flags.options;
   ASSIGN_OR_RETURN(options.scenario, scenario_for(flags));
+  options.scale = flags.scenario.options.scale;
   options.content_file = flags.scenario.content_file;
   options.insecure = program.given_settings().insecure;
   RETURN_IF_ERROR(check_feasible(options));

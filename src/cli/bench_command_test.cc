@@ -1,0 +1,40 @@
+// The real program, from end to end, on scenarios small enough to take a few seconds.
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "bench/subprocess.h"
+#include "cli/json.h"
+
+namespace caravan {
+namespace {
+
+using testing::HasSubstr;
+
+Result<std::string> bench(const std::string& scenario, std::vector<std::string> flags) {
+  const auto build = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  flags.insert(flags.begin(), {build / "bin/caravan", "bench", "--scale=1/512",
+                               fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, scenario)});
+  return output_of(flags);
+}
+
+TEST(Bench, MeasuresAndVerifiesEveryKindOfSharing) {
+  const Result<std::string> output = bench("lineage", {"--seed=7", "-ojson"});
+  ASSERT_EQ(output.status(), ok());
+  const Json figures = Json::parse(*output);
+  EXPECT_EQ(figures["seed"], 7);
+  EXPECT_EQ(figures["state"], "committed");
+  EXPECT_EQ(figures["pages_checked"], 54 * 2048);
+  EXPECT_GE(figures["wire_bytes"], figures["footprint_bytes"]);
+  EXPECT_GE(figures["over_floor"], 1.0);
+  EXPECT_GT(figures["stall_ms"]["max"], 0);
+}
+
+TEST(Bench, FailsWhenTheDrainDoesNotEndAsExpected) {
+  EXPECT_THAT(message_of(bench("lumenfield", {"--timeout=50ms"}).status()), HasSubstr("code 1"));
+  EXPECT_THAT(bench("too-big", {}).value_or(""), HasSubstr("refused, with no frame sent"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/socket.h"
+#include "link/queue_keeper.h"
 
 namespace caravan {
 namespace {
@@ -15,20 +16,10 @@ namespace {
 constexpr Duration kKeepAliveInterval = 500ms;
 
 void tune(const Stream& stream, Lane lane) {
-  // BBR shrugs off random loss and keeps queues short. Without it, the system's default will do.
-  constexpr std::string_view kCongestionControl = "bbr";
-  ::setsockopt(stream.fd(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-               kCongestionControl.size());
+  choose_congestion_control(stream.fd());
   if (lane == Lane::kControl) return;
   const int unsent_bytes = 512 << 10;
   ::setsockopt(stream.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
-}
-
-Duration shortest_round_trip(const Stream& stream) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(stream.fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::max<Duration>(info.tcpi_min_rtt * 1us, 1us);
 }
 
 }  // namespace
@@ -75,9 +66,12 @@ void Link::close() {
 }
 
 Status Link::receive(const Pump& pump) const {
+  QueueKeeper keeper(pump.stream->fd());
   Parcel parcel;
   while (true) {
     RETURN_IF_ERROR(pump.stream->read(parcel.message, &parcel.payload));
+    if (pump.lane == Lane::kBulk)
+      keeper.received(parcel.payload.size(), sending_bytes_per_s_, Clock::now());
     if (parcel.message.kind_case() != wire::Message::KIND_NOT_SET)
       ports_.consume(pump.lane, parcel);
   }
@@ -129,8 +123,9 @@ void Link::choose_width(const Pump& first) {
   if (now - width_chosen_at_ < 5ms) return;
   width_chosen_at_ = now;
   bulk_rate_.sample(bulk_bytes_, now);
-  const double each = std::min(kStreamBytesPerS,
-                               kStreamWindowBytes / to_seconds(shortest_round_trip(*first.stream)));
+  const double each = std::min(
+      kStreamBytesPerS, kStreamWindowBytes / to_seconds(shortest_round_trip(first.stream->fd())));
+  sending_bytes_per_s_ = bulk_rate_.per_second();
   width_ = 1 + static_cast<size_t>(bulk_rate_.per_second() / each);
 }
 

@@ -67,6 +67,7 @@ class Link {
   // How many of the bulk streams are in use. More of them than the link needs only add queueing.
   std::atomic<size_t> width_ = 1;
   std::atomic<uint64_t> bulk_bytes_ = 0;
+  std::atomic<double> sending_bytes_per_s_ = 0;
   RateMeter bulk_rate_{30ms};  // These two belong to the first bulk stream's thread.
   Instant width_chosen_at_{};
 

@@ -37,7 +37,21 @@ void Borrower::renew(Instant lease_end, Duration round_trip) {
   }
 }
 
-bool Borrower::due(GuestIndex guest) const {
+bool Borrower::review(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  if (!lent_.empty() && !state.due_at && needs_checkpoint(guest)) {
+    state.due_at = host_.environment().now();
+    line_.push_back(guest);
+  }
+  return !line_.empty();
+}
+
+bool Borrower::review_all() {
+  for (const GuestIndex guest : lent_) review(guest);
+  return !line_.empty();
+}
+
+bool Borrower::needs_checkpoint(GuestIndex guest) const {
   const ControlBlock& control = group_[guest]->control();
   if (control.checkpoint_wanted > control.checkpoints_taken) return true;
   const Guest& state = guests_[guest];
@@ -53,12 +67,15 @@ Result<bool> Borrower::pack(Parcel& parcel) {
   wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  for (size_t turns = lent_.size(); turns > 0 && frames.size() < kEnoughPages; --turns) {
-    const GuestIndex guest = lent_[next_turn_++ % lent_.size()];
+  for (auto next = line_.begin(); next != line_.end() && frames.size() < kEnoughPages;) {
+    const GuestIndex guest = *next;
     std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
-    if (!stop && due(guest)) stop = std::make_unique<Vm::Stop>(*group_[guest]);
-    // One that is in the middle of a batch rings when it has stopped.
-    if (!stop || !group_[guest]->stopped()) continue;
+    if (!stop) stop = std::make_unique<Vm::Stop>(*group_[guest]);
+    if (!group_[guest]->stopped()) {
+      ++next;  // It is in the middle of a batch, and rings when it has stopped.
+      continue;
+    }
+    next = line_.erase(next);
     stops.push_back(std::move(stop));
     RETURN_IF_ERROR(take(guest, *checkpoints.add_checkpoints(), frames));
   }
@@ -90,8 +107,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   Guest& state = guests_[guest];
   state.dirtied_at_checkpoint = control.pages_dirtied;
   state.checkpointed_at = host_.environment().now();
-  state.sent.push_back(
-      {checkpoint.number(), state.dirtied_at_checkpoint, state.checkpointed_at, holds_reply});
+  state.sent.push_back({checkpoint.number(), state.dirtied_at_checkpoint,
+                        *std::exchange(state.due_at, std::nullopt), holds_reply});
   return ok();
 }
 
@@ -110,9 +127,9 @@ Status Borrower::acknowledge(const wire::Applied& applied) {
     group_[guest]->control().checkpoints_acknowledged = checkpoint.number;
     if (checkpoint.holds_reply) {
       group_[guest]->ring();
-      state.longest_hold = std::max(state.longest_hold, now - checkpoint.taken_at);
+      state.longest_hold = std::max(state.longest_hold, now - checkpoint.due_at);
     }
-    adapt(now - checkpoint.taken_at);
+    adapt(now - checkpoint.due_at);
   }
   share_credit();
   return ok();
@@ -125,18 +142,18 @@ void Borrower::adapt(Duration latency) {
   adapted_at_ = now;
   if (latency > round_trip_ + max_stall_ / 3) {
     credit_pages_ = std::max(kLeastCredit, credit_pages_ * 0.9);
-  } else if (credit_short_) {
+  } else if (slowed_ > 0) {
     credit_pages_ *= 1.05;
   }
 }
 
 void Borrower::share_credit() {
   double left = credit_pages_;
-  credit_short_ = false;
+  slowed_ = 0;
   for (const GuestIndex guest : lent_) {
     const ControlBlock& control = group_[guest]->control();
     left -= static_cast<double>(control.pages_dirtied - guests_[guest].dirtied_at_acknowledgement);
-    credit_short_ |= control.pages_dirtied >= control.dirty_limit;
+    if (control.pages_dirtied >= control.dirty_limit) ++slowed_;
   }
   const double fair = credit_pages_ / static_cast<double>(2 * lent_.size());
   const auto allowed = static_cast<uint64_t>(
@@ -148,12 +165,13 @@ void Borrower::share_credit() {
 
 void Borrower::end() {
   const Instant now = host_.environment().now();
+  line_.clear();
   for (const GuestIndex guest : std::exchange(lent_, {})) {
     Guest& state = guests_[guest];
     state.stop.reset();
     const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
     if (held != state.sent.end())
-      state.longest_hold = std::max(state.longest_hold, now - held->taken_at);
+      state.longest_hold = std::max(state.longest_hold, now - held->due_at);
   }
 }
 

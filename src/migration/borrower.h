@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -28,11 +29,14 @@ class Borrower {
   // The first guess at what the way back carries.
   void assume_rate(double pages_per_s);
 
-  // Whether `pack` has something to do for this guest.
-  bool due(GuestIndex guest) const;
+  // Puts the guest in line for a checkpoint if it needs one. Returns whether `pack` has work.
+  bool review(GuestIndex guest);
+  bool review_all();
   // Takes the checkpoints that are due. It releases the lock for the copy.
   Result<bool> pack(Parcel& parcel);
   Status acknowledge(const wire::Applied& applied);
+
+  uint32_t guests_slowed() const { return slowed_; }
 
   // The loan is over. The guests keep the limits that they have, for the caller to lift.
   void end();
@@ -43,11 +47,12 @@ class Borrower {
   struct Unacknowledged {
     uint64_t number;
     uint64_t pages_dirtied;
-    Instant taken_at;
+    Instant due_at;
     bool holds_reply;
   };
 
   struct Guest {
+    std::optional<Instant> due_at;  // While it is in line.
     std::unique_ptr<Vm::Stop> stop;
     std::deque<Unacknowledged> sent;
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
@@ -57,6 +62,7 @@ class Borrower {
     Duration longest_hold{};
   };
 
+  bool needs_checkpoint(GuestIndex guest) const;
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
   void adapt(Duration latency);
   void share_credit();
@@ -66,13 +72,13 @@ class Borrower {
   const Duration max_stall_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
-  size_t next_turn_ = 0;
+  std::list<GuestIndex> line_;
 
   Instant lease_end_{};
   Duration round_trip_{};
   uint32_t checkpoint_pages_ = 0;
   double credit_pages_ = 0;
-  bool credit_short_ = false;
+  uint32_t slowed_ = 0;
   Instant adapted_at_{};
 };
 

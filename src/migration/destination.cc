@@ -109,12 +109,13 @@ void Destination::on_tick() {
   if (phase_ == Phase::kReceiving)
     reservation_.grow_to(headroom(receiver_->offer().splits_per_s()));
   if (phase_ == Phase::kStopping) confirm_if_stopped();
-  if (receiving()) wake_(Duty::kSendBulk);
+  if (receiving() && borrower_ && borrower_->review_all()) wake_(Duty::kSendBulk);
   wake_(Duty::kWork);
 }
 
 void Destination::tally(wire::Tally& tally) const {
   fetcher_.tally(tally);
+  if (borrower_) tally.set_guests_slowed(borrower_->guests_slowed());
   if (receiver_) tally.set_shared_frames_resent(receiver_->shares_resent());
 }
 
@@ -124,7 +125,7 @@ void Destination::guest_rang(Vm& vm) {
   const GuestIndex guest = index_of(vm);
   if (stages_[guest] == Stage::kArriving) return;
   serve_faults(guest);
-  if (receiving() && (borrower_->due(guest) || vm.control().gate.closing())) wake_(Duty::kSendBulk);
+  if (receiving() && borrower_->review(guest)) wake_(Duty::kSendBulk);
 }
 
 void Destination::guest_exited(Vm& vm) {

@@ -3,78 +3,166 @@
 #include <algorithm>
 #include <array>
 
+#include "migration/timing.h"
+
 namespace caravan {
 namespace {
 
-// The share of the link that guests may use up, at each level of pressure. Past the last one,
-// pre-copy gives up on converging.
+using Options = api::MigrationOptions;
+
+// All of these are shares of the link's rate.
+
+// What pre-copy lets guests use up after each setback. Past the last, it gives up on converging.
 constexpr std::array kRations = {0.5, 0.1};
+// Resending less than this is not worth avoiding.
+constexpr double kTolerableWaste = 0.02;
+// What lent guests may write in all. The rest of the way back keeps its queue short.
+// A load near that is reached only at the end if every guest fits, and otherwise lasts.
+constexpr double kPeakLoad = 0.85;
+constexpr double kLastingLoad = 0.6;
+
+// How long a guest may run with pages missing, as a share of the whole migration.
+constexpr double kCrawlShare = 0.02;
 
 }  // namespace
 
-Planner::Planner(Mode mode, Duration max_stall, const Group& group, Sender& sender)
-    : mode_(mode == api::MigrationOptions::AUTO ? api::MigrationOptions::PRECOPY : mode),
+Planner::Planner(const Options& options, Duration max_stall, const Group& group, Sender& sender)
+    : automatic_(options.mode() == Options::AUTO),
+      commit_each_(options.commit_each()),
+      mode_(automatic_ ? Options::PRECOPY : options.mode()),
       max_stall_(max_stall),
       group_(group),
-      sender_(sender) {}
+      sender_(sender),
+      guests_(group.size()) {
+  for (const GuestIndex guest : group.indexes()) waiting_.push_back(guest);
+}
 
 void Planner::update(const Conditions& conditions, Instant now) {
   conditions_ = conditions;
-  if (handed_over_) return;
-  // Without a loan, guests would stand still for the whole copy.
-  if (!conditions.can_lend) mode_ = api::MigrationOptions::PRECOPY;
-  if (copied_once()) watch_progress(now);
-}
-
-bool Planner::copied_once() const {
+  if (!watching_since_) watching_since_ = now;
+  watched_ = now - *watching_since_;
   for (const GuestIndex guest : group_.indexes()) {
-    if (sender_.backlog(guest).count(0) > 0) return false;
+    guests_[guest].writes.sample(group_[guest]->control().pages_dirtied, now);
+    guests_[guest].resends.sample(sender_.backlog(guest).rejoined(), now);
   }
-  return sender_.shares_left() == 0;
+  choose_mode();
+  if (!wave_.empty() && coldest_heat(wave_) != 0) {
+    convergence_.observe(backlog_of(wave_), sender_.counts().pages_sent, now);
+  }
 }
 
-void Planner::watch_progress(Instant now) {
-  constexpr Duration kWindow = 500ms;
-  constexpr double kLeastGain = 0.15;  // Of the pages sent.
-
-  const Progress current{now, sender_.frames_left(), sender_.counts().pages_sent};
-  if (progress_ && now - progress_->since < kWindow) return;
-  if (progress_) {
-    const double gain =
-        static_cast<double>(progress_->frames_left) - static_cast<double>(current.frames_left);
-    if (gain < kLeastGain * static_cast<double>(current.pages_sent - progress_->pages_sent))
-      ++pressure_;
+void Planner::choose_mode() {
+  // Without a loan, a guest stands still from its handover until the commit.
+  if (!conditions_.can_lend) mode_ = Options::PRECOPY;
+  if (!automatic_ || !conditions_.can_lend || mode_ == Options::RELAY) return;
+  const double writes = rate_of(waiting_, &Guest::writes) + rate_of(wave_, &Guest::writes);
+  if (writes > kTolerableWaste * conditions_.link_pages_per_s) {
+    mode_ = Options::RELAY;
+    waiting_.insert(waiting_.end(), wave_.begin(), wave_.end());
+    wave_.clear();
   }
-  progress_ = current;
 }
 
-std::optional<double> Planner::ration() const {
-  if (pressure_ == 0 || handed_over_) return std::nullopt;
-  return kRations[std::min(pressure_, kRations.size()) - 1] * conditions_.link_pages_per_s;
+void Planner::form_wave() {
+  convergence_ = {};
+  // Committing each is pointless unless guests arrive one by one, whatever they write.
+  const bool singly = commit_each_ && mode_ != Options::POSTCOPY;
+  const Guests candidates = singly ? waiting_ : mode_ == Options::RELAY ? lendable() : Guests{};
+  if (candidates.empty()) {
+    last_wave_ = mode_ == Options::RELAY;
+    wave_ = std::exchange(waiting_, {});
+    return;
+  }
+  // While a guest waits, each frame that it splits is one more to send. The order that makes the
+  // fewest takes first whoever splits most for the time that it holds up the others.
+  const GuestIndex next = std::ranges::max(candidates, {}, [&](GuestIndex guest) {
+    return group_[guest]->splits_per_s() / (1.0 + sender_.backlog(guest).size());
+  });
+  std::erase(waiting_, next);
+  wave_ = {next};
+}
+
+// As many of the waiting guests as the way back has room for.
+Planner::Guests Planner::lendable() const {
+  if (conditions_.loan_strained) return {};
+  Guests lightest = waiting_;
+  const auto writes = [&](GuestIndex guest) { return guests_[guest].writes.per_second(); };
+  std::ranges::stable_sort(lightest, {}, writes);
+  const double lent = rate_of(gone_, &Guest::writes);
+  if (lent + rate_of(waiting_, &Guest::writes) <= kPeakLoad * conditions_.link_pages_per_s)
+    return lightest;
+  double room = kLastingLoad * conditions_.link_pages_per_s - lent;
+  const auto too_many =
+      std::ranges::find_if(lightest, [&](GuestIndex guest) { return (room -= writes(guest)) < 0; });
+  lightest.erase(too_many, lightest.end());
+  return lightest;
 }
 
 std::vector<GuestIndex> Planner::take_due() {
-  const double converged = conditions_.link_pages_per_s * to_seconds(max_stall_ / 5);
-  if (handed_over_ || !(mode_ == api::MigrationOptions::POSTCOPY || pressure_ > kRations.size() ||
-                        static_cast<double>(sender_.frames_left()) <= converged)) {
-    return {};
+  const bool at_once = mode_ == Options::POSTCOPY;
+  // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
+  if (!at_once && sender_.shares_left() > 0) return {};
+  if (wave_.empty() && ready_.empty() && !waiting_.empty()) form_wave();
+  if (!wave_.empty() && (at_once || wave_is_ready())) {
+    // The busiest have the most to lose on loan, so they go last.
+    std::ranges::stable_sort(wave_, {},
+                             [&](GuestIndex guest) { return guests_[guest].writes.per_second(); });
+    ready_.assign(wave_.begin(), wave_.end());
+    wave_.clear();
   }
-  handed_over_ = true;
-  std::vector<GuestIndex> all;
-  for (const GuestIndex guest : group_.indexes()) all.push_back(guest);
-  return all;
+
+  // A guest is better off at home than waiting its turn for the link.
+  Guests due;
+  std::erase_if(urgent_, [&](GuestIndex guest) { return sender_.backlog(guest).size() == 0; });
+  auto ahead = static_cast<double>(backlog_of(urgent_));
+  for (; !ready_.empty() && (at_once || !conditions_.can_lend || ahead <= negligible_pages());
+       ready_.pop_front()) {
+    ahead += sender_.backlog(ready_.front()).size();
+    due.push_back(ready_.front());
+    gone_.push_back(ready_.front());
+  }
+  return due;
+}
+
+bool Planner::wave_is_ready() const {
+  const auto backlog = static_cast<double>(backlog_of(wave_));
+  // Between two harvests the backlog cannot be expected to fall below what one of them brings.
+  const double floor = std::min(rate_of(wave_, &Guest::resends), conditions_.link_pages_per_s) *
+                       to_seconds(kTickInterval);
+  if (backlog <= std::max(negligible_pages(), floor)) return true;
+  if (mode_ == Options::PRECOPY) return convergence_.setbacks() > kRations.size();
+
+  const bool wasteful =
+      rate_of(wave_, &Guest::resends) > kTolerableWaste * conditions_.link_pages_per_s;
+  if (wasteful && backlog <= kCrawlShare * static_cast<double>(sender_.footprint())) return true;
+  return convergence_.setbacks() > 0 || copying_is_futile();
+}
+
+// Whether even the coldest pages that are left would mostly be written again before the handover.
+bool Planner::copying_is_futile() const {
+  const int heat = coldest_heat(wave_).value_or(0);
+  if (heat == 0) return false;
+  if (heat == Backlog::kHeats - 1) return true;
+  const double writes_per_s = Backlog::writes_at(heat) / to_seconds(watched_);
+  return writes_per_s * static_cast<double>(backlog_of(wave_)) > conditions_.link_pages_per_s;
+}
+
+std::optional<double> Planner::ration() const {
+  if (mode_ != Options::PRECOPY || wave_.empty() || convergence_.setbacks() == 0)
+    return std::nullopt;
+  return kRations[std::min(convergence_.setbacks(), kRations.size()) - 1] *
+         conditions_.link_pages_per_s;
 }
 
 void Planner::fill(Sender::Batch& batch) {
-  if (!handed_over_) {
-    // What is least likely to be written again goes first. Shares never are.
-    batch.add_shares();
-    for (int heat = 0; heat < Backlog::kHeats; ++heat) fill_with(batch, heat);
-    return;
-  }
+  if (!urgent_.empty()) fill_urgently(batch);
+  batch.add_shares();
+  for (int heat = 0; heat < Backlog::kHeats; ++heat) fill_with(batch, wave_, heat);
+}
 
-  // What is most likely to be waited for goes first.
-  for (int heat = Backlog::kHeats - 1; heat > 0; --heat) fill_with(batch, heat);
+// What lent guests are most likely to wait for goes first.
+void Planner::fill_urgently(Sender::Batch& batch) {
+  for (int heat = Backlog::kHeats - 1; heat > 0; --heat) fill_with(batch, urgent_, heat);
   followed_last_ = last_fault_ && !followed_last_;
   if (followed_last_) {
     const auto [guest, page] = *std::exchange(last_fault_, std::nullopt);
@@ -82,34 +170,69 @@ void Planner::fill(Sender::Batch& batch) {
     if (!sender_.is_shared(guest, page)) batch.add_pages(guest, 0);
   }
   batch.add_shares();
-  fill_with(batch, 0);
+  fill_with(batch, urgent_, 0);
 }
 
-void Planner::fill_with(Sender::Batch& batch, int heat) {
-  for (const GuestIndex guest : group_.indexes()) {
+void Planner::fill_with(Sender::Batch& batch, const Guests& guests, int heat) const {
+  for (const GuestIndex guest : guests) {
     if (batch.full()) return;
     batch.add_pages(guest, heat);
   }
 }
 
-std::string Planner::strategy() const {
-  if (mode_ == api::MigrationOptions::POSTCOPY)
-    return "guests run on loan while their memory follows";
-  if (pressure_ > kRations.size())
-    return "pre-copy did not converge, so it finishes as a post-copy";
-  if (pressure_ > 0) return "guests outrun the link, so the busiest are slowed";
-  if (!conditions_.can_lend) {
-    return "the source has no frames to spare for a loan, so guests will stop for the audit and "
-           "the commit";
-  }
-  return "copying the coldest pages first, until the rest fits in the stall";
+uint64_t Planner::backlog_of(const Guests& guests) const {
+  uint64_t pages = 0;
+  for (const GuestIndex guest : guests) pages += sender_.backlog(guest).size();
+  return pages;
 }
 
-Duration Planner::time_left(double dirtied_per_s) const {
+std::optional<int> Planner::coldest_heat(const Guests& guests) const {
+  for (int heat = 0; heat < Backlog::kHeats; ++heat) {
+    if (std::ranges::any_of(
+            guests, [&](GuestIndex guest) { return sender_.backlog(guest).count(heat) > 0; }))
+      return heat;
+  }
+  return std::nullopt;
+}
+
+double Planner::rate_of(const Guests& guests, RateMeter Guest::*meter) const {
+  double rate = 0;
+  for (const GuestIndex guest : guests) rate += (guests_[guest].*meter).per_second();
+  return rate;
+}
+
+std::string Planner::strategy() const {
+  if (!conditions_.can_lend) {
+    return "the source has no frames to spare for a loan, so guests stop for the audit and the "
+           "commit";
+  }
+  if (mode_ == Options::POSTCOPY) return "guests run on loan while their memory follows";
+  double writes = 0;
+  for (const Guest& guest : guests_) writes += guest.writes.per_second();
+  const std::string load = fmt::format("guests write {:.0f}% of what the link carries",
+                                       100 * writes / conditions_.link_pages_per_s);
+  if (mode_ == Options::RELAY) {
+    return load + (last_wave_ ? ": the busiest are lent last and briefly, after their cold pages"
+                              : ": they are lent one at a time, so that little is sent twice");
+  }
+  if (convergence_.setbacks() > kRations.size())
+    return load + ": pre-copy did not converge, so it finishes as a post-copy";
+  if (convergence_.setbacks() > 0)
+    return load + ": the busiest are slowed until pre-copy converges";
+  return load + ": they are handed over together, after a copy of the coldest pages first";
+}
+
+Duration Planner::time_left() const {
   const double link = conditions_.link_pages_per_s;
-  const double resent =
-      mode_ == api::MigrationOptions::POSTCOPY ? 0 : std::min(dirtied_per_s, 0.7 * link);
-  return from_seconds(static_cast<double>(sender_.frames_left()) / (link - resent));
+  double growth = 0;
+  if (mode_ == Options::PRECOPY) {
+    // On average, half of a guest's writes fall on pages that have been sent.
+    growth = (rate_of(waiting_, &Guest::writes) + rate_of(wave_, &Guest::writes)) / 2;
+  } else if (mode_ == Options::RELAY) {
+    for (const GuestIndex guest : waiting_) growth += group_[guest]->splits_per_s() / 2;
+  }
+  return from_seconds(static_cast<double>(sender_.frames_left()) /
+                      (link - std::min(growth, link / 2)));
 }
 
 }  // namespace caravan

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/meters.h"
+#include "migration/convergence.h"
 #include "proto/model.pb.h"
 #include "transfer/group.h"
 #include "transfer/sender.h"
@@ -16,17 +18,29 @@ using Mode = api::MigrationOptions::Mode;
 
 // What the source has measured.
 struct Conditions {
-  double link_pages_per_s = 0;
-  Duration round_trip{};
+  double link_pages_per_s = 1;
   bool can_lend = false;
+  bool loan_strained = false;  // Lent guests keep being slowed: the way back is full.
 };
 
 // The policy: what to send next, when to hand guests over, and when to slow them. Nothing here can
 // break a promise. It only decides how long a migration takes, and how much the guests notice.
+//
+// A page is sent twice only if it is written between its copy and its guest's handover. So guests
+// go in *waves*. A wave's pages are copied, coldest first; its guests are handed over; and what
+// they still lack is pushed, hottest first. The modes differ in how they cut the waves:
+//
+//   precopy    one wave, handed over once it has converged
+//   postcopy   one wave, handed over at once
+//   relay      a wave for each guest, so that only one guest at a time has writes to resend; then
+//              one last wave of the guests whose writes the way back could not carry
+//   auto       precopy while the guests write too little for it to matter, and otherwise relay
 class Planner {
  public:
-  Planner(Mode mode, Duration max_stall, const Group& group, Sender& sender);
+  Planner(const api::MigrationOptions& options, Duration max_stall, const Group& group,
+          Sender& sender);
 
+  // Call after each harvest.
   void update(const Conditions& conditions, Instant now);
   void fill(Sender::Batch& batch);
   // A guest faulted here, so the background copy should visit the neighbourhood.
@@ -34,36 +48,61 @@ class Planner {
 
   // The guests to hand over now. Each is named once.
   std::vector<GuestIndex> take_due();
+  // A guest that was named has stopped, and its backlog is final.
+  void handed_over(GuestIndex guest) { urgent_.push_back(guest); }
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
   std::optional<double> ration() const;
 
   Mode mode() const { return mode_; }
   std::string strategy() const;
-  Duration time_left(double dirtied_per_s) const;
+  Duration time_left() const;
 
  private:
-  bool copied_once() const;
-  void watch_progress(Instant now);
-  void fill_with(Sender::Batch& batch, int heat);
+  using Guests = std::vector<GuestIndex>;
 
+  struct Guest {
+    RateMeter writes{10s};     // Pages a second, as checkpoints would carry them.
+    RateMeter resends{300ms};  // Of those, the ones that add to the backlog.
+  };
+
+  void choose_mode();
+  void form_wave();
+  Guests lendable() const;
+  bool wave_is_ready() const;
+  bool copying_is_futile() const;
+  void fill_with(Sender::Batch& batch, const Guests& guests, int heat) const;
+  void fill_urgently(Sender::Batch& batch);
+
+  uint64_t backlog_of(const Guests& guests) const;
+  std::optional<int> coldest_heat(const Guests& guests) const;
+  double rate_of(const Guests& guests, RateMeter Guest::*meter) const;
+  double pages_in(Duration time) const { return conditions_.link_pages_per_s * to_seconds(time); }
+  // A backlog so small that it is gone before anybody has waited for it.
+  double negligible_pages() const { return pages_in(std::min<Duration>(max_stall_ / 10, 5ms)); }
+
+  const bool automatic_;
+  const bool commit_each_;
   Mode mode_;
   const Duration max_stall_;
   const Group& group_;
   Sender& sender_;
   Conditions conditions_;
+  PerGuest<Guest> guests_;
+  std::optional<Instant> watching_since_;
+  Duration watched_{};
 
-  bool handed_over_ = false;
+  // A guest passes through these in turn. It stays in `gone_`, and in `urgent_` only for as long as
+  // it has a backlog.
+  Guests waiting_;
+  Guests wave_;
+  std::deque<GuestIndex> ready_;
+  Guests gone_;
+  Guests urgent_;
+
+  Convergence convergence_;
+  bool last_wave_ = false;
   std::optional<std::pair<GuestIndex, PageNumber>> last_fault_;
   bool followed_last_ = false;
-
-  // Each time that the backlog fails to shrink, the guests are pressed harder.
-  struct Progress {
-    Instant since;
-    uint64_t frames_left;
-    uint64_t pages_sent;
-  };
-  std::optional<Progress> progress_;
-  size_t pressure_ = 0;
 };
 
 }  // namespace caravan

@@ -21,7 +21,7 @@ Source::Source(Hypervisor& host, Order order, Group group, Wake wake)
       sender_(host, group_, !options_.no_sharing()),
       audit_(host, group_, audit_seed_),
       lender_(host, group_, audit_),
-      planner_(options_.mode(), max_stall_, group_, sender_),
+      planner_(options_, max_stall_, group_, sender_),
       throttle_(group_) {
   for (const auto& vm : group_) {
     vm->supervisor = this;
@@ -99,7 +99,7 @@ void Source::on_tick() {
   if (phase_ == Phase::kProbing || phase_ == Phase::kCopying) harvest();
   if (phase_ == Phase::kProbing &&
       now() - phase_since_ > kProbeTime + 4 * heartbeat_.round_trip()) {
-    status_.set_seconds_left(to_seconds(planner_.time_left(dirty_rate_.per_second())));
+    status_.set_seconds_left(to_seconds(planner_.time_left()));
     end(api::Migration::FITS, "");
   }
   if (phase_ == Phase::kCopying) hand_over_due();

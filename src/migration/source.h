@@ -160,6 +160,11 @@ class Source final : public Party {
   RateMeter link_rate_{300ms};
   std::optional<double> link_bytes_per_s_;
   RateMeter dirty_rate_{1s};
+  // For how long the destination has been slowing lent guests, and for how many milliseconds a
+  // second.
+  Duration strained_for_{};
+  RateMeter strain_{2s};
+  uint32_t slowed_there_ = 0;
 };
 
 }  // namespace caravan

@@ -61,6 +61,8 @@ Status Source::on_ready(const wire::Ready& ready) {
 void Source::on_pulse(const wire::Pulse& pulse) {
   last_grant_ = heartbeat_.heard_at();
   note_tally(pulse.tally());
+  if (pulse.tally().guests_slowed() > 0) strained_for_ += kTickInterval;
+  strain_.sample(strained_for_ / 1ms, now());
   // Only a link that has work to do says how fast it is.
   const bool loaded =
       phase_ == Phase::kProbing || (phase_ == Phase::kCopying && sender_.frames_left() > 0);
@@ -77,7 +79,7 @@ void Source::harvest() {
       throttle_.charge(guest, sender_.harvest(guest, stale));
   }
   dirty_rate_.sample(sender_.counts().pages_dirtied, now());
-  planner_.update({link_pages_per_s(), heartbeat_.round_trip(), lender_.checkpoint_pages() > 0},
+  planner_.update({link_pages_per_s(), lender_.checkpoint_pages() > 0, strain_.per_second() > 500},
                   now());
   if (phase_ == Phase::kProbing) return;
   throttle_.apply(planner_.ration(), now());
@@ -110,6 +112,7 @@ void Source::hand_over_due() {
     sender_.harvest(guest, stale);
     audit_.begin(guest);
     lender_.lend(guest);
+    planner_.handed_over(guest);
 
     wire::Handover::Guest& handed = *handover.add_guests();
     handed.set_guest(raw(guest));

@@ -69,10 +69,10 @@ api::Migration Source::status() const {
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   if (phase_ == Phase::kMapping || copying()) {
     status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
-    status.set_seconds_left(to_seconds(planner_.time_left(dirty_rate_.per_second())));
+    status.set_seconds_left(to_seconds(planner_.time_left()));
     status.set_vms_lent(
         lender_.checkpoint_pages() > 0 ? count(Stage::kHandedOver) + count(Stage::kVerified) : 0);
-    status.set_vms_throttled(throttle_.guests_slowed());
+    status.set_vms_throttled(throttle_.guests_slowed() + slowed_there_);
   }
 
   std::vector<Duration> stalls;
@@ -107,6 +107,7 @@ void Source::note_capacity(const wire::Capacity& capacity) {
 
 void Source::note_tally(const wire::Tally& tally) {
   status_.set_shared_frames_resent(tally.shared_frames_resent());
+  slowed_there_ = tally.guests_slowed();
   status_.set_faults(tally.faults());
   status_.set_fault_requests(tally.fault_requests());
   status_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);

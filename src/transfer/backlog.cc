@@ -12,6 +12,7 @@ bool Backlog::add_written(PageNumber page) {
   const bool fresh = !erase(page);
   if (heat_of(page) < kHeats - 1) ++writes_[page];
   add_unwritten(page);
+  if (fresh) ++rejoined_;
   return fresh;
 }
 

@@ -18,9 +18,14 @@ class Backlog {
  public:
   static constexpr int kHeats = 7;
 
+  // About how many harvests have found a page of this heat dirty.
+  static double writes_at(int heat) { return 0.75 * (1 << heat); }
+
   explicit Backlog(uint32_t pages);
 
   uint32_t size() const { return size_; }
+  // How many times a write has put a page here that the destination had, or shared.
+  uint64_t rejoined() const { return rejoined_; }
   uint32_t count(int heat) const { return by_heat_[heat].count(); }
 
   void add_unwritten(PageNumber page) {
@@ -41,6 +46,7 @@ class Backlog {
   std::array<uint32_t, kHeats> cursors_{};
   SparseArray<PageNumber, uint8_t> writes_;
   uint32_t size_ = 0;
+  uint64_t rejoined_ = 0;
 };
 
 }  // namespace caravan

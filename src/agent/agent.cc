@@ -10,6 +10,8 @@
 
 #include <csignal>
 
+#include "agent/data_port.h"
+#include "agent/native_platform.h"
 #include "agent/orphans.h"
 #include "agent/service.h"
 #include "base/random.h"
@@ -180,11 +182,12 @@ Status run_agent(const AgentOptions& options) {
   record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
   ASSIGN_OR_RETURN(const Incarnation self, enrol(registry, record, endings));
 
-  HostLock lock;
+  NativePlatform platform(tls);
+  NativeLock lock;
   GuestProcesses processes(lock, store->arena(), std::move(launching));
   Hypervisor hypervisor(lock, std::move(store), processes);
   adopt(std::move(orphans.guests), hypervisor, processes);
-  Host host{options, lock, hypervisor, registry, self, tls};
+  Host host{options, platform, lock, hypervisor, registry, self};
   Templates templates(host);
   Migrations migrations(host);
   std::thread([&] { processes.serve(hypervisor); }).detach();
@@ -192,7 +195,7 @@ Status run_agent(const AgentOptions& options) {
   Status caught_up = once_etcd_answers(endings, [&] { return templates.reconcile(); });
   caught_up.Update(once_etcd_answers(endings, [&] { return migrations.recover(); }));
   if (!caught_up.ok()) quit(caught_up);
-  std::thread([&] { migrations.serve(data_port); }).detach();
+  std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
   service.open(host, templates, migrations);
   spdlog::info("listening on {} with {}", record.api_address(),
                format_bytes(record.memory_cap_bytes()));

@@ -15,42 +15,46 @@ Party::Wake Driver::wake() {
   return [this](Duty duty) {
     switch (duty) {
       case Duty::kSendControl:
-        return link_.wake(Lane::kControl);
       case Duty::kSendBulk:
-        return link_.wake(Lane::kBulk);
+        if (link_) link_->wake(duty == Duty::kSendBulk ? Lane::kBulk : Lane::kControl);
+        return;
       case Duty::kWork:
-        return work_wanted_.signal();
+        return work_wanted_->signal();
       case Duty::kAttend:
-        return attention_wanted_.signal();
+        return attention_wanted_->signal();
     }
   };
 }
 
 void Driver::start(Party& party, std::function<void()> on_tick) {
   party_ = &party;
-  threads_.emplace_back([this, on_tick = std::move(on_tick)] {
-    ::pthread_setname_np(::pthread_self(), "tick");
-    while (ending_.wait(kTickInterval)) {
+  threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
+    while (ending_->wait(kTickInterval)) {
       const Locked locked(host_.lock);
       party_->tick();
       on_tick();
     }
   });
-  const unsigned workers = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
-  for (unsigned i = 0; i < workers; ++i) threads_.emplace_back([this] { work(); });
-  work_wanted_.signal();
+  const unsigned workers = std::clamp(host_.platform.processors() / 4, 1U, 8U);
+  for (unsigned i = 0; i < workers; ++i) {
+    threads_.emplace_back(host_.platform, "work", [this] { work(); });
+  }
+  work_wanted_->signal();
 }
 
 void Driver::work() {
-  ::pthread_setname_np(::pthread_self(), "work");
-  while (work_wanted_.wait(1s)) {
+  while (work_wanted_->wait(1s)) {
     const Locked locked(host_.lock);
     while (party_->work()) host_.lock.yield();
   }
 }
 
-void Driver::plug_in() {
-  link_.start({
+void Driver::plug_in(std::shared_ptr<Carrier> link) {
+  {
+    const Locked locked(host_.lock);
+    link_ = std::move(link);
+  }
+  link_->start({
       .produce =
           [this](Lane lane, Parcel& parcel) {
             const Locked locked(host_.lock);
@@ -78,11 +82,11 @@ void Driver::run_to_end(const std::function<void()>& attend) {
     last = finished();
     settle_proposal();
     attend();
-    if (!last) attention_wanted_.wait(kRetryInterval);
+    if (!last) attention_wanted_->wait(kRetryInterval);
   }
-  link_.close();
-  ending_.close();
-  work_wanted_.close();
+  if (link_) link_->close();
+  ending_->close();
+  work_wanted_->close();
   threads_.clear();
 }
 
@@ -104,7 +108,7 @@ Status Driver::insist(const std::function<Status()>& attempt) const {
     Status status = attempt();
     if (!status.ok()) spdlog::warn("migration={} {}", id_, message_of(status));
     if (status.code() != Code::kUnavailable) return status;
-    std::this_thread::sleep_for(kRetryInterval);
+    host_.platform.sleep(kRetryInterval);
   }
 }
 

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "agent/host.h"
-#include "base/event.h"
-#include "link/link.h"
+#include "link/carrier.h"
 #include "migration/party.h"
 
 namespace caravan {
@@ -15,17 +14,15 @@ namespace caravan {
 // Gives a Party what it lacks: a link, a clock, threads to work in, and etcd.
 class Driver {
  public:
-  Driver(Host& host, std::string id, uint64_t bandwidth_bits_per_s)
-      : host_(host), id_(std::move(id)), link_(bandwidth_bits_per_s) {}
+  Driver(Host& host, std::string id) : host_(host), id_(std::move(id)) {}
 
-  Link& link() { return link_; }
   Party::Wake wake();
 
   // Starts the clock and the workers. `on_tick` is called with the lock, after the party's tick.
   void start(
       Party& party, std::function<void()> on_tick = [] {});
   // Connects the party to the link.
-  void plug_in();
+  void plug_in(std::shared_ptr<Carrier> link);
   // Settles the party's proposals with etcd until it has finished, and calls `attend` without the
   // lock whenever it may need something else. When this returns, no thread is left in the party.
   void run_to_end(const std::function<void()>& attend);
@@ -40,11 +37,11 @@ class Driver {
   Host& host_;
   const std::string id_;
   Party* party_ = nullptr;
-  Link link_;
-  Event work_wanted_;
-  Event attention_wanted_;
-  Event ending_;
-  std::vector<std::jthread> threads_;
+  std::shared_ptr<Carrier> link_;  // Set under the host's lock. Null until then.
+  const std::unique_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
+  const std::unique_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
+  const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();
+  std::vector<Thread> threads_;
 };
 
 }  // namespace caravan

@@ -5,7 +5,7 @@
 
 #include "agent/agent.h"
 #include "agent/host_lock.h"
-#include "link/tls.h"
+#include "agent/platform.h"
 #include "proto/model.pb.h"
 #include "registry/registry.h"
 #include "vm/hypervisor.h"
@@ -15,11 +15,11 @@ namespace caravan {
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
   const AgentOptions& options;
+  Platform& platform;
   HostLock& lock;
   Hypervisor& hypervisor;  // Guarded by `lock`.
   Registry& registry;      // It blocks, so never call it with the lock.
   const Incarnation self;
-  const TlsContext tls;
   // The drain that is emptying this host, which takes no VMs meanwhile. Guarded by `lock`.
   std::string drain;
 

@@ -2,17 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <future>
-
 namespace caravan {
 
-Inbound::Inbound(Host& host, std::string id, std::string source, uint64_t bandwidth_bits_per_s)
-    : host_(host),
-      id_(std::move(id)),
-      source_(std::move(source)),
-      driver_(host, id_, bandwidth_bits_per_s) {}
+Inbound::Inbound(Host& host, std::string id, std::string source)
+    : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
 
-void Inbound::run() {
+void Inbound::run(std::shared_ptr<Carrier> link) {
   Destination::Ticket ticket = fetch_ticket();
   spdlog::info("migration={} {} offers {} guests", id_, source_, ticket.guests.size());
   {
@@ -20,7 +15,7 @@ void Inbound::run() {
     destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());
   }
   driver_.start(*destination_);
-  driver_.plug_in();
+  driver_.plug_in(std::move(link));
   finish();
 }
 
@@ -43,9 +38,12 @@ void Inbound::recover(Group adopted) {
 
 Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
-  std::future<Status> open = std::async(std::launch::async, [&] { return host_.check_open(); });
-  const Result<MigrationEntry> entry = host_.registry.migration(id_);
-  ticket.refusal = message_of(open.get());
+  Result<MigrationEntry> entry;
+  {
+    const Thread beside(host_.platform, "inbound",
+                        [&] { ticket.refusal = message_of(host_.check_open()); });
+    entry = host_.registry.migration(id_);
+  }
   if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
 
   // Anybody else gets no further than a dry run would.
@@ -85,7 +83,7 @@ void Inbound::attend() {
 // In case the source is gone. If it is not, its own account takes the place of this one.
 void Inbound::close_record(bool committed, const std::string& reason) {
   constexpr Duration kSourcesTurn = 2s;
-  std::this_thread::sleep_for(kSourcesTurn);
+  host_.platform.sleep(kSourcesTurn);
   api::Migration status = record_->status();
   status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
   status.set_reason(reason);

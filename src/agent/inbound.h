@@ -11,12 +11,10 @@ namespace caravan {
 // A migration to this host, from the source's first connection to its record in the registry.
 class Inbound {
  public:
-  Inbound(Host& host, std::string id, std::string source, uint64_t bandwidth_bits_per_s);
-
-  Link& link() { return driver_.link(); }
+  Inbound(Host& host, std::string id, std::string source);
 
   // Each of these takes the migration to its end, in the calling thread.
-  void run();
+  void run(std::shared_ptr<Carrier> link);
   // With the guests that an earlier agent left, which may be none.
   void recover(Group adopted);
 

@@ -1,13 +1,9 @@
 #include "agent/migrations.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <semaphore>
 #include <set>
-
-#include "base/random.h"
 
 namespace caravan {
 namespace {
@@ -29,7 +25,7 @@ Status check_options(const api::MigrationOptions& options) {
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
                             const std::string& operator_name) {
   api::Migration status;
-  status.set_id(fmt::format("m-{:012x}", fresh_seed() >> 16));
+  status.set_id(fmt::format("m-{:012x}", host.platform.fresh_seed() >> 16));
   status.set_source(host.name());
   status.set_destination(request.destination());
   status.set_mode(request.options().mode());
@@ -57,9 +53,9 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   for (const auto& vm : group) status.add_vms(vm->name());
   spdlog::info("migration={} {} moves {} guests to {}", status.id(), operator_name, group.size(),
                request.destination());
-  const auto outbound =
-      std::make_shared<Outbound>(host_, Source::Order{status, request.options(), fresh_seed()},
-                                 std::move(group), request.drain());
+  const auto outbound = std::make_shared<Outbound>(
+      host_, Source::Order{status, request.options(), host_.platform.fresh_seed()},
+      std::move(group), request.drain());
   launch(outbound, [outbound, destination] { outbound->run(destination); });
   return outbound->status();
 }
@@ -101,12 +97,12 @@ void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function
   const std::string id = outbound->status().id();
   const std::lock_guard lock(mutex_);
   outbound_[id] = outbound;
-  std::thread([this, id, run = std::move(run)] {
+  host_.platform.spawn("outbound", [this, id, run = std::move(run)] {
     run();
     const std::lock_guard ending(mutex_);
     ended_.push_back(id);
     for (; ended_.size() > kRemembered; ended_.pop_front()) outbound_.erase(ended_.front());
-  }).detach();
+  });
 }
 
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
@@ -129,38 +125,9 @@ void Migrations::cancel_all(const std::string& reason) {
       kSilenceLimit + kLeaseWait);
 }
 
-void Migrations::serve(const Fd& listener) {
-  // Strangers can hold up only this many threads, each for a few seconds.
-  std::counting_semaphore<> greeters(256);
-  while (true) {
-    wait_for(listener.get(), POLLIN, 1h);
-    greeters.acquire();
-    std::thread([this, &greeters, socket = accept_from(listener)]() mutable {
-      const Status admitted = socket ? admit_caller(std::move(socket)) : ok();
-      if (!admitted.ok())
-        spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
-      greeters.release();
-    }).detach();
-  }
-}
-
-Status Migrations::admit_caller(Fd socket) {
-  ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), host_.tls, kSilenceLimit));
-  const std::pair key(caller.hello.source(), caller.hello.migration());
-  std::unique_lock lock(mutex_);
-  const auto [slot, fresh] = inbound_.try_emplace(key);
-  if (fresh) {
-    slot->second = std::make_shared<Inbound>(host_, key.second, key.first,
-                                             caller.hello.bandwidth_bits_per_s());
-    std::thread([this, key, inbound = slot->second] {
-      inbound->run();
-      const std::lock_guard ending(mutex_);
-      inbound_.erase(key);
-    }).detach();
-  }
-  const std::shared_ptr<Inbound> inbound = slot->second;
-  lock.unlock();
-  return caller.join(inbound->link());
+void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
+  const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
+  host_.platform.spawn("inbound", [inbound, link = std::move(link)] { inbound->run(link); });
 }
 
 }  // namespace caravan

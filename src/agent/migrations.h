@@ -22,8 +22,8 @@ class Migrations {
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
 
-  // Answers the sources that connect to the data port.
-  [[noreturn]] void serve(const Fd& listener);
+  // Takes on a migration whose source has called.
+  void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
   // Takes up the migrations of the host's previous agent, and lets its other guests run on.
   Status recover();
   // Returns once those from this host have ended, or after a few seconds.
@@ -33,15 +33,12 @@ class Migrations {
   Result<Group> choose_group(const api::StartMigrationRequest& request) const;
   Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
-  Status admit_caller(Fd socket);
   Status recover(const std::string& id);
 
   Host& host_;
   mutable std::mutex mutex_;  // Taken after the host's lock.
   std::map<std::string, std::shared_ptr<Outbound>> outbound_;
   std::deque<std::string> ended_;
-  // By source and id, so that no host can put a stream into another's migration.
-  std::map<std::pair<std::string, std::string>, std::shared_ptr<Inbound>> inbound_;
 };
 
 }  // namespace caravan

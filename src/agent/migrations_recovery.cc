@@ -65,8 +65,8 @@ Status Migrations::recover(const std::string& id) {
         std::make_shared<Outbound>(host_, Source::Order{fresh}, std::move(group), /*drain=*/false);
     launch(outbound, [outbound] { outbound->recover(); });
   } else {
-    const auto inbound = std::make_shared<Inbound>(host_, id, status.source(), 0);
-    std::thread([inbound, group] { inbound->recover(group); }).detach();
+    const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
+    host_.platform.spawn("inbound", [inbound, group] { inbound->recover(group); });
   }
   return ok();
 }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <future>
 
 namespace caravan {
 namespace {
@@ -31,7 +30,7 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
       id_(order.status.id()),
       options_(order.options),
       drain_(drain && !options_.dry_run()),
-      driver_(host, id_, options_.bandwidth_bits_per_s()),
+      driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
   record_.set_source_incarnation(host.self.number);
@@ -42,12 +41,12 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
 
 void Outbound::run(const HostEntry& destination) {
   driver_.start(*source_, [this] { publish(); });
-  if (const Status connected = connect(destination); !connected.ok()) {
+  if (const auto link = connect(destination); !link.ok()) {
     const Locked locked(host_.lock);
-    source_->refuse(message_of(connected));
-    source_->link_failed(message_of(connected));
+    source_->refuse(message_of(link.status()));
+    source_->link_failed(message_of(link.status()));
   } else {
-    driver_.plug_in();
+    driver_.plug_in(*link);
   }
   finish();
 }
@@ -61,7 +60,7 @@ void Outbound::recover() {
   finish();
 }
 
-Status Outbound::connect(const HostEntry& destination) {
+Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
@@ -72,10 +71,9 @@ Status Outbound::connect(const HostEntry& destination) {
   hello.set_migration(id_);
   hello.set_source(host_.name());
   hello.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
-  const Status dialled = dial(driver_.link(), {name, address}, hello, bulk_streams_for(record_),
-                              host_.tls, kSilenceLimit);
-  if (dialled.ok()) return ok();
-  return error(dialled.code(), "cannot reach host {}: {}", name, message_of(dialled));
+  auto link = host_.platform.dial({name, address}, hello, bulk_streams_for(record_));
+  if (link.ok()) return link;
+  return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
 }
 
 void Outbound::finish() {
@@ -118,9 +116,9 @@ void Outbound::publish() {
   if (state >= api::Migration::COMMITTED && !cordon_settled_) return;
   const std::lock_guard lock(mutex_);
   if (state == status_.state() && !source_->finished() &&
-      Clock::now() - published_at_ < kPublishInterval)
+      host_.lock.now() - published_at_ < kPublishInterval)
     return;
-  published_at_ = Clock::now();
+  published_at_ = host_.lock.now();
   const bool news = state != status_.state();
   status_ = source_->status();
   if (news)

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "agent/driver.h"
-#include "link/greeting.h"
 #include "migration/source.h"
 #include "proto/agent.pb.h"
 
@@ -35,7 +34,7 @@ class Outbound {
   void locate(const Vm& vm, api::Vm& description) const;
 
  private:
-  Status connect(const HostEntry& destination);
+  Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
   void finish();
   void attend();
   // With the lock.

@@ -45,8 +45,8 @@ class Litter {
   Status add(uint32_t pages, absl::FunctionRef<std::optional<FrameId>(PageNumber)> origin) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
-                     host_.hypervisor.create({guest.name(), VmId{fresh_seed()}, Epoch{1}, pages,
-                                              guest.boot(), Standing::kCreating}));
+                     host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
+                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
     vm->busy = "being created";
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -9,6 +8,7 @@
 
 #include "base/event.h"
 #include "base/meters.h"
+#include "link/carrier.h"
 #include "link/pacer.h"
 #include "link/stream.h"
 #include "transfer/parcel.h"
@@ -19,28 +19,22 @@ namespace caravan {
 //
 // Senders pull: a parcel is asked for only when its stream has room, so nothing waits in a queue of
 // ours, and little in the kernel's. If any stream breaks or falls silent, the link has failed.
-class Link {
+class Link final : public Carrier {
  public:
   static constexpr size_t kMaxBulkStreams = 12;
 
   enum class Direction { kSend, kReceive };
 
-  // Called from the streams' threads.
-  struct Ports {
-    std::function<bool(Lane, Parcel&)> produce;
-    std::function<void(Lane, const Parcel&)> consume;
-    std::function<void(const Status&)> failed;
-  };
-
   explicit Link(uint64_t bandwidth_bits_per_s) : pacer_(bandwidth_bits_per_s) {}
-  ~Link() { close(); }
+  ~Link() override { close(); }
 
   // Streams may be added before or after the start. It takes at `most` so many of a kind.
   Status add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most);
-  void start(Ports ports);
-  void wake(Lane lane) { (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal(); }
-  // Once this returns, the ports are not called again.
-  void close();
+  void start(Ports ports) override;
+  void wake(Lane lane) override {
+    (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal();
+  }
+  void close() override;
 
  private:
   struct Pump {

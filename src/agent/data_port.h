@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "agent/migrations.h"
+#include "link/link.h"
+#include "link/tls.h"
+
+namespace caravan {
+
+// Answers the sources that connect to this host, and gathers each one's streams into a link.
+class DataPort {
+ public:
+  DataPort(Migrations& migrations, TlsContext tls)
+      : migrations_(migrations), tls_(std::move(tls)) {}
+
+  [[noreturn]] void serve(const Fd& listener);
+
+ private:
+  Status admit_caller(Fd socket);
+  std::shared_ptr<Link> link_for(const wire::Hello& hello);
+
+  Migrations& migrations_;
+  const TlsContext tls_;
+  std::mutex mutex_;
+  // By source and id, so that no host can put a stream into another's migration.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,74 @@
+#include "agent/native_platform.h"
+
+#include <thread>
+
+#include "base/event.h"
+#include "base/random.h"
+#include "migration/timing.h"
+
+namespace caravan {
+namespace {
+
+class NativeWakeup final : public Platform::Wakeup {
+ public:
+  void signal() override { event_.signal(); }
+  void close() override { event_.close(); }
+  bool wait(Duration timeout) override { return event_.wait(timeout); }
+
+ private:
+  Event event_;
+};
+
+}  // namespace
+
+void NativeLock::lock() {
+  ++waiting_;
+  mutex_.lock();
+  --waiting_;
+  ++turns_;
+}
+
+void NativeLock::unlocked(absl::FunctionRef<void()> work) {
+  unlock();
+  work();
+  lock();
+}
+
+// A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
+void NativeLock::yield() {
+  if (waiting_ == 0) return;
+  const uint64_t turn = turns_;
+  unlocked([&] {
+    while (turns_ == turn) std::this_thread::yield();
+  });
+}
+
+void NativeLock::nap(Duration duration) {
+  unlocked([&] { std::this_thread::sleep_for(duration); });
+}
+
+void NativePlatform::spawn(const char* name, std::function<void()> body) {
+  std::thread([name, body = std::move(body)] {
+    ::pthread_setname_np(::pthread_self(), name);
+    body();
+  }).detach();
+}
+
+std::unique_ptr<Platform::Wakeup> NativePlatform::make_wakeup() {
+  return std::make_unique<NativeWakeup>();
+}
+
+void NativePlatform::sleep(Duration duration) { std::this_thread::sleep_for(duration); }
+
+unsigned NativePlatform::processors() const { return std::thread::hardware_concurrency(); }
+
+uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
+
+Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
+                                                      size_t bulk_streams) {
+  const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s());
+  RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
+  return link;
+}
+
+}  // namespace caravan

@@ -1,0 +1,47 @@
+#pragma once
+
+// What a real agent runs on.
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+#include "agent/host_lock.h"
+#include "agent/platform.h"
+#include "link/tls.h"
+
+namespace caravan {
+
+class NativeLock final : public HostLock {
+ public:
+  void lock() override;
+  void unlock() override { mutex_.unlock(); }
+  Instant now() const override { return Clock::now(); }
+  void unlocked(absl::FunctionRef<void()> work) override;
+  void yield() override;
+
+ private:
+  void nap(Duration duration) override;
+
+  std::mutex mutex_;
+  std::atomic<uint32_t> waiting_ = 0;
+  std::atomic<uint64_t> turns_ = 0;
+};
+
+class NativePlatform final : public Platform {
+ public:
+  explicit NativePlatform(TlsContext tls) : tls_(std::move(tls)) {}
+
+  void spawn(const char* name, std::function<void()> body) override;
+  std::unique_ptr<Wakeup> make_wakeup() override;
+  void sleep(Duration duration) override;
+  unsigned processors() const override;
+  uint64_t fresh_seed() override;
+  Result<std::shared_ptr<Carrier>> dial(const Peer& peer, const wire::Hello& hello,
+                                        size_t bulk_streams) override;
+
+ private:
+  const TlsContext tls_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "base/status.h"
+#include "transfer/parcel.h"
+
+namespace caravan {
+
+// Whatever carries one end's parcels: a Link for the agent, a model of one for the simulator.
+class Carrier {
+ public:
+  // Called from the streams' threads.
+  struct Ports {
+    std::function<bool(Lane, Parcel&)> produce;
+    std::function<void(Lane, const Parcel&)> consume;
+    std::function<void(const Status&)> failed;
+  };
+
+  virtual ~Carrier() = default;
+
+  virtual void start(Ports ports) = 0;
+  // There may be something new to produce.
+  virtual void wake(Lane lane) = 0;
+  // Once this returns, the ports are not called again.
+  virtual void close() = 0;
+};
+
+}  // namespace caravan

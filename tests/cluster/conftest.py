@@ -7,7 +7,7 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import MODES, Cluster  # noqa: E402 (its asserts are rewritten only from here on)
+from harness import MODES, Cluster, apply_herd  # noqa: E402 (only now are its asserts rewritten)
 
 
 @pytest.fixture
@@ -24,6 +24,13 @@ def make_cluster(tmp_path):
 def cluster(make_cluster):
     """etcd and certificates. The test adds the hosts that it needs."""
     return make_cluster()
+
+
+@pytest.fixture
+def herd(cluster):
+    """Hosts `a` and `b`, and the names of eight running guests on `a`."""
+    cluster.add_hosts("a", "b")
+    return apply_herd(cluster)
 
 
 @pytest.fixture(params=MODES)

@@ -6,8 +6,9 @@ from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, REFUSED, ROOT, Cli
 from .clients import GuestClient, Writers
 from .cluster import Cluster, Etcd, Host, free_address
 from .daemon import Daemon, assert_sound, wait_until
-from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, page_map, snapshot, structure
-from .scenarios import SCENARIOS, write_scenario
+from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
+from .scenarios import SCENARIOS, apply_herd, write_scenario
+from .twins import Twins, family
 
 # Every test that takes the `mode` fixture runs with each of these.
 MODES = {

@@ -192,6 +192,12 @@ class Cluster:
 
         return wait_until(met, f"migration {id} to get there")
 
+    def begin_slow_drain(self, *flags, bandwidth="2mbit"):
+        """Drains `a` to `b`, and returns the id once frames flow. A herd takes over a minute."""
+        id = self.begin("drain", "a", "--to", "b", "--bandwidth", bandwidth, *flags)
+        self.wait_for_migration(id, lambda status: status["wire_bytes"] > 128 * 1024)
+        return id
+
     def outcome(self, id):
         """Waits for a migration to end, and returns its last status."""
         return self.cli("migration", "watch", id, expect=(DONE, REFUSED, ABORTED))
@@ -200,6 +206,14 @@ class Cluster:
         """`function` of each item, a few at a time: for one command a VM."""
         with ThreadPoolExecutor(4) as pool:
             return dict(zip(items, pool.map(function, items)))
+
+    def inventory(self):
+        """All that a command which fails must leave alone, while no guest is splitting pages."""
+        return (
+            [(h["name"], h["state"], h["frames_used"]) for h in self.cli("host", "list")],
+            [(vm["name"], vm["host"], vm["state"], vm["pid"]) for vm in self.vms().values()],
+            self.cli("template", "list"),
+        )
 
     def assert_no_leaks(self):
         """Deletes every VM and template. Every host must then give back all of its memory."""

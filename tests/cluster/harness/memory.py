@@ -13,6 +13,11 @@ def page_map(cluster, name):
     return array.array("Q", cluster.cli.run("vm", "pagemap", name).stdout)
 
 
+def frames_of(cluster, names):
+    """The distinct frames that VMs on one host map, but for the zero frame."""
+    return set().union(*cluster.each(lambda name: page_map(cluster, name), names).values()) - {0}
+
+
 def structure(cluster, names):
     """Which pages of these VMs share a frame, in a form that does not depend on frames' numbers.
 

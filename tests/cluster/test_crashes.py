@@ -1,0 +1,106 @@
+"""A host dies or freezes in the middle of a drain, while clients write."""
+
+import socket
+import time
+
+import pytest
+from harness import Twins, Writers, family, wait_until
+
+RESUME_S = 5  # P4
+FREE_S = 10  # P5
+CLIENT_TIMEOUT_S = 0.2  # A frozen host does not break its connections.
+
+
+def send_ping(address):
+    connection = socket.create_connection(address.split(":"), timeout=FREE_S)
+    connection.sendall(b"*1\r\n$4\r\nPING\r\n")
+    return connection
+
+
+def answer_to(connection):
+    with connection:
+        try:
+            return connection.recv(100)
+        except ConnectionError:
+            return b""
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze", "kill_agent", "freeze_agent"])
+@pytest.mark.parametrize("share_sent", [0, 0.5])
+def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, share_sent):
+    twins = Twins(make_cluster, family(tmp_path))
+    cluster, b = twins.cluster, twins.cluster.hosts["b"]
+    with Writers(cluster, twins.names[::3], CLIENT_TIMEOUT_S) as writers:
+        id = cluster.begin_slow_drain(*mode, bandwidth="20mbit")
+        cluster.wait_for_migration(
+            id, lambda s: s["wire_bytes"] > share_sent * s["footprint_bytes"]
+        )
+        getattr(b, fault)()
+        failed_at = time.monotonic()
+        assert cluster.outcome(id)["state"] == "aborted"
+        writers.wait_for_answers(RESUME_S - (time.monotonic() - failed_at))
+        assert time.monotonic() - failed_at < RESUME_S
+
+        b.thaw() if b.running() else b.start()
+        b.wait_for_frames(0, FREE_S)
+    assert cluster.migration(id)["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}
+    writers.assert_nothing_lost()
+    twins.assert_alike()
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("fault", ["freeze", "kill_agent", "freeze_agent"])
+def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
+    b = cluster.hosts["b"]
+    home = cluster.vms()["web-0"]["address"]
+    id = cluster.begin_slow_drain("--mode", "postcopy")
+    away = cluster.vms()["web-0"]["address"]
+    assert away != home
+    connection = send_ping(away)
+    assert connection.recv(100) == b"+PONG\r\n"
+
+    getattr(b, fault)()
+    wait_until(lambda: answer_to(send_ping(home)) == b"+PONG\r\n", "the guest to be back")
+    connection.sendall(b"*1\r\n$4\r\nPING\r\n")
+    b.thaw()
+    assert answer_to(connection) == b""
+    assert cluster.outcome(id)["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}
+
+
+@pytest.mark.sanitize
+def test_the_destination_frees_everything_when_the_source_dies(cluster, herd, mode):
+    a, b = cluster.hosts.values()
+    with Writers(cluster, herd[:2]):
+        id = cluster.begin_slow_drain(*mode)
+        addresses = [vm["address"] for vm in cluster.vms().values()]
+        a.kill()
+        b.wait_for_frames(0, FREE_S)
+        for address in addresses:
+            with pytest.raises(ConnectionError):
+                send_ping(address)
+    wait_until(lambda: b.store_bytes() == 0, "the memory to go back")
+    assert cluster.outcome(id)["state"] == "aborted"
+
+    a.start()
+    assert cluster.placement() == {("a", "lost")}
+    cluster.assert_no_leaks()
+
+
+def test_a_frozen_source_keeps_its_guests_and_the_destination_frees_everything(
+    make_cluster, tmp_path, mode
+):
+    twins = Twins(make_cluster, family(tmp_path))
+    cluster = twins.cluster
+    a, b = cluster.hosts.values()
+    with Writers(cluster, twins.names[::3]) as writers:
+        id = cluster.begin_slow_drain(*mode, bandwidth="10mbit")
+        a.freeze()
+        b.wait_for_frames(0, FREE_S)
+        a.thaw()
+        assert cluster.outcome(id)["state"] == "aborted"
+        writers.wait_for_answers()
+    assert cluster.placement() == {("a", "running")}
+    writers.assert_nothing_lost()
+    twins.assert_alike()

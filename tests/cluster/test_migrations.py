@@ -1,0 +1,226 @@
+"""Starting, following and stopping a migration."""
+
+import os
+import pty
+import re
+import signal
+import subprocess
+import termios
+
+import pytest
+from harness import (
+    ABORTED,
+    FAILED,
+    PAGE,
+    REFUSED,
+    Writers,
+    apply_herd,
+    frames_of,
+    wait_until,
+)
+
+DRAIN = ("drain", "a", "--to", "b")
+PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")
+
+
+def assert_back_as_before(cluster):
+    assert cluster.placement() == {("a", "running")}
+    cluster.hosts["b"].wait_for_frames(0)
+
+
+def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
+    status = cluster.cli(*DRAIN, *mode)
+    assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
+    assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
+    assert status["mode"] == mode[1] or mode[1] == "auto"
+    assert (status["vms"], status["committed_vms"], status["reason"]) == (herd, herd, "")
+    assert status["seconds"] > 0 and 0 < status["stall_ms"]["median"] <= status["stall_ms"]["max"]
+    for counter in (
+        "footprint_bytes unshared_bytes wire_bytes reverse_wire_bytes shared_frames_sent "
+        "shared_frames_resent faults fault_requests pages_verified"
+    ).split():
+        assert type(status[counter]) is int
+
+    for host in cluster.cli("host", "list"):
+        assert host["state"] == {"a": "cordoned", "b": "ready"}[host["name"]]
+        assert host["memory_cap_bytes"] == 256 << 20 and os.path.exists(host["store_path"])
+        assert 0 < host["frames_used"] <= host["frames_peak"] and host["frames_reserved"] == 0
+    for name, vm in cluster.vms().items():
+        assert (vm["host"], vm["state"], vm["pages"]) == ("b", "running", 1024)
+        assert os.getpgid(vm["pid"]) == cluster.hosts["b"].pid and type(vm["steps"]) is int
+        assert re.fullmatch(r"[\d.]+:\d+", vm["address"])
+        assert cluster.cli("vm", "show", name).keys() == vm.keys()
+
+
+@pytest.mark.sanitize
+def test_cancel_brings_guests_back_with_every_write(cluster, herd, mode):
+    before = cluster.vms()
+    with Writers(cluster, herd[:3]) as writers:
+        id = cluster.begin_slow_drain(*mode)
+        writers.wait_for_answers()
+        status = cluster.cli("migration", "cancel", id)
+        writers.wait_for_answers()
+    assert status["state"] == "aborted" and "cancel" in status["reason"]
+    assert cluster.cli("migration", "watch", id, expect=ABORTED)["state"] == "aborted"
+    assert all(vm["address"] == before[name]["address"] for name, vm in cluster.vms().items())
+    writers.assert_nothing_lost()
+    assert_back_as_before(cluster)
+    cluster.assert_no_leaks()
+
+
+def test_cancel_after_the_commit_is_too_late(cluster, herd):
+    id = cluster.cli(*DRAIN)["id"]
+    assert cluster.cli("migration", "cancel", id, expect=FAILED)["state"] == "committed"
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_timeout_aborts(cluster, herd, mode):
+    status = cluster.cli(*DRAIN, *mode, "--bandwidth", "2mbit", "--timeout", "1s", expect=ABORTED)
+    assert status["state"] == "aborted" and "timed out" in status["reason"]
+    assert status["seconds"] >= 1
+    assert_back_as_before(cluster)
+
+
+def test_a_detached_drain_goes_on_within_its_bandwidth(cluster, herd, mode):
+    started = cluster.cli(*DRAIN, *mode, "--bandwidth", "50mbit", "--detach")
+    assert started["state"] in PHASES
+    status = cluster.cli("migration", "watch", started["id"])
+    assert status["state"] == "committed"
+    assert status["wire_bytes"] * 8 / status["seconds"] <= 1.03 * 50e6
+
+
+def test_guests_that_outrun_the_link_are_slowed_until_precopy_ends(cluster):
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=4, writes_per_s=5000, zipf=0)
+    id = cluster.begin(*DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+    cluster.wait_for_migration(id, lambda status: status["vms_throttled"] > 0)
+    assert cluster.outcome(id)["state"] == "committed"
+    cluster.assert_no_leaks()
+
+
+def test_a_dry_run_says_whether_it_fits_and_changes_nothing(cluster):
+    cluster.add_hosts("a", "b")
+    cluster.add_host("small", "8MiB")
+    footprint = len(frames_of(cluster, apply_herd(cluster, writes_per_s=0))) * PAGE
+    before = cluster.inventory()
+
+    status = cluster.cli(*DRAIN, "--dry-run", "--bandwidth", "10mbit")
+    assert status["footprint_bytes"] == footprint
+    assert 0.9 < status["seconds_left"] / (footprint * 8 / 10e6) < 2
+    assert b"fits" in cluster.cli.run(*DRAIN, "--dry-run").stdout
+    refusal = cluster.cli("drain", "a", "--to", "small", "--dry-run", expect=REFUSED)
+    assert str(footprint) in refusal["reason"]
+    assert cluster.inventory() == before
+    assert cluster.hosts["b"].show()["frames_peak"] == 0
+
+
+def test_only_an_admitted_drain_cordons_and_a_cordon_keeps_vms_out(cluster, herd):
+    a, b = cluster.hosts.values()
+    cluster.cli("migrate", "web-0", "--to", "b")
+    assert a.show()["state"] == "ready"
+
+    cluster.cli("host", "cordon", "b")
+    assert "cordon" in cluster.cli(*DRAIN, expect=REFUSED)["reason"]
+    assert a.show()["state"] == "ready"
+    cluster.cli("host", "cordon", "a")
+    cluster.cli(*DRAIN, expect=REFUSED)
+    assert a.show()["state"] == "cordoned"
+    create = ("vm", "create", "late", "--host", "a", "--template", "web")
+    assert "cordon" in cluster.cli.error(*create, expect=FAILED)
+
+    for host in "ab":
+        assert cluster.cli("host", "uncordon", host)["state"] == "ready"
+    cluster.cli(*DRAIN)
+    assert (a.show()["state"], b.show()["state"]) == ("cordoned", "ready")
+    assert cluster.cli(*DRAIN)["vms"] == []
+
+
+def test_a_drain_to_a_dead_host_is_refused(cluster, herd):
+    a, b = cluster.hosts.values()
+    b.kill()
+    assert "reach" in cluster.cli(*DRAIN, expect=REFUSED)["reason"]
+    assert (a.show()["state"], b.show()["state"]) == ("ready", "unreachable")
+    assert cluster.placement() == {("a", "running")}
+
+
+def test_paused_and_running_guests_keep_their_states(cluster, herd, mode):
+    cluster.cli("vm", "pause", *herd[:3])
+    before = cluster.vms()
+    cluster.cli(*DRAIN, *mode)
+    for name, vm in cluster.vms().items():
+        assert (vm["host"], vm["state"]) == ("b", before[name]["state"])
+        assert name not in herd[:3] or vm["steps"] == before[name]["steps"]
+
+
+@pytest.mark.sanitize
+def test_a_migrating_vm_refuses_commands_with_the_migrations_id(cluster, herd, mode):
+    cluster.add_host("c")
+    id = cluster.begin_slow_drain(*mode)
+    assert cluster.placement() == {("a", "migrating")}
+    for command in [
+        *(("vm", verb, "web-0") for verb in ("pause", "resume", "delete", "dump", "pagemap")),
+        ("vm", "clone", "web-0", "fork"),
+        ("migrate", "web-0", "--to", "c"),
+        ("drain", "a", "--to", "c"),
+    ]:
+        assert id in cluster.cli.error(*command, expect=FAILED)
+    assert cluster.migration(id)["state"] in PHASES
+
+
+def test_a_lent_vm_is_described_where_it_executes(cluster):
+    _, b = cluster.add_hosts("a", "b")
+    apply_herd(cluster, writes_per_s=0)
+    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="4mbit")
+    assert cluster.migration(id)["state"] == "lent"
+    vm = cluster.cli("vm", "show", "web-0")
+    assert (vm["host"], vm["state"], os.getpgid(vm["pid"])) == ("a", "migrating", b.pid)
+    wait_until(lambda: cluster.vms()["web-0"]["steps"] > vm["steps"], "its steps to grow")
+    assert cluster.migration(id)["state"] == "lent"
+
+
+def on_terminal(cluster, *words):
+    """Starts the command as a shell would, and returns it with the terminal's other end."""
+    ours, theirs = pty.openpty()
+    termios.tcsetwinsize(theirs, (24, 120))
+    command = ["setsid", "--ctty", *cluster.cli.command(*words)]
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), theirs)
+    process = subprocess.Popen(command, env=cluster.cli.environment, **streams)
+    os.close(theirs)
+    return process, open(ours, "rb", buffering=0)
+
+
+def read_until(terminal, pattern):
+    shown = b""
+    while not re.search(pattern, shown):
+        shown += terminal.read(4096)
+    return shown
+
+
+def test_progress_is_one_live_line_on_a_terminal(cluster, herd):
+    process, terminal = on_terminal(cluster, *DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+    with terminal:
+        shown = read_until(terminal, rb"stall.*\n").decode()
+        assert process.wait() == 0
+    lines = shown.split("\r\x1b[K")[1:-1]
+    figures = r"copying .* MiB .*bit/s .* left .* MiB saved.*"
+    assert sum(bool(re.fullmatch(figures, line)) for line in lines) > 3, lines
+    assert not any("\n" in line for line in lines)
+
+
+def test_progress_is_plain_lines_elsewhere(cluster, herd):
+    done = cluster.cli.run(*DRAIN, "--mode", "precopy", "--bandwidth", "50mbit")
+    assert re.search(r"^copying", done.stderr, re.MULTILINE)
+    assert not set("\r\x1b") & set(done.stderr)
+    assert done.stdout.startswith(b"Committed")
+
+
+@pytest.mark.parametrize("ending", ["hang up", signal.SIGINT, signal.SIGKILL], ids=str)
+def test_closing_the_terminal_does_not_stop_a_drain(cluster, herd, ending):
+    process, terminal = on_terminal(cluster, *DRAIN, "--bandwidth", "50mbit")
+    with terminal:
+        read_until(terminal, rb"copying|lent")
+        if ending != "hang up":
+            process.send_signal(ending)
+    assert process.wait() != 0
+    (status,) = cluster.cli("migration", "list")
+    assert cluster.outcome(status["id"])["state"] == "committed"

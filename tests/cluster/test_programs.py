@@ -1,0 +1,97 @@
+"""The commands that bring a cluster of their own: `up`, `bench` and the demo."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from harness import BAD_INPUT, BIN, ROOT, SCENARIOS, Cli
+
+NOBODY = 65534
+ENDINGS = {
+    "commit": {"committed"},
+    "refuse": {"refused"},
+    "either": {"committed", "refused", "aborted"},
+}
+
+
+@pytest.fixture
+def ordinary():
+    """The command line of a user without privileges, and a folder with its copy of the project."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        for program in ("caravan", "caravan-guest"):
+            shutil.copy(BIN / program, folder)
+        shutil.copytree(SCENARIOS, folder / "scenarios")
+        prefix = ()
+        if os.geteuid() == 0:
+            os.chown(folder, NOBODY, NOBODY)
+            prefix = ("setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups")
+        cli = Cli(prefix, folder / "caravan", CARAVAN_HOME=folder / "home", TMPDIR=folder)
+        yield cli, folder
+        cli("down")
+
+
+def assert_as_expected(result, scenario):
+    assert result["verified"] and result["problems"] == []
+    assert result["state"] in ENDINGS[tomllib.loads(scenario.read_text()).get("expect", "commit")]
+    assert result["migration"]["shared_frames_resent"] == 0
+    for host in ("source", "destination"):
+        assert result[host]["peak_store_bytes"] <= result[host]["memory_cap_bytes"]
+    if result["state"] == "committed":
+        assert result["pages_checked"] >= result["migration"]["pages_verified"] > 0
+        assert result["wire_bytes"] >= result["footprint_bytes"] and result["over_floor"] > 0.95
+        assert result["stall_ms"]["max"] > 0 and result["work_kept"]["min"] > 0
+
+
+@pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
+def test_each_scenario_ends_as_it_expects(scenario, mode):
+    # Any smaller, and that group has outgrown the destination before the drain begins.
+    scale = "1/64" if scenario.stem == "outgrowing" else "1/256"
+    assert_as_expected(Cli()("bench", scenario, "--scale", scale, *mode), scenario)
+
+
+def test_an_ordinary_users_bench_is_paced_in_process_with_a_fresh_seed(ordinary):
+    cli, folder = ordinary
+    scenario = folder / "scenarios/lumenfield.toml"
+    bench = ("bench", scenario, "--scale", "1/512")
+    result = cli(*bench)
+    assert_as_expected(result, scenario)
+    assert result["link"]["shaped_by"] == "process"
+
+    text = cli.run(*bench).stdout.decode()
+    assert "paced in process" in text and "seed" in text and f"seed {result['seed']}\n" not in text
+
+
+def test_the_customers_drain_does_not_fit_without_sharing():
+    bench = ("bench", SCENARIOS / "lumenfield.toml", "--scale", "1/1024", "--seed", 5)
+    result = Cli()(*bench, "--no-sharing")
+    assert (result["state"], result["seed"]) == ("refused", 5)
+
+
+@pytest.mark.sanitize
+def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
+    cli, _ = ordinary
+    hosts = cli("up", "--hosts", 2, "--memory", "64MiB")["hosts"]
+    assert [(host["state"], host["memory_cap_bytes"]) for host in hosts] == [
+        ("ready", 64 << 20)
+    ] * 2
+    assert "caravan down" in cli.error("up", expect=BAD_INPUT)
+    cli("template", "create", "web", "--host", "h1", "--size", "4MiB")
+    cli("vm", "create", "web-0", "--host", "h1", "--template", "web", "--writes-per-s", 50)
+    assert cli("drain", "h1")["destination"] == "h2"
+    processes = [entry["pid"] for entry in (*hosts, cli("vm", "show", "web-0"))]
+
+    cli("down")
+    for pid in processes:
+        assert not Path(f"/proc/{pid}/exe").exists()
+    assert "caravan up" in cli.error("host", "list")
+
+
+def test_the_demo():
+    demo = subprocess.run([ROOT / "scripts/demo"], capture_output=True, text=True)
+    assert demo.returncode == 0, demo.stderr
+    assert "Refused" in demo.stdout and "Committed: 40 VMs" in demo.stdout

@@ -34,9 +34,13 @@ Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameSto
       store.reserved() > 0
           ? fmt::format(", with {} reserved for other migrations", format_frames(store.reserved()))
           : "");
+  const std::string growth_rate = format_frames(static_cast<uint64_t>(offer.splits_per_s()));
   if (needed > room) {
-    return error(Code::kResourceExhausted, "{}; move fewer VMs, or choose a host with more room",
-                 figures);
+    return error(Code::kResourceExhausted, "{}{}; move fewer VMs, or choose a host with more room",
+                 figures,
+                 offer.splits_per_s() >= 1
+                     ? fmt::format(", and the group's growth is {} a second", growth_rate)
+                     : "");
   }
 
   const auto limit = static_cast<double>(offer.bandwidth_bits_per_s());
@@ -48,8 +52,7 @@ Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameSto
     return error(Code::kResourceExhausted,
                  "{}, but its growth of {} a second would add at least {} on the way; pause the "
                  "busiest VMs, or choose a host with more room",
-                 figures, format_frames(static_cast<uint64_t>(offer.splits_per_s())),
-                 format_frames(sure_growth));
+                 figures, growth_rate, format_frames(sure_growth));
   }
 
   const double expected_s =

@@ -9,3 +9,10 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** splits keep their rate at any scale, so the group passed the cap before the drain began.
   Admission named the growth only when the footprint itself still fitted.
 - **Fix:** every refusal for lack of room gives the measured growth, if there is any.
+
+## A lent guest that only read showed no progress
+
+- **Symptom:** its `steps` stood still from the handover to the commit, and an abort undid all of them.
+- **Found by** `test_a_lent_vm_is_described_where_it_executes`.
+- **Cause:** the source learns a guest's steps from checkpoints, and only a write made one due.
+- **Fix:** a guest that has stepped without writing is checkpointed every 100 ms.

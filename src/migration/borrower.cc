@@ -8,6 +8,8 @@ namespace {
 // Pages that a guest can dirty past its limit: its client pages, and a step that is under way.
 constexpr uint32_t kOvershootPages = 32;
 constexpr double kLeastCredit = 16;
+// A guest that only reads is checkpointed too: its owner reports its steps, and may resume it.
+constexpr Duration kReadersInterval = 100ms;
 
 }  // namespace
 
@@ -56,10 +58,11 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   if (control.checkpoint_wanted > control.checkpoints_taken) return true;
   const Guest& state = guests_[guest];
   const uint64_t dirtied = control.pages_dirtied;
-  if (dirtied == state.dirtied_at_checkpoint) return false;
+  const Duration waited = host_.environment().now() - state.checkpointed_at;
+  if (dirtied == state.dirtied_at_checkpoint)
+    return control.steps != state.steps_at_checkpoint && waited >= kReadersInterval;
   // Waiting lets writes to one page merge, but the next reply would have to wait for them all.
-  return dirtied >= control.dirty_limit ||
-         host_.environment().now() - state.checkpointed_at >= max_stall_ / 5;
+  return dirtied >= control.dirty_limit || waited >= max_stall_ / 5;
 }
 
 Result<bool> Borrower::pack(Parcel& parcel) {
@@ -106,6 +109,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
 
   Guest& state = guests_[guest];
   state.dirtied_at_checkpoint = control.pages_dirtied;
+  state.steps_at_checkpoint = control.steps;
   state.checkpointed_at = host_.environment().now();
   state.sent.push_back({checkpoint.number(), state.dirtied_at_checkpoint,
                         *std::exchange(state.due_at, std::nullopt), holds_reply});

@@ -58,6 +58,7 @@ class Borrower {
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
     uint64_t dirtied_at_checkpoint = 0;
     uint64_t dirtied_at_acknowledgement = 0;
+    uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     Duration longest_hold{};
   };

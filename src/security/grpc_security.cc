@@ -19,11 +19,14 @@ constexpr Duration kPingTimeout = 3s;
 
 constexpr int in_ms(Duration duration) { return static_cast<int>(duration / 1ms); }
 
-// While a client is not waiting in a call, say because a dump's reader is slow, gRPC looks at its
-// sockets only every 5 s, and would take an unread answer to a ping for a dead peer. The setting is
-// in the environment alone, which is safe to change only before there are threads.
-[[gnu::constructor]] void poll_idle_channels_often() {
-  ::setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "250", 0);  // NOLINT(concurrency-*)
+// These settings are in the environment alone, which is safe to change only before there are
+// threads.
+[[gnu::constructor]] void configure_grpc() {
+  // While a client is not waiting in a call, say because a dump's reader is slow, gRPC looks at its
+  // sockets only every 5 s, and would take an unread answer to a ping for a dead peer.
+  ::setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "250", 0);
+  // Resolve names as every other program on the host does. The default, c-ares, also leaks.
+  ::setenv("GRPC_DNS_RESOLVER", "native", 0);
 }
 
 // gRPC 1.51 allows TLS 1.2 and has no setting against it, and a process-wide one would cut us off

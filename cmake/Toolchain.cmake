@@ -14,6 +14,11 @@ if(CARAVAN_SANITIZE)
   add_compile_options(-fsanitize=${CARAVAN_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CARAVAN_SANITIZE})
 endif()
+if(CARAVAN_SANITIZE STREQUAL "thread")
+  # Protobuf's headers add fields to its maps when they see this macro, which Debian's library does
+  # not have. The standard library still has to know.
+  add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
+endif()
 
 find_program(CCACHE ccache)
 if(CCACHE)

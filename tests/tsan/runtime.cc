@@ -8,9 +8,10 @@
 //  2. It is shown Abseil's locks, which are gRPC's too, and which order what gRPC hands to us.
 //  3. exports.map keeps those libraries from calling our instrumented copies of templates.
 //
-// Mutex::Await, LockWhen and reader locks are not covered: use the standard library's instead.
+// Mutex::LockWhen and reader locks are not covered: use the standard library's instead.
 
 #include <absl/synchronization/mutex.h>
+#include <absl/time/clock.h>
 #include <dlfcn.h>
 #include <sanitizer/tsan_interface.h>
 
@@ -22,6 +23,7 @@ extern "C" const char* __tsan_default_suppressions() {
   return R"(
 called_from_lib:libabsl_cord.so
 called_from_lib:libabsl_graphcycles_internal.so
+called_from_lib:libabsl_random_internal_pool_urbg.so
 called_from_lib:libabsl_status.so
 called_from_lib:libabsl_strings.so
 called_from_lib:libabsl_time_zone.so
@@ -56,6 +58,8 @@ auto while_unlocked(absl::Mutex* mutex, Wait wait) {
 
 }  // namespace
 
+// Abseil's variants with a timeout call those with a deadline.
+
 void absl::Mutex::Lock() {
   static auto* const lock = original<void(Mutex*)>();
   lock(this);
@@ -75,12 +79,27 @@ void absl::Mutex::Unlock() {
   unlock(this);
 }
 
+// Abseil has whichever thread unlocks evaluate the condition, out of sight. Polling is in plain
+// view.
+bool absl::Mutex::AwaitWithDeadline(const Condition& condition, Time deadline) {
+  while (!condition.Eval()) {
+    if (Now() >= deadline) return false;
+    Unlock();
+    SleepFor(Milliseconds(1));
+    Lock();
+  }
+  return true;
+}
+
+void absl::Mutex::Await(const Condition& condition) {
+  AwaitWithDeadline(condition, InfiniteFuture());
+}
+
 void absl::CondVar::Wait(Mutex* mutex) {
   static auto* const wait = original<void(CondVar*, Mutex*)>();
   while_unlocked(mutex, [&] { wait(this, mutex); });
 }
 
-// WaitWithTimeout calls this too.
 bool absl::CondVar::WaitWithDeadline(Mutex* mutex, Time deadline) {
   static auto* const wait = original<bool(CondVar*, Mutex*, Time)>();
   return while_unlocked(mutex, [&] { return wait(this, mutex, deadline); });

@@ -16,3 +16,12 @@ Each one that a test or a check found in code that had landed.
 - **Found by** `test_a_lent_vm_is_described_where_it_executes`.
 - **Cause:** the source learns a guest's steps from checkpoints, and only a write made one due.
 - **Fix:** a guest that has stepped without writing is checkpointed every 100 ms.
+
+## A restarted agent could take up one migration twice
+
+- **Symptom:** Two state machines supervise the same guests. The slower one later resumes a guest
+  that a newer migration may have lent, which breaks P3.
+- **Found:** By reading.
+- **Cause:** Recovery is repeated whenever etcd does not answer, but it started migrations between
+  its reads. A retry also forgot the records of half-made VMs.
+- **Fix:** It reads everything first, and then acts under one hold of the lock.

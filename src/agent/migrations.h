@@ -33,7 +33,7 @@ class Migrations {
   Result<Group> choose_group(const api::StartMigrationRequest& request) const;
   Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
-  Status recover(const std::string& id);
+  void take_up(const api::Migration& status);  // With the lock.
 
   Host& host_;
   mutable std::mutex mutex_;  // Taken after the host's lock.

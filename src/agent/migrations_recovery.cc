@@ -10,6 +10,8 @@
 
 namespace caravan {
 
+// Everything that can fail comes first, because a failure is followed by another attempt, and no
+// migration may be taken up twice.
 Status Migrations::recover() {
   ASSIGN_OR_RETURN(const std::vector<MigrationEntry> open,
                    host_.registry.open_migrations_of(host_.name()));
@@ -24,32 +26,32 @@ Status Migrations::recover() {
         ids.insert(vm->notes().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
       // Without leave, no commit can have been written.
-      if (standing == Standing::kCreating || standing == Standing::kArriving)
-        host_.hypervisor.destroy(*vm);
+      if (standing == Standing::kArriving) host_.hypervisor.destroy(*vm);
     }
   }
   for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
-  for (const std::string& id : ids) RETURN_IF_ERROR(recover(id));
-
+  std::vector<MigrationEntry> unsettled;
+  for (const std::string& id : ids) {
+    ASSIGN_OR_RETURN(unsettled.emplace_back(), host_.registry.migration(id));
+  }
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host_.registry.vms_on(host_.name()));
+
   const Locked locked(host_.lock);
+  for (const MigrationEntry& entry : unsettled) take_up(entry.record.status());
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
     if (std::ranges::count(owned, raw(vm->notes().id), &records::Vm::uid) > 0) {
       vm->take_residence();
     } else {
-      spdlog::warn("guest {} was deleted while this host had no agent", vm->name());
+      spdlog::warn("guest {} is ended, because etcd does not list it on this host", vm->name());
       host_.hypervisor.destroy(*vm);
     }
   }
   return ok();
 }
 
-Status Migrations::recover(const std::string& id) {
-  ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id));
-  const api::Migration& status = entry.record.status();
+void Migrations::take_up(const api::Migration& status) {
+  const std::string& id = status.id();
   spdlog::info("migration={} was under way when the last agent ended", id);
-
-  const Locked locked(host_.lock);
   const std::vector<std::shared_ptr<Vm>> members =
       host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
   Group group(members.begin(), members.end());
@@ -68,7 +70,6 @@ Status Migrations::recover(const std::string& id) {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
     host_.platform.spawn("inbound", [inbound, group] { inbound->recover(group); });
   }
-  return ok();
 }
 
 }  // namespace caravan

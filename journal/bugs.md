@@ -25,3 +25,12 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Recovery is repeated whenever etcd does not answer, but it started migrations between
   its reads. A retry also forgot the records of half-made VMs.
 - **Fix:** It reads everything first, and then acts under one hold of the lock.
+
+## A peer could write into a held template
+
+- **Symptom:** New VMs saw a peer's bytes where the template has zeros, and deleting the template
+  released a frame that it never held, which stopped the agent.
+- **Found:** By reading; `HostilePeer.CannotFillAZeroPageOfAHeldTemplate`.
+- **Cause:** In the index, the zero frame stands both for zeros and for a page that is not here, and
+  frames that arrived filled either.
+- **Fix:** A held template takes no frames.

@@ -71,7 +71,7 @@ std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity
 void TemplateIndex::insert(Origin place, FrameId frame) {
   Entry& entry = entries_.at(place.slot);
   FrameId& indexed = entry.frames.at(raw(place.page));
-  if (indexed != kZeroFrame || origin(frame)) return;
+  if (indexed != kZeroFrame || origin(frame) || held(place.slot)) return;
   indexed = frame;
   ++entry.present;
   // The slot is what makes an origin count, so it goes last in case the agent is killed here.

@@ -57,7 +57,8 @@ class TemplateIndex {
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
   // frames may make way for another, so a slot is not to be kept across a yield.
   std::optional<TemplateSlot> open(const TemplateIdentity& identity);
-  // Does nothing if the page already has a frame here, or the frame another page.
+  // Does nothing if the page already has a frame here, or the frame another page, or if the
+  // template is held: then what it lacks are its pages of zeros.
   void insert(Origin origin, FrameId frame);
   void erase(FrameId frame);
 

@@ -34,3 +34,12 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** In the index, the zero frame stands both for zeros and for a page that is not here, and
   frames that arrived filled either.
 - **Fix:** A held template takes no frames.
+
+## `template create` trusted frames that a migration had brought
+
+- **Symptom:** A template could have the right digest and the wrong bytes, if a peer had once sent
+  other frames under its name.
+- **Found:** By reading; `test_a_template_has_the_bytes_given_whatever_a_peer_said`.
+- **Cause:** The digest was taken of the bytes that the operator sent, while frames already in the
+  index were used unseen.
+- **Fix:** Such a frame is used only if its bytes match, and otherwise leaves the index.

@@ -71,12 +71,12 @@ class Image {
   Sha256 digest_;
 };
 
-bool all_zeros(std::span<const std::byte> page) {
-  return page[0] == std::byte{0} && std::memcmp(page.data(), page.data() + 1, page.size() - 1) == 0;
+bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
+  return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
 }
 
-// Pins a frame for each page, in order. If the fleet knows the name, the bytes will have to match,
-// so any frames of `known` that are here already are used again.
+// Pins a frame for each page, in order. Frames of `known` that are here already are used again if
+// their bytes are right: for those that came with a migration, there is only a peer's word.
 Status import(Host& host, Image& image, TemplateIdentity known, Pins& frames) {
   Reservation unreserved(host.store());
   while (frames.size() < known.pages) {
@@ -89,7 +89,10 @@ Status import(Host& host, Image& image, TemplateIdentity known, Pins& frames) {
     std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
     for (size_t i = 0; i < to_fill.size(); ++i) {
       const FrameId existing = here != nullptr ? here->frames[first + i] : kZeroFrame;
-      if (existing != kZeroFrame || all_zeros(bytes->subspan(i * kPageBytes, kPageBytes))) {
+      const std::span<const std::byte> page = bytes->subspan(i * kPageBytes, kPageBytes);
+      if (holds(host, kZeroFrame, page)) {
+        frames.add(kZeroFrame);
+      } else if (holds(host, existing, page)) {
         frames.add(existing);
       } else if (const std::optional<FrameId> fresh = frames.add_new(unreserved)) {
         to_fill[i] = *fresh;
@@ -165,6 +168,10 @@ Result<api::Template> Templates::hold(const TemplateIdentity& identity, const Pi
   }
   if (!index.held(*slot)) {
     for (uint32_t page = 0; page < identity.pages; ++page) {
+      const FrameId indexed = index.entries().at(*slot).frames[page];
+      if (indexed != frames[page] &&
+          !holds(host_, indexed, host_.store().arena().read(frames[page])))
+        index.erase(indexed);
       if (frames[page] != kZeroFrame) index.insert({*slot, PageNumber{page}}, frames[page]);
     }
     for (const FrameId frame : index.entries().at(*slot).frames) host_.store().retain(frame);

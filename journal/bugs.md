@@ -43,3 +43,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The digest was taken of the bytes that the operator sent, while frames already in the
   index were used unseen.
 - **Fix:** Such a frame is used only if its bytes match, and otherwise leaves the index.
+
+## A destination without etcd blamed the protocol
+
+- **Symptom:** The refusal said "the offer is not the migration that the registry has".
+- **Found:** By reading; `HostilePeer.ADestinationThatCouldNotReadTheRecordSaysSo`.
+- **Cause:** The offer was compared with a record that had not been read, before the refusal was
+  looked at.
+- **Fix:** The refusal comes first.

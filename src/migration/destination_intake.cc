@@ -10,7 +10,7 @@ namespace caravan {
 
 Status Destination::on_offer(const wire::Offer& offer) {
   Status valid = Receiver::validate(offer, host_.store());
-  if (valid.ok() && !offer.dry_run() &&
+  if (valid.ok() && !offer.dry_run() && ticket_.refusal.empty() &&
       !std::ranges::equal(offer.guests(), ticket_.guests, {}, &wire::Offer::Guest::name,
                           &Guest::name)) {
     valid = protocol_error("the offer is not the migration that the registry has");

@@ -51,3 +51,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The offer was compared with a record that had not been read, before the refusal was
   looked at.
 - **Fix:** The refusal comes first.
+
+## A destination could keep an aborted migration open for good
+
+- **Symptom:** The guests ran again, but stayed "in migration", so they could be neither moved nor
+  deleted.
+- **Found:** By reading; `HostilePeer.CannotKeepGuestsBusyAfterACancel`.
+- **Cause:** The source waited for the destination's `Abort` for as long as pulses kept coming.
+- **Fix:** It waits for the silence limit at most.

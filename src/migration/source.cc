@@ -150,6 +150,7 @@ void Source::decided(Outcome outcome) {
 void Source::end(api::Migration::State state, const std::string& reason) {
   if (phase_ > Phase::kInDoubt) return;
   phase_ = Phase::kRecalling;
+  phase_since_ = now();
   send().mutable_abort()->set_reason(reason);
   status_.set_reason(reason);
   status_.set_state(state);
@@ -171,7 +172,7 @@ void Source::recall_if_safe() {
     if (group_[guest]->notes().standing == Standing::kLent) group_[guest]->take_residence();
   }
   // Its word is waited for so that an operator who sees the end finds the destination clean.
-  if (!destination_stopped_ && link_up_) return;
+  if (!destination_stopped_ && link_up_ && now() - phase_since_ < kSilenceLimit) return;
   for (const GuestIndex guest : group_.indexes()) settle(guest, true);
   finish();
 }

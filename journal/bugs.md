@@ -59,3 +59,12 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `HostilePeer.CannotKeepGuestsBusyAfterACancel`.
 - **Cause:** The source waited for the destination's `Abort` for as long as pulses kept coming.
 - **Fix:** It waits for the silence limit at most.
+
+## A peer could exhaust an agent
+
+- **Symptom:** Memory grew without limit under messages whose answers were never read, or one huge
+  `Fetch`; a dry run could offer guests of any size; and each new migration id took a dozen threads.
+- **Found:** By reading; `HostilePeer.CannotPileUp*` and
+  `test_a_host_cannot_open_migrations_without_limit`.
+- **Cause:** These queues and tables had no bound, or it was checked before the message was added.
+- **Fix:** Each has one.

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <semaphore>
 #include <thread>
 
@@ -27,15 +28,22 @@ void DataPort::serve(const Fd& listener) {
 
 Status DataPort::admit_caller(Fd socket) {
   ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, kSilenceLimit));
-  return caller.join(*link_for(caller.hello));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Link> link, link_for(caller.hello));
+  return caller.join(*link);
 }
 
-std::shared_ptr<Link> DataPort::link_for(const wire::Hello& hello) {
+Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
+  constexpr int kMostPerSource = 128;  // Each takes a dozen threads.
   const std::lock_guard lock(mutex_);
   std::erase_if(links_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration()}];
   std::shared_ptr<Link> link = known.lock();
   if (!link) {
+    const auto same_source = [&](const auto& entry) { return entry.first.first == hello.source(); };
+    if (std::ranges::count_if(links_, same_source) > kMostPerSource) {
+      return error(Code::kResourceExhausted, "{} has {} migrations to this host, which is the most",
+                   hello.source(), kMostPerSource);
+    }
     known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s());
     migrations_.receive(hello, link);
   }

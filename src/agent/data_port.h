@@ -21,7 +21,7 @@ class DataPort {
 
  private:
   Status admit_caller(Fd socket);
-  std::shared_ptr<Link> link_for(const wire::Hello& hello);
+  Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
 
   Migrations& migrations_;
   const TlsContext tls_;

@@ -24,6 +24,9 @@ void Party::consume(Lane lane, const Parcel& parcel) {
   bytes_received_ += parcel.wire_bytes();
   if (parcel.message.has_pulse()) heartbeat_.hear(parcel.message.pulse(), now());
   if (const Status status = handle(lane, parcel); !status.ok()) give_up(message_of(status));
+  // Many messages call for an answer. An honest peer takes them as fast as they come.
+  constexpr size_t kMostQueued = 50'000;
+  if (control_.size() > kMostQueued) link_failed("it does not read what it is sent");
 }
 
 void Party::tick() {

@@ -155,7 +155,8 @@ Status Source::on_fetch(const wire::Fetch& fetch) {
   for (const wire::Pages& list : fetch.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
     // Each guest has two lines to fault on, but the answer may come by the other lane first.
-    if (guests_[guest].stage < Stage::kHandedOver || fetched_.size() > 1'000'000) {
+    if (guests_[guest].stage < Stage::kHandedOver ||
+        fetched_.size() + list.pages_size() > 1'000'000) {
       return protocol_error("a fetch that no guest can be waiting for");
     }
     for (const uint32_t number : list.pages()) {

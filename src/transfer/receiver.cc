@@ -23,11 +23,14 @@ Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
     return protocol_error("a group of {} guests", offer.guests_size());
   }
   uint64_t entries = offer.share_numbers();
-  for (const wire::Offer::Guest& guest : offer.guests()) entries += guest.pages();
+  for (const wire::Offer::Guest& guest : offer.guests()) {
+    if (guest.pages() > kMaxGuestPages) return protocol_error("a guest of {} pages", guest.pages());
+    entries += guest.pages();
+  }
   for (const wire::Offer::Template& offered : offer.templates()) {
     RETURN_IF_ERROR(check_name("template", offered.name()));
     if (offered.digest().size() > TemplateIdentity::kDigestBytes || offered.pages() == 0 ||
-        !fits_bits(offered.mapped(), offered.pages()) ||
+        offered.pages() > kMaxGuestPages || !fits_bits(offered.mapped(), offered.pages()) ||
         uint64_t{offered.first_share()} + offered.pages() > offer.share_numbers()) {
       return protocol_error("template '{}' is malformed", offered.name());
     }

@@ -68,3 +68,11 @@ Each one that a test or a check found in code that had landed.
   `test_a_host_cannot_open_migrations_without_limit`.
 - **Cause:** These queues and tables had no bound, or it was checked before the message was added.
 - **Fix:** Each has one.
+
+## A peer's reason went unchecked into logs and etcd
+
+- **Symptom:** Escape sequences reached the operator's terminal, and a reason too large for etcd
+  left the migration's record open.
+- **Found:** By reading; `HostilePeer.CannotPutAnythingItLikesInLogsAndRecords`.
+- **Cause:** It was taken as it came.
+- **Fix:** It is cut to 2,000 printable bytes.

@@ -183,7 +183,7 @@ void Destination::decided(Outcome outcome) {
 void Destination::abort(const std::string& reason) {
   if (phase_ >= Phase::kConfirming) return;
   phase_ = Phase::kStopping;
-  reason_ = reason;
+  reason_ = tidy_text(reason);
   for (const auto& vm : group_) host_.destroy(*vm);
   if (borrower_) borrower_->end();
   reservation_.shrink_to(0);

@@ -151,8 +151,8 @@ void Source::end(api::Migration::State state, const std::string& reason) {
   if (phase_ > Phase::kInDoubt) return;
   phase_ = Phase::kRecalling;
   phase_since_ = now();
-  send().mutable_abort()->set_reason(reason);
-  status_.set_reason(reason);
+  status_.set_reason(tidy_text(reason));
+  send().mutable_abort()->set_reason(status_.reason());
   status_.set_state(state);
   lender_.end();
   for (const GuestIndex guest : group_.indexes()) {

@@ -17,6 +17,14 @@ void Payload::resize(size_t bytes) {
   size_ = bytes;
 }
 
+std::string tidy_text(std::string_view text) {
+  constexpr size_t kMostBytes = 2000;
+  std::string tidy(text.substr(0, kMostBytes));
+  std::ranges::replace_if(
+      tidy, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return tidy;
+}
+
 void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex guest,
               PageNumber page) {
   if (list.empty() || list.rbegin()->guest() != raw(guest)) list.Add()->set_guest(raw(guest));

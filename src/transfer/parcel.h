@@ -59,6 +59,9 @@ Status protocol_error(fmt::format_string<Args...> format, Args&&... args) {
   return invalid("protocol error: {}", fmt::format(format, std::forward<Args>(args)...));
 }
 
+// Text that a peer may have had a hand in, made fit for a terminal, a log line and an etcd record.
+std::string tidy_text(std::string_view text);
+
 // Adds to a list of pages that is grouped by guest.
 void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex guest,
               PageNumber page);

@@ -76,3 +76,11 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `HostilePeer.CannotPutAnythingItLikesInLogsAndRecords`.
 - **Cause:** It was taken as it came.
 - **Fix:** It is cut to 2,000 printable bytes.
+
+## Estimates overflowed
+
+- **Symptom:** While page tables were being sent, the time left was a division by zero, converted to
+  an integer. A peer's byte count or growth rate could overflow other conversions.
+- **Found:** The first by the migration fuzzer, within seconds; the others by reading.
+- **Cause:** The planner knows no rate before its first update, and a peer's figures were believed.
+- **Fix:** No estimate without a rate, and both figures are clamped to what is possible.

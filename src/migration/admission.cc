@@ -57,7 +57,8 @@ Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameSto
 
   const double expected_s =
       static_cast<double>(needed) / assumed_pages_per_s(offer.bandwidth_bits_per_s());
-  const auto growth = static_cast<uint64_t>(offer.splits_per_s() * expected_s);
+  const auto growth =
+      static_cast<uint64_t>(std::min<double>(offer.splits_per_s() * expected_s, store.capacity()));
   return std::min(room, needed + std::max(growth, headroom(offer.splits_per_s())));
 }
 

@@ -224,6 +224,7 @@ std::string Planner::strategy() const {
 
 Duration Planner::time_left() const {
   const double link = conditions_.link_pages_per_s;
+  if (link == 0) return {};  // Nothing is known of it before the first update.
   double growth = 0;
   if (mode_ == Options::PRECOPY) {
     // On average, half of a guest's writes fall on pages that have been sent.

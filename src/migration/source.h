@@ -157,6 +157,7 @@ class Source final : public Party {
   Throttle throttle_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
 
+  uint64_t bytes_delivered_ = 0;
   RateMeter link_rate_{300ms};
   std::optional<double> link_bytes_per_s_;
   RateMeter dirty_rate_{1s};

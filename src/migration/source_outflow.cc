@@ -1,6 +1,7 @@
 // The Source, from the survey to the audit.
 
 #include <algorithm>
+#include <cstring>
 
 #include "migration/source.h"
 
@@ -67,7 +68,8 @@ void Source::on_pulse(const wire::Pulse& pulse) {
   const bool loaded =
       phase_ == Phase::kProbing || (phase_ == Phase::kCopying && sender_.frames_left() > 0);
   if (!loaded || now() - phase_since_ < 2 * heartbeat_.round_trip()) return;
-  link_rate_.sample(pulse.bytes_received(), now());
+  bytes_delivered_ = std::clamp(pulse.bytes_received(), bytes_delivered_, bytes_sent_);
+  link_rate_.sample(bytes_delivered_, now());
   if (now() - phase_since_ > 100ms + 4 * heartbeat_.round_trip())
     link_bytes_per_s_ = link_rate_.per_second();
 }
@@ -135,7 +137,7 @@ bool Source::produce_more(Lane lane, Parcel& parcel) {
   if (phase_ != Phase::kProbing) return false;
   parcel.message.mutable_padding();
   parcel.payload.resize(batch_pages() * kPageBytes);
-  std::ranges::fill(parcel.payload.bytes(), std::byte{0});
+  std::memset(parcel.payload.bytes().data(), 0, parcel.payload.size());
   return true;
 }
 

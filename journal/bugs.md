@@ -84,3 +84,11 @@ Each one that a test or a check found in code that had landed.
 - **Found:** The first by the migration fuzzer, within seconds; the others by reading.
 - **Cause:** The planner knows no rate before its first update, and a peer's figures were believed.
 - **Fix:** No estimate without a rate, and both figures are clamped to what is possible.
+
+## A stranger could hold the data port shut
+
+- **Symptom:** With no certificate, 256 connections that each sent a byte every two seconds kept
+  every source out for hours.
+- **Found:** By reading; `Greeting.ACallerThatTricklesIsCutOff`.
+- **Cause:** The time limit applied to each read.
+- **Fix:** The whole greeting has one deadline.

@@ -1,5 +1,8 @@
 #include "link/greeting.h"
 
+#include <fcntl.h>
+#include <sys/socket.h>
+
 #include <future>
 #include <vector>
 
@@ -36,6 +39,22 @@ Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const Tl
   if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
   return add_stream(link, std::move(stream), hello.stream(), Stream::Role::kDialled);
 }
+
+// Cuts a connection off if it is still there when time is up. A stream's patience is only for each
+// read, which a caller could satisfy with a byte at a time.
+class Deadline {
+ public:
+  Deadline(const Fd& socket, Duration limit)
+      : socket_(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), thread_([this, limit] {
+          if (met_.wait(limit)) ::shutdown(socket_.get(), SHUT_RDWR);
+        }) {}
+  ~Deadline() { met_.close(); }
+
+ private:
+  Fd socket_;
+  Event met_;
+  std::jthread thread_;
+};
 
 Status vet(const Caller& caller) {
   const wire::Hello& hello = caller.hello;
@@ -79,6 +98,7 @@ Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_
 }
 
 Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience) {
+  const Deadline deadline(socket, patience);
   Caller caller;
   ASSIGN_OR_RETURN(caller.stream,
                    Stream::open(std::move(socket), Stream::Role::kAccepted, tls, patience));

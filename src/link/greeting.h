@@ -31,6 +31,7 @@ struct Caller {
   Status join(Link& link);
 };
 
+// Takes no longer than `patience` in all.
 Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience);
 
 }  // namespace caravan

@@ -20,6 +20,11 @@ if(CARAVAN_SANITIZE STREQUAL "thread")
   add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
 endif()
 
+option(CARAVAN_FUZZ "Build the fuzzers, which needs clang")
+if(CARAVAN_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER

@@ -1,0 +1,20 @@
+add_library(caravan_exchange STATIC exchange.cc victim.cc)
+target_link_libraries(caravan_exchange PUBLIC caravan::migration caravan::guest)
+
+if(NOT CARAVAN_FUZZ)
+  caravan_test(hostile_peer_test SOURCES hostile_peer_test.cc USES caravan_exchange)
+  return()
+endif()
+
+add_custom_target(fuzzers)
+function(caravan_fuzzer name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  add_executable(${name}_fuzzer ${name}_fuzzer.cc ${ARG_SOURCES})
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARG_USES} -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+caravan_fuzzer(guest_port USES caravan::guest)
+caravan_fuzzer(migration SOURCES tamper.cc USES caravan_exchange)
+caravan_fuzzer(scenario USES caravan::scenario caravan::abi)
+caravan_fuzzer(stream USES caravan::link)

@@ -1,0 +1,101 @@
+#include "exchange.h"
+
+namespace caravan {
+
+Exchange::Exchange(Hosts& hosts, const api::MigrationOptions& options, const std::string& refusal)
+    : hosts_(hosts) {
+  Group group = make_group();
+  Source::Order order{.options = options};
+  order.status.set_id("m-1");
+  Destination::Ticket ticket{.id = "m-1", .refusal = refusal};
+  for (const auto& vm : group) {
+    order.status.add_vms(vm->name());
+    if (refusal.empty()) ticket.guests.push_back({vm->name(), VmId{1}, Epoch{2}});
+  }
+  source_.emplace(hosts.source.host(), std::move(order), std::move(group), [](Duty) {});
+  destination_.emplace(hosts.destination.host(), std::move(ticket), [](Duty) {});
+  for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
+    streams_.push_back({*source_, *destination_, lane});
+    streams_.push_back({*destination_, *source_, lane});
+  }
+}
+
+// After the held template's pages, each guest has one of a template that the destination lacks, one
+// that only the two share, one of its own, and one of zeros.
+Group Exchange::make_group() {
+  Victim& victim = hosts_.source;
+  TemplateIndex& templates = victim.host().store().templates();
+  Pins pins(victim.host().store());
+  const FrameId foreign = victim.add_frame(pins, 10);
+  const FrameId common = victim.add_frame(pins, 11);
+  templates.insert({*templates.open({"foreign", "d2", 2}), PageNumber{0}}, foreign);
+
+  Group group;
+  for (const char* name : {"one", "two"}) {
+    AddressSpace& memory = group.emplace_back(victim.add_guest(name))->memory();
+    uint32_t page = Victim::kHeldPages;
+    for (const FrameId frame : {foreign, common, victim.add_frame(pins, 12)}) {
+      memory.map(PageNumber{page++}, {frame});
+    }
+  }
+  return group;
+}
+
+bool Exchange::produce(Stream& stream) {
+  Parcel parcel;
+  if (!stream.from.produce(stream.lane, parcel)) return false;
+  for (size_t page = 0; page < parcel.payload.size() / kPageBytes; ++page) {
+    Victim::check_not_secret(parcel.payload.pages(page, 1));
+  }
+  stream.in_flight.push_back(std::move(parcel));
+  return true;
+}
+
+void Exchange::deliver(Stream& stream) {
+  if (stream.in_flight.empty()) return;
+  const Parcel parcel = std::move(stream.in_flight.front());
+  stream.in_flight.pop_front();
+  stream.to.consume(stream.lane, parcel);
+}
+
+void Exchange::pass(Duration time) {
+  hosts_.world.time += time;
+  for (Party* party : std::array<Party*, 2>{&*destination_, &*source_}) {
+    party->tick();
+    if (const std::optional<Outcome> proposal = party->proposal()) {
+      if (!outcome_) outcome_ = proposal;
+      party->decided(*outcome_);
+    }
+  }
+  if (destination_->confirming()) destination_->confirmed(destination_->survivors());
+}
+
+void Exchange::round() {
+  constexpr int kMostParcels = 4;  // A dry run would produce them for ever.
+  for (Stream& stream : streams_) {
+    while (!stream.in_flight.empty()) deliver(stream);
+  }
+  while (source_->work() || destination_->work()) continue;
+  pass(kTickInterval);
+  for (Stream& stream : streams_) {
+    for (int count = 0; count < kMostParcels && produce(stream); ++count) continue;
+  }
+}
+
+void Exchange::end() {
+  hosts_.world.in_gap = nullptr;
+  source_->link_failed("cut");
+  destination_->link_failed("cut");
+  pass(kLeaseWait);
+  source_->release(std::array<std::string, 2>{"one", "two"});
+  while (source_->work() || destination_->work()) continue;
+  CHECK(source_->finished() && destination_->finished());
+  source_.reset();
+  destination_.reset();
+  for (Victim* victim : {&hosts_.source, &hosts_.destination}) {
+    victim->check_intact();
+    victim->check_no_leaks();
+  }
+}
+
+}  // namespace caravan

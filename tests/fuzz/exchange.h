@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "migration/destination.h"
+#include "migration/source.h"
+#include "victim.h"
+
+namespace caravan {
+
+// One migration of two guests between two victims, with every parcel held where a test can alter
+// it. To each party, the other is then a hostile peer that holds a good certificate.
+class Exchange {
+ public:
+  // One direction of one lane.
+  struct Stream {
+    Party& from;
+    Party& to;
+    Lane lane;
+    std::deque<Parcel> in_flight;
+  };
+  enum StreamName { kControlForward, kControlBack, kBulkForward, kBulkBack, kStreams };
+
+  // With 128 free frames or more, a source can lend its guests.
+  struct Hosts {
+    World world;
+    Victim source{world, 160};
+    Victim destination{world, 48};
+  };
+
+  Exchange(Hosts& hosts, const api::MigrationOptions& options, const std::string& refusal = "");
+
+  Source& source() { return *source_; }
+  Destination& destination() { return *destination_; }
+  Stream& stream(size_t name) { return streams_[name]; }
+
+  bool produce(Stream& stream);
+  void deliver(Stream& stream);
+  // Ticks both parties, and plays etcd for them.
+  void pass(Duration time);
+  // What honest drivers do in a tick. It ends with new parcels in flight.
+  void round();
+
+  // Cuts the link and lets time pass. Stops the process unless both parties then finish, having
+  // done no harm and left nothing behind.
+  void end();
+
+ private:
+  Group make_group();
+
+  Hosts& hosts_;
+  std::optional<Source> source_;
+  std::optional<Destination> destination_;
+  std::deque<Stream> streams_;
+  std::optional<Outcome> outcome_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,120 @@
+// What a peer with a good certificate can try, and the fuzzer is too slow or too random to find.
+
+#include <gmock/gmock.h>
+
+#include "exchange.h"
+
+namespace caravan {
+namespace {
+
+using testing::HasSubstr;
+
+class HostilePeer : public testing::Test {
+ protected:
+  void TearDown() override { exchange_->end(); }
+
+  void begin(const std::string& refusal = "") {
+    api::MigrationOptions options;
+    options.set_mode(api::MigrationOptions::POSTCOPY);
+    exchange_.emplace(hosts_, options, refusal);
+  }
+
+  // Runs until a message of this kind is in flight.
+  wire::Message& intercept(wire::Message::KindCase kind) {
+    for (int rounds = 0; rounds < kEnoughRounds; ++rounds) {
+      exchange_->round();
+      for (size_t name = 0; name < Exchange::kStreams; ++name) {
+        for (Parcel& parcel : exchange_->stream(name).in_flight) {
+          if (parcel.message.kind_case() == kind) return parcel.message;
+        }
+      }
+    }
+    throw std::runtime_error("the message was never sent");
+  }
+
+  void forge(Exchange::StreamName name, const wire::Message& message) {
+    exchange_->stream(name).to.consume(exchange_->stream(name).lane, {message});
+  }
+
+  api::Migration outcome() {
+    for (int rounds = 0; rounds < kEnoughRounds; ++rounds) exchange_->round();
+    return exchange_->source().status();
+  }
+
+  static constexpr int kEnoughRounds = 20;
+  Exchange::Hosts hosts_;
+  std::optional<Exchange> exchange_;
+};
+
+// The fuzzer counts on this to reach the last phases.
+TEST_F(HostilePeer, LeftAloneTheExchangeCommits) {
+  begin();
+  EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
+}
+
+TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
+  // The source's own copy of the template is forged, so that the audit passes.
+  TemplateIndex& forged = hosts_.source.host().store().templates();
+  const TemplateSlot slot = *forged.slot_of(Victim::kHeld);
+  begin();
+  const FrameId frame =
+      hosts_.source.host().find("one")->memory().at(PageNumber{Victim::kHeldPages + 1}).frame;
+  forged.set_held(slot, false);
+  forged.insert({slot, PageNumber{Victim::kHeldPages - 1}}, frame);
+  forged.set_held(slot, true);
+
+  EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
+  EXPECT_EQ(hosts_.destination.host().store().templates().find(Victim::kHeld)->frames.back(),
+            kZeroFrame);
+}
+
+TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
+  begin();
+  intercept(wire::Message::kRunning);
+  exchange_->source().cancel("cancelled");
+  wire::Message pulse;
+  pulse.mutable_pulse();
+  for (Duration waited{}; waited < 2 * kSilenceLimit; waited += 100ms) {
+    forge(Exchange::kControlBack, pulse);
+    exchange_->pass(100ms);
+  }
+  EXPECT_TRUE(exchange_->source().finished());
+}
+
+TEST_F(HostilePeer, CannotPileUpAnswersThatItDoesNotRead) {
+  begin();
+  intercept(wire::Message::kHandover);
+  wire::Message handover;
+  handover.mutable_handover();
+  for (int i = 0; i < 1'000'000; ++i) forge(Exchange::kControlForward, handover);
+  EXPECT_THAT(exchange_->destination().reason(), HasSubstr("does not read"));
+}
+
+TEST_F(HostilePeer, CannotPileUpFetches) {
+  begin();
+  intercept(wire::Message::kRunning);
+  wire::Message fetch;
+  fetch.mutable_fetch()->add_pages()->mutable_pages()->Resize(2'000'000, 0);
+  forge(Exchange::kControlBack, fetch);
+  EXPECT_THAT(outcome().reason(), HasSubstr("a fetch that no guest can be waiting for"));
+}
+
+TEST_F(HostilePeer, CannotPutAnythingItLikesInLogsAndRecords) {
+  begin();
+  wire::Message abort;
+  abort.mutable_abort()->set_reason("\x1b[2J\n" + std::string(10'000'000, 'x'));
+  forge(Exchange::kControlBack, abort);
+  forge(Exchange::kControlForward, abort);
+  for (const std::string& reason : {outcome().reason(), exchange_->destination().reason()}) {
+    EXPECT_EQ(reason.substr(0, 6), "?[2J?x");
+    EXPECT_LT(reason.size(), 10'000);
+  }
+}
+
+TEST_F(HostilePeer, ADestinationThatCouldNotReadTheRecordSaysSo) {
+  begin("etcd did not answer");
+  EXPECT_THAT(outcome().reason(), HasSubstr("etcd did not answer"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -11,6 +11,20 @@ constexpr Duration kRetryInterval = 200ms;
 
 }  // namespace
 
+records::Migration record_of_round(const records::Migration& whole, const Party::Round& round) {
+  if (round.id == whole.status().id()) return whole;
+  records::Migration part = whole;
+  part.clear_vms();
+  for (const records::Vm& vm : whole.vms()) {
+    if (std::ranges::count(round.vms, vm.name()) > 0) *part.add_vms() = vm;
+  }
+  api::Migration& status = *part.mutable_status();
+  status.set_id(round.id);
+  status.set_round_of(whole.status().id());
+  status.mutable_vms()->Assign(round.vms.begin(), round.vms.end());
+  return part;
+}
+
 Party::Wake Driver::wake() {
   return [this](Duty duty) {
     switch (duty) {
@@ -94,11 +108,13 @@ void Driver::settle_proposal() {
   std::unique_lock locked(host_.lock);
   const std::optional<Outcome> proposal = party_->proposal();
   if (!proposal) return;
+  const std::string round = party_->round().id;
   locked.unlock();
-  const Result<Outcome> outcome = host_.registry.decide(host_.self, id_, *proposal);
+  const Result<Outcome> outcome = host_.registry.decide(host_.self, round, *proposal);
   if (!outcome.ok())
     return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));
-  spdlog::info("migration={} etcd says {}", id_, *outcome == Outcome::kCommit ? "commit" : "abort");
+  spdlog::info("migration={} etcd says {}", round,
+               *outcome == Outcome::kCommit ? "commit" : "abort");
   locked.lock();
   party_->decided(*outcome);
 }

@@ -11,6 +11,9 @@
 
 namespace caravan {
 
+// The registry's record of a round, made from that of its migration.
+records::Migration record_of_round(const records::Migration& whole, const Party::Round& round);
+
 // Gives a Party what it lacks: a link, a clock, threads to work in, and etcd.
 class Driver {
  public:

@@ -60,34 +60,35 @@ Destination::Ticket Inbound::fetch_ticket() {
 void Inbound::finish() {
   driver_.run_to_end([this] { attend(); });
   std::unique_lock locked(host_.lock);
-  const bool committed = destination_->committed();
-  const std::string reason = destination_->reason();
+  api::Migration status = record_ ? record_->status() : api::Migration();
+  status.set_state(destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED);
+  status.set_reason(destination_->reason());
+  for (const std::string& vm : destination_->committed_vms()) status.add_committed_vms(vm);
+  if (destination_->committed()) *status.mutable_committed_vms() = status.vms();
   destination_.reset();
   locked.unlock();
-  spdlog::info("migration={} {}", id_, committed ? "committed" : "ended: " + reason);
-  if (record_) close_record(committed, reason);
+  spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(status.state()),
+               status.reason());
+  if (record_) close_record(status);
 }
 
 void Inbound::attend() {
   std::unique_lock locked(host_.lock);
   if (!destination_->confirming()) return;
   const std::vector<std::string> survivors = destination_->survivors();
+  const records::Migration round = record_of_round(*record_, destination_->round());
   locked.unlock();
   const Result<std::vector<std::string>> arrivals =
-      host_.registry.confirm_arrivals(host_.self, *record_, survivors);
+      host_.registry.confirm_arrivals(host_.self, round, survivors);
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
   locked.lock();
   destination_->confirmed(*arrivals);
 }
 
 // In case the source is gone. If it is not, its own account takes the place of this one.
-void Inbound::close_record(bool committed, const std::string& reason) {
+void Inbound::close_record(const api::Migration& status) {
   constexpr Duration kSourcesTurn = 2s;
   host_.platform.sleep(kSourcesTurn);
-  api::Migration status = record_->status();
-  status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
-  status.set_reason(reason);
-  if (committed) *status.mutable_committed_vms() = status.vms();
   driver_.insist([&] { return host_.registry.close_migration(status, /*overwrite=*/false); })
       .IgnoreError();
 }

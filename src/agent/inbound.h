@@ -22,7 +22,7 @@ class Inbound {
   Destination::Ticket fetch_ticket();
   void finish();
   void attend();
-  void close_record(bool committed, const std::string& reason);
+  void close_record(const api::Migration& status);
 
   Host& host_;
   const std::string id_;

@@ -12,7 +12,6 @@ Status check_options(const api::MigrationOptions& options) {
   constexpr uint64_t kLeastBandwidth = 1'000'000;
   constexpr Duration kYear = 365 * 24h;
   if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
-  if (options.commit_each()) return invalid("this version does not have --commit each");
   if (options.bandwidth_bits_per_s() > 0 && options.bandwidth_bits_per_s() < kLeastBandwidth) {
     return invalid("the bandwidth must be at least 1mbit");
   }

@@ -64,7 +64,8 @@ void Migrations::take_up(const api::Migration& status) {
     api::Migration fresh = status;
     fresh.clear_unshared_bytes();
     const auto outbound =
-        std::make_shared<Outbound>(host_, Source::Order{fresh}, std::move(group), /*drain=*/false);
+        std::make_shared<Outbound>(host_, Source::Order{.status = fresh, .recovered = true},
+                                   std::move(group), /*drain=*/false);
     launch(outbound, [outbound] { outbound->recover(); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());

@@ -52,10 +52,6 @@ void Outbound::run(const HostEntry& destination) {
 }
 
 void Outbound::recover() {
-  {
-    const Locked locked(host_.lock);
-    source_->recover();
-  }
   driver_.start(*source_, [this] { publish(); });
   finish();
 }
@@ -86,6 +82,7 @@ void Outbound::finish() {
     if (host_.drain == id_) host_.drain.clear();
   }
   if (options_.dry_run()) return;
+  driver_.insist([&] { return close_rounds(); }).IgnoreError();
   driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
       .IgnoreError();
 }
@@ -99,15 +96,44 @@ void Outbound::attend() {
     cordon_settled_ = cordoned.ok();
   }
   publish();
+  attend_round();
   if (!source_->keeping()) return;
+  const std::string round = source_->round().id;
 
   // The destination's word may have been lost with the link, but it leaves it in the registry too.
   locked.unlock();
-  const Result<MigrationEntry> entry = host_.registry.migration(id_);
+  const Result<MigrationEntry> entry = host_.registry.migration(round);
   if (!closed_ && is_final(status()))
     closed_ = host_.registry.close_migration(status(), /*overwrite=*/true).ok();
   locked.lock();
   if (entry.ok() && entry->arrivals) source_->release(*entry->arrivals);
+}
+
+// With `commit_each`: opens each round's record, and closes it when the round is over.
+void Outbound::attend_round() {
+  if (round_ && (round_->id() != source_->round().id || source_->round_over())) {
+    // Only a round that has committed is followed by another.
+    const bool committed = round_->id() != source_->round().id || source_->round_committed();
+    round_->set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
+    if (committed) *round_->mutable_committed_vms() = round_->vms();
+    rounds_to_close_.push_back(*std::exchange(round_, std::nullopt));
+  }
+  if (source_->round_needs_record()) {
+    const records::Migration record = record_of_round(record_, source_->round());
+    round_ = record.status();
+    Status opened;
+    host_.lock.unlocked([&] { opened = host_.registry.open_migration(host_.self, record); });
+    if (opened.ok()) source_->round_recorded();
+    if (!opened.ok()) source_->cancel(message_of(opened));
+  }
+  host_.lock.unlocked([&] { close_rounds().IgnoreError(); });
+}
+
+Status Outbound::close_rounds() {
+  for (; !rounds_to_close_.empty(); rounds_to_close_.pop_back()) {
+    RETURN_IF_ERROR(host_.registry.close_migration(rounds_to_close_.back(), /*overwrite=*/true));
+  }
+  return ok();
 }
 
 void Outbound::publish() {
@@ -159,8 +185,9 @@ Result<api::Names> Outbound::reclaim() {
   RETURN_IF_ERROR(check_keeping());
   const std::vector<std::shared_ptr<Vm>> kept = source_->kept();
   Result<std::vector<records::Vm>> reclaimed;
-  host_.lock.unlocked(
-      [&, names = names_of(kept)] { reclaimed = host_.registry.reclaim(host_.self, id_, names); });
+  host_.lock.unlocked([&, names = names_of(kept), round = source_->round().id] {
+    reclaimed = host_.registry.reclaim(host_.self, round, names);
+  });
   RETURN_IF_ERROR(reclaimed.status());
 
   api::Names names;

@@ -37,7 +37,9 @@ class Outbound {
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
   void finish();
   void attend();
+  Status close_rounds();
   // With the lock.
+  void attend_round();
   void publish();
   Status check_keeping() const;
 
@@ -50,7 +52,10 @@ class Outbound {
   std::optional<Source> source_;  // Guarded by the host's lock, as are the next two.
   bool cordon_settled_;
   Instant published_at_{};
-  bool closed_ = false;  // In the registry. Only the running thread uses it.
+  // Only the running thread uses these, which say how things stand in the registry.
+  bool closed_ = false;
+  std::optional<api::Migration> round_;
+  std::vector<api::Migration> rounds_to_close_;
 
   mutable std::mutex mutex_;  // Taken after the host's lock.
   mutable std::condition_variable changed_;

@@ -59,7 +59,10 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
 }  // namespace
 
 Result<std::vector<api::Migration>> list_migrations(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<MigrationEntry> entries, client.registry().migrations());
+  ASSIGN_OR_RETURN(std::vector<MigrationEntry> entries, client.registry().migrations());
+  std::erase_if(entries, [](const MigrationEntry& entry) {
+    return !entry.record.status().round_of().empty();
+  });
   std::vector<api::Migration> migrations = map_in_parallel(
       entries, [&](const MigrationEntry& entry) { return current_status(client, entry); });
   std::ranges::stable_sort(migrations, {}, &api::Migration::started_unix_ms);

@@ -25,6 +25,7 @@ void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
   control.checkpoints_acknowledged = 0;
   control.lease_end = lease_end_;
   guests_[guest].checkpointed_at = host_.environment().now();
+  guests_[guest].lent = true;
   lent_.push_back(guest);
   share_credit();
 }
@@ -41,7 +42,7 @@ void Borrower::renew(Instant lease_end, Duration round_trip) {
 
 bool Borrower::review(GuestIndex guest) {
   Guest& state = guests_[guest];
-  if (!lent_.empty() && !state.due_at && needs_checkpoint(guest)) {
+  if (state.lent && !state.due_at && needs_checkpoint(guest)) {
     state.due_at = host_.environment().now();
     line_.push_back(guest);
   }
@@ -117,11 +118,11 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
 }
 
 Status Borrower::acknowledge(const wire::Applied& applied) {
-  if (lent_.empty()) return ok();
   const Instant now = host_.environment().now();
   for (const wire::Applied::Checkpoint& receipt : applied.checkpoints()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(receipt.guest()));
     Guest& state = guests_[guest];
+    if (!state.lent) continue;
     if (state.sent.empty() || state.sent.front().number != receipt.number()) {
       return protocol_error("checkpoint {} was acknowledged out of turn", receipt.number());
     }
@@ -152,6 +153,7 @@ void Borrower::adapt(Duration latency) {
 }
 
 void Borrower::share_credit() {
+  if (lent_.empty()) return;
   double left = credit_pages_;
   slowed_ = 0;
   for (const GuestIndex guest : lent_) {
@@ -167,16 +169,15 @@ void Borrower::share_credit() {
   }
 }
 
-void Borrower::end() {
-  const Instant now = host_.environment().now();
-  line_.clear();
-  for (const GuestIndex guest : std::exchange(lent_, {})) {
-    Guest& state = guests_[guest];
-    state.stop.reset();
-    const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
-    if (held != state.sent.end())
-      state.longest_hold = std::max(state.longest_hold, now - held->due_at);
-  }
+void Borrower::end(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  state.lent = false;
+  std::erase(lent_, guest);
+  line_.remove(guest);
+  const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
+  if (held != state.sent.end())
+    state.longest_hold = std::max(state.longest_hold, host_.environment().now() - held->due_at);
+  state.stop.reset();
 }
 
 Duration Borrower::longest_hold(GuestIndex guest) const { return guests_[guest].longest_hold; }

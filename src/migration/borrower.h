@@ -38,8 +38,8 @@ class Borrower {
 
   uint32_t guests_slowed() const { return slowed_; }
 
-  // The loan is over. The guests keep the limits that they have, for the caller to lift.
-  void end();
+  // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
+  void end(GuestIndex guest);
   // The longest that any of its replies has waited for an acknowledgement.
   Duration longest_hold(GuestIndex guest) const;
 
@@ -52,6 +52,7 @@ class Borrower {
   };
 
   struct Guest {
+    bool lent = false;
     std::optional<Instant> due_at;  // While it is in line.
     std::unique_ptr<Vm::Stop> stop;
     std::deque<Unacknowledged> sent;

@@ -15,14 +15,14 @@ Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
 Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopted)
     : Destination(host, std::move(ticket), std::move(wake)) {
   group_ = std::move(adopted);
-  stages_.resize(group_.size(), Stage::kAudited);
+  stages_.resize(group_.size(), Stage::kInRound);
+  begin_round(ticket_.id, 0, group_.all());
   for (const auto& vm : group_) {
     vm->supervisor = this;
     vm->busy = fmt::format("in migration {}", ticket_.id);
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
-  proposal_ = Outcome::kAbort;
   reason_ = fmt::format("the agent on {} restarted", ticket_.destination);
 }
 
@@ -47,7 +47,7 @@ Status Destination::handle(Lane lane, const Parcel& parcel) {
     return ok();
   }
   if (kind == Kind::kAbort) {
-    abort(message.abort().reason());
+    on_abort(message.abort());
     return ok();
   }
   if (kind == Kind::kOffer && phase_ == Phase::kWaiting && !receiver_)
@@ -62,7 +62,7 @@ Status Destination::handle(Lane lane, const Parcel& parcel) {
     if (kind == Kind::kStale) return explain(receiver_->forget(message.stale()));
     if (kind == Kind::kHandover) return on_handover(message.handover());
     if (kind == Kind::kApplied) return borrower_->acknowledge(message.applied());
-    if (kind == Kind::kLeave) return on_leave();
+    if (kind == Kind::kLeave) return on_leave(message.leave());
   }
   return protocol_error("message {} came out of turn", static_cast<int>(kind));
 }
@@ -90,7 +90,8 @@ bool Destination::work() {
   if (phase_ == Phase::kBuilding) return launch_next();
   if (phase_ < Phase::kReceiving || !receiver_) return false;
 
-  if (std::exchange(templates_to_index_, false)) {
+  // Frames that only aborted guests mapped were never audited, so those must be gone first.
+  if (!host_.dismantling() && std::exchange(templates_to_index_, false)) {
     tidying_ = true;
     receiver_->index_templates();
     tidying_ = false;
@@ -103,8 +104,9 @@ bool Destination::work() {
 void Destination::on_tick() {
   if (link_up_) tally(*send_pulse().mutable_tally());
   receive_rate_.sample(bytes_received_, now());
-  if (phase_ == Phase::kBuilding || phase_ == Phase::kReceiving) {
-    for (const auto& vm : group_) vm->control().exit_at = now() + kOrphanLimit;
+  if (phase_ == Phase::kBuilding || receiving()) {
+    for (const GuestIndex guest : before(Stage::kInRound))
+      group_[guest]->control().exit_at = now() + kOrphanLimit;
   }
   if (phase_ == Phase::kReceiving)
     reservation_.grow_to(headroom(receiver_->offer().splits_per_s()));
@@ -146,14 +148,28 @@ bool Destination::give_way() {
   return true;
 }
 
-Status Destination::on_leave() {
-  if (phase_ != Phase::kReceiving ||
-      std::ranges::count(stages_, Stage::kAudited) != std::ssize(stages_)) {
-    return protocol_error("leave to commit came before the audit");
+Status Destination::on_leave(const wire::Leave& leave) {
+  std::vector<GuestIndex> guests;
+  for (const uint32_t number : leave.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(number));
+    if (stages_[guest] != Stage::kAudited || (!guests.empty() && guest <= guests.back())) {
+      return protocol_error("leave to commit came before the audit");
+    }
+    guests.push_back(guest);
   }
-  for (const auto& vm : group_) {
-    vm->control().exit_at = kNever;
-    vm->notes().standing = Standing::kInDoubt;
+  const bool in_turn = leave.round() == 0 ? guests.size() == group_.size()
+                                          : leave.round() == rounds_ + 1 && !guests.empty();
+  if (phase_ != Phase::kReceiving || !in_turn)
+    return protocol_error("round {} is out of turn", leave.round());
+
+  rounds_ = leave.round();
+  begin_round(ticket_.id, rounds_, std::move(guests));
+  for (const GuestIndex guest : round_guests_) {
+    stages_[guest] = Stage::kInRound;
+    Vm& vm = *group_[guest];
+    vm.control().exit_at = kNever;
+    vm.notes().migration = round_.id;
+    vm.notes().standing = Standing::kInDoubt;
   }
   phase_ = Phase::kInDoubt;
   wake_(Duty::kAttend);
@@ -161,16 +177,19 @@ Status Destination::on_leave() {
 }
 
 std::optional<Outcome> Destination::proposal() const {
-  return phase_ == Phase::kInDoubt ? std::optional(proposal_) : std::nullopt;
+  if (phase_ != Phase::kInDoubt) return std::nullopt;
+  // Even after giving up, an earlier attempt to commit may win.
+  return reason_.empty() ? Outcome::kCommit : Outcome::kAbort;
 }
 
 void Destination::give_up(const std::string& reason) {
   if (phase_ < Phase::kInDoubt) abort(reason);
-  if (phase_ == Phase::kInDoubt && proposal_ == Outcome::kCommit) {
-    // An earlier attempt to commit may still win.
-    proposal_ = Outcome::kAbort;
-    reason_ = reason;
-  }
+  if (phase_ <= Phase::kConfirming && reason_.empty()) reason_ = reason;
+}
+
+void Destination::on_abort(const wire::Abort& message) {
+  give_up(message.reason().empty() ? "the source aborted" : message.reason());
+  decided(message.round_committed() ? Outcome::kCommit : Outcome::kAbort);
 }
 
 void Destination::decided(Outcome outcome) {
@@ -178,21 +197,26 @@ void Destination::decided(Outcome outcome) {
   if (outcome == Outcome::kAbort)
     return abort(reason_.empty() ? "the source aborted first" : reason_);
   phase_ = Phase::kConfirming;
+  wake_(Duty::kAttend);
 }
 
 void Destination::abort(const std::string& reason) {
-  if (phase_ >= Phase::kConfirming) return;
   phase_ = Phase::kStopping;
   reason_ = tidy_text(reason);
-  for (const auto& vm : group_) host_.destroy(*vm);
-  if (borrower_) borrower_->end();
+  for (const GuestIndex guest : before(Stage::kCommitted)) {
+    host_.destroy(*group_[guest]);
+    if (borrower_) borrower_->end(guest);
+  }
   reservation_.shrink_to(0);
+  templates_to_index_ = receiver_ && !committed_vms().empty();
   confirm_if_stopped();
   wake_(Duty::kWork);
 }
 
 void Destination::confirm_if_stopped() {
-  if (!std::ranges::all_of(group_, &Vm::inert)) return;
+  for (const GuestIndex guest : before(Stage::kCommitted)) {
+    if (!group_[guest]->inert()) return;
+  }
   phase_ = Phase::kAborted;
   send().mutable_abort()->set_reason(reason_);
   wake_(Duty::kAttend);
@@ -200,37 +224,57 @@ void Destination::confirm_if_stopped() {
 
 std::vector<std::string> Destination::survivors() const {
   std::vector<std::string> names;
-  for (const auto& vm : group_) {
-    if (vm->alive()) names.push_back(vm->name());
+  for (const GuestIndex guest : round_guests_) {
+    if (group_[guest]->alive()) names.push_back(group_[guest]->name());
+  }
+  return names;
+}
+
+std::vector<std::string> Destination::committed_vms() const {
+  std::vector<std::string> names;
+  for (const GuestIndex guest : group_.indexes()) {
+    if (stages_[guest] == Stage::kCommitted) names.push_back(group_[guest]->name());
   }
   return names;
 }
 
 void Destination::confirmed(std::span<const std::string> running) {
   CHECK(confirming());
+  wire::Committed committed;
+  committed.mutable_running()->Add(running.begin(), running.end());
+  tally(*committed.mutable_tally());
+  for (const GuestIndex guest : round_guests_) {
+    take_over(guest, std::ranges::count(running, group_[guest]->name()) > 0);
+    committed.add_longest_hold_us(borrower_ ? borrower_->longest_hold(guest) / 1us : 0);
+  }
+  *send().mutable_committed() = std::move(committed);
+
+  if (!before(Stage::kCommitted).empty()) {
+    phase_ = Phase::kReceiving;
+    if (!reason_.empty()) abort(reason_);
+    return;
+  }
   phase_ = Phase::kCommitted;
   reason_.clear();
   reservation_.shrink_to(0);
-  for (const auto& vm : group_) {
-    vm->supervisor = nullptr;
-    vm->busy.clear();
-    if (std::ranges::count(running, vm->name()) > 0) {
-      vm->take_residence();
-      vm->notes().migration = "";
-    } else {
-      host_.destroy(*vm);
-    }
-  }
-  if (borrower_) borrower_->end();
-
-  wire::Committed& committed = *send().mutable_committed();
-  committed.mutable_running()->Add(running.begin(), running.end());
-  tally(*committed.mutable_tally());
-  for (const GuestIndex guest : group_.indexes()) {
-    committed.add_longest_hold_us(borrower_ ? borrower_->longest_hold(guest) / 1us : 0);
-  }
   templates_to_index_ = receiver_.has_value();
   wake_(Duty::kWork);
+}
+
+// From here on the guest is the host's, and this migration must not touch it.
+void Destination::take_over(GuestIndex guest, bool runs) {
+  Vm& vm = *group_[guest];
+  stages_[guest] = Stage::kCommitted;
+  if (receiver_) receiver_->finish(guest);
+  vm.supervisor = nullptr;
+  vm.busy.clear();
+  if (runs) {
+    vm.take_residence();
+    vm.notes().migration = "";
+  } else {
+    host_.destroy(vm);
+  }
+  if (borrower_) borrower_->end(guest);
 }
 
 bool Destination::finished() const {

@@ -15,11 +15,15 @@ namespace caravan {
 
 // The destination's state machine.
 //
+//                                              ┌───────────────────────────┐
+//                                              ▼                           │
 //   kWaiting ─▶ kAdmitting ─▶ kBuilding ─▶ kReceiving ─▶ kInDoubt ─▶ kConfirming ─▶ kCommitted
-//       └───────────┴─────────────┴────────────┴────────────┴─▶ kStopping ─▶ kAborted
+//       └───────────┴─────────────┴────────────┴────────────┴──────────────┴─▶ kStopping ─▶
+//       kAborted
 //
 // Until it has leave it aborts on its own, and that is final: only it could ever write `commit`.
-// With leave it is in doubt, and does only what etcd or the source says.
+// With leave it is in doubt, and does only what etcd or the source says. It goes back to receiving
+// if a round commits and guests are left.
 class Destination final : public Party, public Tenant {
  public:
   struct Guest {
@@ -55,6 +59,7 @@ class Destination final : public Party, public Tenant {
   void confirmed(std::span<const std::string> running);
 
   bool committed() const { return phase_ == Phase::kCommitted; }
+  std::vector<std::string> committed_vms() const;
   const std::string& reason() const { return reason_; }
 
  private:
@@ -70,7 +75,7 @@ class Destination final : public Party, public Tenant {
     kAborted,
   };
 
-  enum class Stage { kArriving, kHandedOver, kAudited };
+  enum class Stage { kArriving, kHandedOver, kAudited, kInRound, kCommitted };
 
   Status handle(Lane lane, const Parcel& parcel) override;
   bool produce_more(Lane lane, Parcel& parcel) override;
@@ -97,17 +102,23 @@ class Destination final : public Party, public Tenant {
   Status explain(const Status& status) const;
 
   // destination.cc: the ending.
-  Status on_leave();
+  Status on_leave(const wire::Leave& leave);
+  void on_abort(const wire::Abort& message);
   void abort(const std::string& reason);
   void confirm_if_stopped();
+  void take_over(GuestIndex guest, bool runs);
   void tally(wire::Tally& tally) const;
 
   bool receiving() const { return phase_ >= Phase::kReceiving && phase_ <= Phase::kConfirming; }
 
+  std::vector<GuestIndex> before(Stage stage) const {
+    return stages_.where([stage](Stage reached) { return reached < stage; });
+  }
+
   const Ticket ticket_;
   Phase phase_ = Phase::kWaiting;
-  Outcome proposal_ = Outcome::kCommit;
-  std::string reason_;
+  uint32_t rounds_ = 0;
+  std::string reason_;  // For aborting. In the middle of a round, that waits for the outcome.
 
   Reservation reservation_{host_.store()};
   std::optional<Receiver> receiver_;

@@ -60,6 +60,7 @@ Status Destination::take_in(uint64_t frames) {
                      host_.create({known.name, known.id, known.epoch, offered.pages(),
                                    offered.boot(), Standing::kArriving}));
     group_.push_back(vm);
+    stages_.push_back(Stage::kArriving);
     vm->supervisor = this;
     vm->busy = fmt::format("in migration {}", ticket_.id);
     vm->notes().migration = ticket_.id;
@@ -70,7 +71,6 @@ Status Destination::take_in(uint64_t frames) {
     control.lease_end = Instant{};
     control.exit_at = now() + kOrphanLimit;
   }
-  stages_.resize(group_.size(), Stage::kArriving);
   audit_.emplace(host_, group_, offer.audit_seed());
   borrower_.emplace(host_, group_,
                     std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
@@ -106,7 +106,7 @@ Status Destination::on_frames(const Parcel& parcel) {
       explain(receiver_->land(parcel.message.frames(), parcel.payload,
                               [&](FrameId frame) { fetcher_.landed(frame, now(), woken); })));
   for (const GuestIndex guest : woken) {
-    if (receiving()) serve_faults(guest);
+    if (receiving() && stages_[guest] != Stage::kCommitted) serve_faults(guest);
   }
   return ok();
 }
@@ -158,6 +158,7 @@ void Destination::serve_faults(GuestIndex guest) {
 bool Destination::audit_some() {
   const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
   if (!sweep || !receiving()) return false;
+  if (stages_[sweep->guest] == Stage::kCommitted) return true;
   for (uint32_t page = sweep->first_page; page < sweep->end_page; ++page) {
     receiver_->unprotect(sweep->guest, PageNumber{page});
   }

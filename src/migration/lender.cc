@@ -13,7 +13,7 @@ void Lender::reserve() {
 }
 
 void Lender::end() {
-  ended_ = true;
+  for (Guest& guest : guests_) guest.ended = true;
   staging_.shrink_to(0);
 }
 
@@ -44,20 +44,20 @@ Result<bool> Lender::apply_one(const wire::Checkpoints::Checkpoint& checkpoint,
   if (!state.lent || checkpoint.number() != ++state.last_checkpoint) {
     return protocol_error("checkpoint {} is out of turn", checkpoint.number());
   }
-  if (ended_ || state.starved) return false;
+  if (state.ended) return false;
 
   Pins staged(host_.store());
   std::vector<Notes::Redo::Page> pages;
   for (const uint32_t page : checkpoint.written().pages()) {
     const std::optional<FrameId> frame = staged.add_new(staging_);
-    state.starved = !frame;
-    if (state.starved) return false;
+    state.ended = !frame;
+    if (state.ended) return false;
     pages.push_back({PageNumber{page}, *frame});
   }
   if (!pages.empty()) {
     host_.environment().unlocked([&] { copy_in(host_.store().arena(), staged.frames(), bytes); });
   }
-  if (ended_) return false;
+  if (state.ended) return false;
 
   for (const auto& [page, frame] : pages) audit_.capture(guest, page);
   group_[guest]->apply_checkpoint(cpu, pages);

@@ -27,15 +27,16 @@ class Lender {
                wire::Applied& applied);
   // No checkpoint is applied after this, not even one that is being copied at this moment.
   void end();
+  void end(GuestIndex guest) { guests_[guest].ended = true; }
 
   uint64_t checkpoints_applied() const { return applied_; }
 
  private:
   struct Guest {
     bool lent = false;
-    // One of its checkpoints found no frames. It gets no more acknowledgements, so it stalls on the
+    // It has committed, or else one of its checkpoints found no frames. Then it stalls on the
     // destination until the commit, and its copy here stays the last that any client saw.
-    bool starved = false;
+    bool ended = false;
     uint64_t last_checkpoint = 0;
   };
 
@@ -49,7 +50,6 @@ class Lender {
   Reservation staging_{host_.store()};
   uint32_t checkpoint_pages_ = 0;
   uint64_t applied_ = 0;
-  bool ended_ = false;
 };
 
 }  // namespace caravan

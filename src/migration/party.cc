@@ -55,6 +55,13 @@ wire::Pulse& Party::send_pulse() {
   return pulse;
 }
 
+void Party::begin_round(const std::string& migration, uint32_t number,
+                        std::vector<GuestIndex> guests) {
+  round_ = {number == 0 ? migration : fmt::format("{}.{}", migration, number)};
+  round_guests_ = std::move(guests);
+  for (const GuestIndex guest : round_guests_) round_.vms.push_back(group_[guest]->name());
+}
+
 GuestIndex Party::index_of(const Vm& vm) const {
   const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
   CHECK(found != group_.end());

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/outcome.h"
 #include "migration/heartbeat.h"
@@ -43,7 +44,17 @@ class Party : public Supervisor {
   // Nothing more will be sent or received.
   void link_failed(const std::string& why);
 
-  // While there is a proposal, try to write it to etcd, and report the outcome that stands.
+  // Guests commit in *rounds*. By default the whole group is the only one, and its id is the
+  // migration's. Otherwise each round is a migration of its own to the registry.
+  struct Round {
+    std::string id;
+    std::vector<std::string> vms;
+  };
+  // The one that is being decided, or else the last.
+  const Round& round() const { return round_; }
+
+  // While there is a proposal for the round, try to write it to etcd, and report the outcome that
+  // stands.
   virtual std::optional<Outcome> proposal() const = 0;
   virtual void decided(Outcome outcome) = 0;
 
@@ -67,11 +78,15 @@ class Party : public Supervisor {
   wire::Message& send(Lane lane = Lane::kControl);
   wire::Pulse& send_pulse();
   GuestIndex index_of(const Vm& vm) const;
+  // Number 0 is the whole group.
+  void begin_round(const std::string& migration, uint32_t number, std::vector<GuestIndex> guests);
 
   Hypervisor& host_;
   const Wake wake_;
   Group group_;
   Heartbeat heartbeat_;
+  Round round_;
+  std::vector<GuestIndex> round_guests_;
   bool link_up_ = true;
   uint64_t bytes_sent_ = 0;
   uint64_t bytes_received_ = 0;

@@ -33,15 +33,16 @@ Planner::Planner(const Options& options, Duration max_stall, const Group& group,
       max_stall_(max_stall),
       group_(group),
       sender_(sender),
-      guests_(group.size()) {
-  for (const GuestIndex guest : group.indexes()) waiting_.push_back(guest);
-}
+      guests_(group.size()),
+      waiting_(group.all()) {}
 
 void Planner::update(const Conditions& conditions, Instant now) {
   conditions_ = conditions;
   if (!watching_since_) watching_since_ = now;
   watched_ = now - *watching_since_;
   for (const GuestIndex guest : group_.indexes()) {
+    // One that has left is taken to go on as it did.
+    if (group_[guest]->notes().standing != Standing::kResident) continue;
     guests_[guest].writes.sample(group_[guest]->control().pages_dirtied, now);
     guests_[guest].resends.sample(sender_.backlog(guest).rejoined(), now);
   }

@@ -29,12 +29,13 @@ Source::Source(Hypervisor& host, Order order, Group group, Wake wake)
     vm->notes().migration = status_.id();
     status_.set_unshared_bytes(status_.unshared_bytes() + vm->memory().pages() * kPageBytes);
   }
+  if (order.recovered) recover();
 }
 
 void Source::recover() {
-  for (const GuestIndex guest : group_.indexes()) {
-    if (group_[guest]->notes().standing == Standing::kLent)
-      guests_[guest].stage = Stage::kHandedOver;
+  begin_round(status_.id(), 0, group_.all());
+  for (const GuestIndex guest : round_guests_) {
+    if (group_[guest]->notes().standing == Standing::kLent) guests_[guest].stage = Stage::kInRound;
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
@@ -61,7 +62,7 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
     recall_if_safe();
     return ok();
   }
-  if (kind == Kind::kCommitted && (phase_ == Phase::kInDoubt || phase_ == Phase::kKeeping)) {
+  if (kind == Kind::kCommitted && (phase_ == Phase::kInDoubt || count(Stage::kKept) > 0)) {
     on_committed(message.committed());
     return ok();
   }
@@ -96,19 +97,19 @@ void Source::on_tick() {
     give_up(fmt::format("timed out after {}", format_duration(limit)));
   }
 
-  if (phase_ == Phase::kProbing || phase_ == Phase::kCopying) harvest();
+  if (phase_ == Phase::kProbing || copying()) harvest();
   if (phase_ == Phase::kProbing &&
       now() - phase_since_ > kProbeTime + 4 * heartbeat_.round_trip()) {
     status_.set_seconds_left(to_seconds(planner_.time_left()));
     end(api::Migration::FITS, "");
   }
-  if (phase_ == Phase::kCopying) hand_over_due();
+  if (copying()) hand_over_due();
   if (phase_ == Phase::kRecalling) recall_if_safe();
   if (phase_ == Phase::kReleasing) wake_(Duty::kWork);
 }
 
 void Source::guest_rang(Vm& vm) {
-  if (phase_ == Phase::kCopying && guests_[index_of(vm)].stage == Stage::kStopping) hand_over_due();
+  if (copying() && guests_[index_of(vm)].stage == Stage::kStopping) hand_over_due();
 }
 
 void Source::guest_exited(Vm& vm) {
@@ -117,10 +118,32 @@ void Source::guest_exited(Vm& vm) {
   give_up(fmt::format("the process of guest {} died on {}", vm.name(), status_.source()));
 }
 
+void Source::begin_round_if_due() {
+  const size_t verified = count(Stage::kVerified);
+  if (phase_ != Phase::kCopying || count(Stage::kInRound) > 0 ||
+      verified < (options_.commit_each() ? 1 : group_.size()))
+    return;
+  if (options_.commit_each()) ++rounds_;
+  begin_round(status_.id(), rounds_,
+              guests_.where([](const Guest& guest) { return guest.stage == Stage::kVerified; }));
+  round_committed_ = false;
+  for (const GuestIndex guest : round_guests_) guests_[guest].stage = Stage::kInRound;
+  if (!options_.commit_each()) give_leave();
+  wake_(Duty::kAttend);
+}
+
+void Source::round_recorded() {
+  if (round_needs_record()) give_leave();
+}
+
 void Source::give_leave() {
   phase_ = Phase::kInDoubt;
-  send().mutable_leave();
-  wake_(Duty::kAttend);
+  wire::Leave& leave = *send().mutable_leave();
+  leave.set_round(rounds_);
+  for (const GuestIndex guest : round_guests_) {
+    group_[guest]->notes().migration = round_.id;
+    leave.add_guests(raw(guest));
+  }
 }
 
 std::optional<Outcome> Source::proposal() const {
@@ -142,9 +165,50 @@ void Source::refuse(const std::string& reason) {
 
 void Source::decided(Outcome outcome) {
   if (phase_ != Phase::kInDoubt) return;
-  if (outcome == Outcome::kCommit) return keep();
-  end(api::Migration::ABORTED, status_.reason());
-  recall_if_safe();
+  if (outcome == Outcome::kAbort) return end(api::Migration::ABORTED, status_.reason());
+  keep_round();
+  go_on();
+}
+
+void Source::keep_round() {
+  round_committed_ = true;
+  for (const GuestIndex guest : round_guests_) {
+    guests_[guest].stage = Stage::kKept;
+    lender_.end(guest);
+    status_.add_committed_vms(group_[guest]->name());
+  }
+}
+
+void Source::on_committed(const wire::Committed& committed) {
+  const bool news = phase_ == Phase::kInDoubt;
+  if (news) keep_round();
+  note_tally(committed.tally());
+  for (int i = 0; const GuestIndex guest : round_guests_) {
+    Guest& state = guests_[guest];
+    if (lender_.checkpoint_pages() == 0 || !state.stall) state.stall = now() - state.stopped_at;
+    if (i < committed.longest_hold_us_size()) {
+      state.stall = std::max<Duration>(*state.stall, committed.longest_hold_us(i++) * 1us);
+    }
+  }
+  release(std::vector(committed.running().begin(), committed.running().end()));
+  if (news) go_on();
+}
+
+// After a round has committed.
+void Source::go_on() {
+  wake_(Duty::kAttend);
+  if (count(Stage::kKept) + count(Stage::kSettled) == group_.size()) {
+    status_.set_state(api::Migration::COMMITTED);
+    status_.clear_reason();
+    *status_.mutable_committed_vms() = status_.vms();
+    lender_.end();
+    return await_confirmation();
+  }
+  if (wants_abort_) return end(api::Migration::ABORTED, status_.reason());
+  if (count(Stage::kKept) > 0)
+    return end(api::Migration::ABORTED, fmt::format("a guest died on {} as it committed", peer()));
+  phase_ = Phase::kCopying;
+  begin_round_if_due();
 }
 
 void Source::end(api::Migration::State state, const std::string& reason) {
@@ -152,10 +216,12 @@ void Source::end(api::Migration::State state, const std::string& reason) {
   phase_ = Phase::kRecalling;
   phase_since_ = now();
   status_.set_reason(tidy_text(reason));
-  send().mutable_abort()->set_reason(status_.reason());
+  wire::Abort& abort = *send().mutable_abort();
+  abort.set_reason(status_.reason());
+  abort.set_round_committed(round_committed_);
   status_.set_state(state);
   lender_.end();
-  for (const GuestIndex guest : group_.indexes()) {
+  for (const GuestIndex guest : not_committed()) {
     // Clients may as well wait here as be sent to a host that has lost.
     group_[guest]->control().moved_to = 0;
     group_[guest]->set_dirty_limit(ControlBlock::kUnlimited);
@@ -166,56 +232,36 @@ void Source::end(api::Migration::State state, const std::string& reason) {
 
 void Source::recall_if_safe() {
   if (phase_ != Phase::kRecalling) return;
-  const bool none_left = count(Stage::kHandedOver) + count(Stage::kVerified) == 0;
-  if (!destination_stopped_ && !lease_over() && !none_left) return;
-  for (const GuestIndex guest : group_.indexes()) {
+  if (!destination_stopped_ && !lease_over() && count_away() > 0) return;
+  for (const GuestIndex guest : not_committed()) {
     if (group_[guest]->notes().standing == Standing::kLent) group_[guest]->take_residence();
   }
   // Its word is waited for so that an operator who sees the end finds the destination clean.
   if (!destination_stopped_ && link_up_ && now() - phase_since_ < kSilenceLimit) return;
-  for (const GuestIndex guest : group_.indexes()) settle(guest, true);
-  finish();
+  for (const GuestIndex guest : not_committed()) settle(guest, true);
+  if (status_.committed_vms().empty()) return finish();
+  await_confirmation();
 }
 
-void Source::keep() {
+void Source::await_confirmation() {
   phase_ = Phase::kKeeping;
   phase_since_ = now();
-  status_.set_state(api::Migration::COMMITTED);
-  status_.clear_reason();
-  *status_.mutable_committed_vms() = status_.vms();
-  lender_.end();
   release({});
-  wake_(Duty::kAttend);
-}
-
-void Source::on_committed(const wire::Committed& committed) {
-  note_tally(committed.tally());
-  for (const GuestIndex guest : group_.indexes()) {
-    Guest& state = guests_[guest];
-    if (lender_.checkpoint_pages() == 0 || !state.stall) state.stall = now() - state.stopped_at;
-    if (std::cmp_less(raw(guest), committed.longest_hold_us_size())) {
-      state.stall = std::max<Duration>(
-          *state.stall, committed.longest_hold_us(static_cast<int>(raw(guest))) * 1us);
-    }
-  }
-  if (phase_ == Phase::kInDoubt) keep();
-  release(std::vector(committed.running().begin(), committed.running().end()));
 }
 
 std::vector<std::shared_ptr<Vm>> Source::kept() const {
   std::vector<std::shared_ptr<Vm>> kept;
-  for (const GuestIndex guest : group_.indexes()) {
-    if (keeping() && guests_[guest].stage != Stage::kSettled) kept.push_back(group_[guest]);
+  for (const GuestIndex guest : round_guests_) {
+    if (guests_[guest].stage == Stage::kKept) kept.push_back(group_[guest]);
   }
   return kept;
 }
 
 void Source::release(std::span<const std::string> names) {
-  if (!keeping()) return;
   for (const auto& vm : kept()) {
     if (std::ranges::count(names, vm->name()) > 0) settle(index_of(*vm), false);
   }
-  if (kept().empty()) phase_ = Phase::kReleasing;
+  if (keeping() && kept().empty()) phase_ = Phase::kReleasing;
   wake_(Duty::kWork);
 }
 
@@ -244,6 +290,14 @@ void Source::finish() {
   phase_ = Phase::kDone;
   ended_at_ = now();
   wake_(Duty::kAttend);
+}
+
+std::vector<GuestIndex> Source::not_committed() const {
+  return guests_.where([](const Guest& guest) { return guest.stage < Stage::kKept; });
+}
+
+size_t Source::count_away() const {
+  return count(Stage::kHandedOver) + count(Stage::kVerified) + count(Stage::kInRound);
 }
 
 size_t Source::count(Stage stage) const {

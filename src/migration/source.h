@@ -20,12 +20,13 @@ namespace caravan {
 
 // The source's state machine. Every mode takes the same path; the Planner chooses when.
 //
-//   kSurveying ─▶ kOffering ─▶ kMapping ─▶ kCopying ─▶ kInDoubt ─▶ kKeeping ─▶ kReleasing ─▶ kDone
-//       │             ├─▶ kProbing │           │           │                                   ▲
-//       └─────────────┴──────┴─────┴───────────┴───────────┴─▶ kRecalling ─────────────────────┘
+//   kSurveying ─▶ kOffering ─▶ kMapping ─▶ kCopying ◀─▶ kInDoubt ─▶ kKeeping ─▶ kReleasing ─▶ kDone
+//       │             ├─▶ kProbing │           │            │           ▲                        ▲
+//       └─────────────┴──────┴─────┴───────────┴────────────┴─▶ kRecalling ──────────────────────┘
 //
 // Until it gives leave it aborts on its own, and that is final: without leave there can be no
-// `commit`. After that it is in doubt, and does only what etcd or the destination says.
+// `commit`. After that it is in doubt, and does only what etcd or the destination says. It goes
+// back to copying if a round commits and guests are left.
 //
 // A guest that was handed over runs here again only when it surely does not run there: the
 // destination has said so, or the last lease that it could have been given has ended.
@@ -35,12 +36,12 @@ class Source final : public Party {
     api::Migration status;  // With the id, the hosts and the VMs' names filled in.
     api::MigrationOptions options;
     uint64_t seed = 0;
+    // To carry on for an agent that died, with the guests that it left. There is no knowing whether
+    // leave was given, so it starts in doubt.
+    bool recovered = false;
   };
 
   Source(Hypervisor& host, Order order, Group group, Wake wake);
-  // Carries on for an agent that died, with the guests that it left. It cannot know whether leave
-  // was given, so it starts in doubt.
-  void recover();
   ~Source() override;
 
   bool work() override;
@@ -52,6 +53,14 @@ class Source final : public Party {
   // Turns it down, before anything has been sent.
   void refuse(const std::string& reason);
   bool admitted() const { return admitted_; }
+
+  // A round that is not the whole group needs a record in the registry before it is given leave.
+  bool round_needs_record() const {
+    return phase_ == Phase::kCopying && count(Stage::kInRound) > 0;
+  }
+  void round_recorded();
+  bool round_committed() const { return round_committed_; }
+  bool round_over() const { return round_committed_ || phase_ > Phase::kInDoubt; }
 
   // The commit won. A guest's copy here is kept, stopped, until the destination confirms that it
   // runs that guest, or an operator says what to do with it.
@@ -81,7 +90,7 @@ class Source final : public Party {
     kDone,
   };
 
-  enum class Stage { kHome, kStopping, kHandedOver, kVerified, kSettled };
+  enum class Stage { kHome, kStopping, kHandedOver, kVerified, kInRound, kKept, kSettled };
 
   struct Guest {
     Stage stage = Stage::kHome;
@@ -118,10 +127,14 @@ class Source final : public Party {
   void verify(GuestIndex guest);
 
   // source.cc: the ending.
+  void recover();
+  void begin_round_if_due();
   void give_leave();
   void end(api::Migration::State state, const std::string& reason);
   void recall_if_safe();
-  void keep();
+  void keep_round();
+  void go_on();
+  void await_confirmation();
   void on_committed(const wire::Committed& committed);
   void settle(GuestIndex guest, bool stays);
   void finish();
@@ -133,6 +146,9 @@ class Source final : public Party {
 
   bool copying() const { return phase_ == Phase::kCopying || phase_ == Phase::kInDoubt; }
   size_t count(Stage stage) const;
+  // Handed over, and not known to have committed.
+  size_t count_away() const;
+  std::vector<GuestIndex> not_committed() const;
 
   const api::MigrationOptions options_;
   const Duration max_stall_;
@@ -147,6 +163,8 @@ class Source final : public Party {
   // When the newest request for a lease that may have been granted was heard.
   Instant last_grant_ = now();
   bool admitted_ = false;
+  uint32_t rounds_ = 0;
+  bool round_committed_ = false;
   bool wants_abort_ = false;
   bool destination_stopped_ = false;
 

@@ -16,7 +16,7 @@ bool Source::work() {
     if (host_.dismantling()) return host_.tidy_some();
     finish();
   }
-  if (phase_ != Phase::kCopying) return false;
+  if (!copying()) return false;
   const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
   if (sweep) verify(sweep->guest);
   return sweep.has_value();
@@ -65,8 +65,7 @@ void Source::on_pulse(const wire::Pulse& pulse) {
   if (pulse.tally().guests_slowed() > 0) strained_for_ += kTickInterval;
   strain_.sample(strained_for_ / 1ms, now());
   // Only a link that has work to do says how fast it is.
-  const bool loaded =
-      phase_ == Phase::kProbing || (phase_ == Phase::kCopying && sender_.frames_left() > 0);
+  const bool loaded = phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0);
   if (!loaded || now() - phase_since_ < 2 * heartbeat_.round_trip()) return;
   bytes_delivered_ = std::clamp(pulse.bytes_received(), bytes_delivered_, bytes_sent_);
   link_rate_.sample(bytes_delivered_, now());
@@ -75,6 +74,7 @@ void Source::on_pulse(const wire::Pulse& pulse) {
 }
 
 void Source::harvest() {
+  if (!link_up_) return;
   wire::Stale stale;
   for (const GuestIndex guest : group_.indexes()) {
     if (guests_[guest].stage == Stage::kHome)
@@ -96,6 +96,7 @@ void Source::send_stale(wire::Stale stale) {
 }
 
 void Source::hand_over_due() {
+  if (wants_abort_) return;
   for (const GuestIndex guest : planner_.take_due()) {
     guests_[guest].stage = Stage::kStopping;
     guests_[guest].stopped_at = now();
@@ -133,7 +134,7 @@ void Source::hand_over_due() {
 bool Source::produce_more(Lane lane, Parcel& parcel) {
   if (lane == Lane::kControl) return copying() && pack_fetched(parcel);
   if (phase_ == Phase::kMapping) return sender_.pack_map(parcel);
-  if (phase_ == Phase::kCopying) return pack_bulk(parcel);
+  if (copying()) return pack_bulk(parcel);
   if (phase_ != Phase::kProbing) return false;
   parcel.message.mutable_padding();
   parcel.payload.resize(batch_pages() * kPageBytes);
@@ -211,7 +212,7 @@ Status Source::on_digests(const wire::Digests& digests) {
 
 void Source::verify(GuestIndex guest) {
   Guest& state = guests_[guest];
-  if (phase_ != Phase::kCopying || state.stage != Stage::kHandedOver || !state.digests ||
+  if (!copying() || state.stage != Stage::kHandedOver || !state.digests ||
       !audit_.complete(guest)) {
     return;
   }
@@ -225,7 +226,7 @@ void Source::verify(GuestIndex guest) {
   }
   state.stage = Stage::kVerified;
   status_.set_pages_verified(status_.pages_verified() + vm.memory().pages());
-  if (count(Stage::kVerified) == group_.size()) give_leave();
+  begin_round_if_due();
 }
 
 }  // namespace caravan

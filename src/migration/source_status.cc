@@ -14,7 +14,7 @@ constexpr Duration kConfirmationWait = 5s;
 }  // namespace
 
 api::Migration::State Source::phase_for_operator() const {
-  const size_t away = count(Stage::kHandedOver) + count(Stage::kVerified);
+  const size_t away = count_away();
   const bool lent = away > 0 && lender_.checkpoint_pages() > 0;
   switch (phase_) {
     case Phase::kSurveying:
@@ -23,14 +23,17 @@ api::Migration::State Source::phase_for_operator() const {
       return api::Migration::ADMITTING;
     case Phase::kMapping:
       return api::Migration::COPYING;
-    case Phase::kCopying:
-      if (away == group_.size() && sender_.frames_left() == 0) return api::Migration::AUDITING;
-      return lent ? api::Migration::LENT : api::Migration::COPYING;
     case Phase::kInDoubt:
-      return api::Migration::COMMITTING;
+      // Rounds come and go in the shadow of the copy, unless one is stuck.
+      if (wants_abort_ || not_committed().size() == round_guests_.size())
+        return api::Migration::COMMITTING;
+      [[fallthrough]];
+    case Phase::kCopying:
+      if (away == not_committed().size() && sender_.frames_left() == 0)
+        return api::Migration::AUDITING;
+      return lent ? api::Migration::LENT : api::Migration::COPYING;
     case Phase::kKeeping:
-      return now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING
-                                                      : api::Migration::COMMITTED;
+      return now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING : status_.state();
     case Phase::kReleasing:
       return api::Migration::RELEASING;
     case Phase::kRecalling:
@@ -51,7 +54,7 @@ api::Migration Source::status() const {
   status.set_in_doubt(proposal().has_value());
   if (status.in_doubt()) {
     status.set_reason(fmt::format("in doubt until etcd answers, after: {}", status_.reason()));
-  } else if (keeping() && status.state() == api::Migration::COMMITTED) {
+  } else if (keeping() && status.state() == status_.state()) {
     status.set_reason(fmt::format(
         "{1} has not confirmed that it runs {2} of the guests, so {0} keeps their copies, stopped; "
         "see `caravan migration reclaim` and `caravan migration discard`",
@@ -70,8 +73,7 @@ api::Migration Source::status() const {
   if (phase_ == Phase::kMapping || copying()) {
     status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
     status.set_seconds_left(to_seconds(planner_.time_left()));
-    status.set_vms_lent(
-        lender_.checkpoint_pages() > 0 ? count(Stage::kHandedOver) + count(Stage::kVerified) : 0);
+    status.set_vms_lent(lender_.checkpoint_pages() > 0 ? count_away() : 0);
     status.set_vms_throttled(throttle_.guests_slowed() + slowed_there_);
   }
 

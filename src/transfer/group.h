@@ -29,6 +29,17 @@ class PerGuest : public std::vector<T> {
     Iterator end() const { return {GuestIndex{count}}; }
     uint32_t count;
   };
+  template <typename Predicate>
+  std::vector<GuestIndex> where(Predicate wanted) const {
+    std::vector<GuestIndex> found;
+    for (const GuestIndex guest : indexes()) {
+      if (wanted((*this)[guest])) found.push_back(guest);
+    }
+    return found;
+  }
+  std::vector<GuestIndex> all() const {
+    return where([](const T&) { return true; });
+  }
   Indexes indexes() const { return {static_cast<uint32_t>(this->size())}; }
 };
 

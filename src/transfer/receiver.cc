@@ -143,7 +143,7 @@ Status Receiver::forget(const wire::Stale& stale) {
 
 Result<FrameId> Receiver::claim(GuestIndex guest, PageNumber page, uint32_t stamp) {
   uint32_t& newest = guests_[guest].stamps[page];
-  if (stamp <= newest) return kZeroFrame;
+  if (stamp <= newest || guests_[guest].finished) return kZeroFrame;
   AddressSpace& memory = group_[guest]->memory();
   if (guests_[guest].sealed && !store_.arena().absent(memory.at(page).frame)) {
     return protocol_error("a page was sent again after its handover");

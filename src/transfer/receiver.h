@@ -41,6 +41,8 @@ class Receiver {
               absl::FunctionRef<void(FrameId)> landed);
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest) { guests_[guest].sealed = true; }
+  // The guest has committed: nothing more may be done to it.
+  void finish(GuestIndex guest) { guests_[guest].finished = true; }
   // Makes a page that arrived as private writable, to save the guest a fault.
   void unprotect(GuestIndex guest, PageNumber page);
 
@@ -58,6 +60,7 @@ class Receiver {
     SparseArray<PageNumber, uint32_t> stamps;  // Of the newest word on each page. 0 is the Map.
     Bitmap mapped_slices;
     bool sealed = false;
+    bool finished = false;
   };
 
   Status map_share(AddressSpace& memory, PageNumber page, ShareId share);

@@ -14,4 +14,6 @@ from .twins import Twins, family
 MODES = {
     "precopy": ("--mode", "precopy"),
     "postcopy": ("--mode", "postcopy"),
+    "relay": ("--mode", "relay"),
+    "auto": (),
 }

@@ -1,0 +1,83 @@
+#include "link/stream.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <future>
+
+#include "base/random.h"
+#include "link/testing.h"
+
+namespace caravan {
+namespace {
+
+constexpr auto kDialled = Stream::Role::kDialled;
+constexpr auto kAccepted = Stream::Role::kAccepted;
+
+class Streams : public testing::TestWithParam<bool> {
+ protected:
+  TlsContext tls_of(const std::string& host) const {
+    return GetParam() ? must(make_tls_context(authority_.of_host(host))) : nullptr;
+  }
+
+  TestAuthority authority_;
+  LoopbackPort port_;
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, Streams, testing::Bool());
+
+TEST_P(Streams, CarryParcelsOfAnySizeInOrder) {
+  constexpr std::array<size_t, 5> kSizes = {0, 1, kPageBytes, (4 << 20) + 1, 7};
+  std::vector<std::byte> noise(std::ranges::max(kSizes));
+  fill_with_noise(noise, 1);
+  const auto sending = std::async(std::launch::async, [&, tls = tls_of("a")] {
+    const auto stream = must(Stream::open(port_.connect(), kDialled, tls, kTestPatience));
+    wire::Message message;
+    for (const size_t size : kSizes) {
+      message.mutable_frames()->set_stamp(size);
+      must(stream->write(message, std::span(noise).first(size)));
+    }
+    must(stream->flush());
+  });
+
+  const auto stream = must(Stream::open(port_.accept(), kAccepted, tls_of("b"), kTestPatience));
+  EXPECT_EQ(stream->peer_host().value_or("nobody"), GetParam() ? "a" : "nobody");
+  Parcel parcel;
+  for (const size_t size : kSizes) {
+    must(stream->read(parcel.message, &parcel.payload));
+    EXPECT_EQ(parcel.message.frames().stamp(), size);
+    EXPECT_TRUE(std::ranges::equal(parcel.payload.bytes(), std::span(noise).first(size)));
+  }
+  EXPECT_THAT(stream->read(parcel.message, &parcel.payload),
+              FailsWith(Code::kUnavailable, "closed"));
+}
+
+// What a read makes of these words, if nothing follows them.
+Status read_words(const std::vector<uint32_t>& words, bool greeting = false) {
+  const LoopbackPort port;
+  const Fd caller = port.connect();
+  CHECK(::write(caller.get(), words.data(), words.size() * sizeof words[0]) >= 0);
+  const auto stream = must(Stream::open(port.accept(), kAccepted, nullptr, 200ms));
+  Parcel parcel;
+  return stream->read(parcel.message, greeting ? nullptr : &parcel.payload);
+}
+
+TEST(Stream, RefusesLengthsPastTheLimitBeforeReadingOn) {
+  const auto refused = FailsWith(Code::kInvalidArgument, "a parcel of");
+  EXPECT_THAT(read_words({Parcel::kMaxPartBytes + 1, 0}), refused);
+  EXPECT_THAT(read_words({0, Parcel::kMaxPartBytes + 1}), refused);
+  EXPECT_THAT(read_words({5000, 0}, /*greeting=*/true), refused);
+  EXPECT_THAT(read_words({0, 1}, /*greeting=*/true), refused);
+}
+
+TEST(Stream, RefusesWhatIsNotAMessage) {
+  EXPECT_THAT(read_words({4, 0, UINT32_MAX}), FailsWith(Code::kInvalidArgument, "decoded"));
+}
+
+TEST(Stream, GivesUpOnHalfAParcel) {
+  EXPECT_THAT(read_words({0, 8, 0}), FailsWith(Code::kUnavailable, "nothing moved"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -22,7 +22,8 @@ endif()
 
 option(CARAVAN_FUZZ "Build the fuzzers, which needs clang")
 if(CARAVAN_FUZZ)
-  add_compile_options(-fsanitize=fuzzer-no-link)
+  # Seeds and tampering find the magic numbers, so tracing comparisons would only cost speed.
+  add_compile_options(-O2 -fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp)
 endif()
 
 find_program(CCACHE ccache)

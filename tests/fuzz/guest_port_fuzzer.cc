@@ -23,6 +23,14 @@ class IdleGuest : public Rig {
   }
 };
 
+// Lets a short input pass the limits on words and lines.
+std::string stretch(std::string bytes) {
+  for (int times = 0; times < 3; ++times) {
+    if (const size_t at = bytes.find('~'); at != std::string::npos) bytes.replace(at, 1, 4090, '0');
+  }
+  return bytes;
+}
+
 void talk(IdleGuest& rig, std::string_view bytes, size_t piece) {
   Connection& client = rig.guest->connection(kFuzzed);
   for (; !bytes.empty() && client.wants_input();
@@ -47,7 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static IdleGuest rig;
   static const uint64_t digest = rig.digest_of_workload_pages();
   if (size == 0) return 0;
-  talk(rig, {reinterpret_cast<const char*>(data), size}, 1 + data[size - 1] * data[size - 1]);
+  talk(rig, stretch({data, data + size}), 1 + data[size - 1] * data[size - 1]);
 
   for (const uint32_t page : rig.harvest()) CHECK(page < kClientPages);
   CHECK(rig.digest_of_workload_pages() == digest);

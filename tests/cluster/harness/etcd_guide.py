@@ -1,0 +1,76 @@
+"""etcd as docs/etcd.md sets it up, by the very commands that are written there."""
+
+import os
+import re
+import shutil
+import subprocess
+
+from .cli import BIN, ROOT
+from .cluster import free_address
+from .daemon import PATIENCE_S, Daemon, wait_until
+
+
+def commands_under(heading):
+    section = (ROOT / "docs/etcd.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
+
+
+class DocumentedEtcd:
+    """Members that speak TLS and demand certificates. It suits Cluster's `make_etcd`."""
+
+    def __init__(self, cluster, names=("one", "two", "three")):
+        self._directory = cluster.directory / "etcd"
+        self.members = {}
+        self.settings = {
+            name: {
+                "NAME": name,
+                "DATA": str(self._directory / name / "data"),
+                "CLIENT_URL": f"https://{free_address()}",
+                "PEER_URL": f"https://{free_address()}",
+            }
+            for name in names
+        }
+        self.url = ",".join(member["CLIENT_URL"] for member in self.settings.values())
+        self._environment = os.environ | {
+            "PATH": f"{BIN}:{os.environ['PATH']}",
+            "CERTS": str(cluster.certs),
+            "CARAVAN_ETCD": self.url,
+            "MEMBERS": ",".join(f"{name}={self.settings[name]['PEER_URL']}" for name in names),
+        }
+
+    def start(self):
+        # Members check where a peer's connection comes from, which on loopback is 127.0.0.1.
+        self.follow("Certificates", ADDRESSES=f"{free_address().split(':')[0]},127.0.0.1")
+        for name in self.settings:
+            self.start_member(name, "new")
+        self.wait_until_healthy()
+
+    def start_member(self, name, state):
+        command = ["sh", "-c", commands_under("Starting a member")]
+        environment = self._environment | self.settings[name] | {"STATE": state}
+        self.members[name] = Daemon(command, self._directory / name, environment)
+        self.members[name].start()
+
+    def wait_until_healthy(self):
+        wait_until(lambda: self._run("etcdctl endpoint health").returncode == 0, "etcd's members")
+
+    def lose_disk(self, name):
+        self.members.pop(name).close()
+        shutil.rmtree(self.settings[name]["DATA"], ignore_errors=True)
+
+    def follow(self, heading, **variables):
+        done = self._run(commands_under(heading), **variables)
+        assert done.returncode == 0, done.stderr
+
+    def close(self):
+        for name in list(self.members):
+            self.lose_disk(name)
+
+    def _run(self, script, **variables):
+        return subprocess.run(
+            ["sh", "-ec", commands_under("Using etcdctl") + script],
+            env=self._environment | variables,
+            capture_output=True,
+            text=True,
+            timeout=PATIENCE_S,
+        )

@@ -1,0 +1,85 @@
+"""Raw TLS and the wire protocol, for tests that do what Caravan's own programs would not."""
+
+import functools
+import os
+import re
+import socket
+import ssl
+import struct
+import subprocess
+
+from .cli import ROOT
+from .daemon import PATIENCE_S
+
+WIRE_VERSION = int(
+    re.search(r"kWireVersion = (\d+)", (ROOT / "src/link/greeting.h").read_text())[1]
+)
+
+
+def _protoc(action, data):
+    command = ["protoc", "-I", ROOT / "proto", action, "wire.proto", "records.proto"]
+    return subprocess.run(command, input=data, capture_output=True, check=True).stdout
+
+
+@functools.cache
+def _encode(kind, text):
+    return _protoc(f"--encode=caravan.wire.{kind}", text.encode())
+
+
+def etcdctl(cluster, identity, *words):
+    """Runs etcdctl with one of the cluster's identities, such as `host-a`."""
+    stem = cluster.certs / identity
+    flags = [f"--endpoints={cluster.etcd.url}", f"--cacert={cluster.certs}/ca.crt"]
+    flags += [f"--cert={stem}.crt", f"--key={stem}.key"]
+    environment = os.environ | {"ETCDCTL_API": "3"}
+    return subprocess.run(["etcdctl", *flags, *words], env=environment, capture_output=True)
+
+
+def data_address(cluster, host):
+    key = f"/caravan/hosts/{host}/record"
+    record = etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
+    return re.search(
+        r'data_address: "(.*)"', _protoc("--decode=caravan.records.Host", record).decode()
+    )[1]
+
+
+def connect(address, identity, newest=ssl.TLSVersion.TLSv1_3):
+    """A TLS connection. `identity` is the path of a certificate and key, less their suffixes."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.maximum_version = newest
+    context.set_alpn_protocols(["h2"])
+    if identity:
+        context.load_cert_chain(f"{identity}.crt", f"{identity}.key")
+    return context.wrap_socket(socket.create_connection(address.split(":"), PATIENCE_S))
+
+
+class WireStream:
+    """One connection to a data port. Messages are in protobuf's text format."""
+
+    def __init__(self, connection):
+        self._connection = connection
+        self._reader = connection.makefile("rb")
+
+    def greet(self, source, migration="m-1", stream="CONTROL_FORWARD", version=WIRE_VERSION):
+        """Returns the Welcome, which is empty unless it is a refusal, or None if there is none."""
+        hello = f'version: {version} source: "{source}" migration: "{migration}" stream: {stream}'
+        self.send(hello, kind="Hello")
+        welcome = self._receive("Welcome")
+        return welcome and welcome[0]
+
+    def send(self, text, payload=b"", kind="Message"):
+        message = _encode(kind, text)
+        self._connection.sendall(struct.pack("<II", len(message), len(payload)) + message + payload)
+
+    def messages(self):
+        """Each message and its payload, until the other end hangs up."""
+        return iter(lambda: self._receive("Message"), None)
+
+    def _receive(self, kind):
+        prefix = self._reader.read(8)
+        if not prefix:
+            return None
+        message, payload = (self._reader.read(size) for size in struct.unpack("<II", prefix))
+        return _protoc(f"--decode=caravan.wire.{kind}", message).decode(), payload

@@ -1,0 +1,84 @@
+"""etcd over TLS, down, and with a member replaced, all as docs/etcd.md describes it."""
+
+import pytest
+from harness import FAILED, GuestClient, Writers, apply_herd, wait_until
+from harness.etcd_guide import DocumentedEtcd
+from harness.intruder import etcdctl
+
+DRAIN = ("drain", "a", "--to", "b")
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(make_etcd=DocumentedEtcd)
+
+
+def wait_for_hosts(cluster):
+    def ready():
+        hosts = cluster.cli("host", "list", expect=None)
+        return isinstance(hosts, list) and all(host["state"] != "unreachable" for host in hosts)
+
+    wait_until(ready, "every host to be in touch with etcd")
+
+
+@pytest.mark.parametrize("fault, repair", [("kill", "start"), ("freeze", "thaw")])
+def test_without_a_majority_guests_run_on_and_a_drain_says_why_it_cannot_start(
+    cluster, herd, fault, repair
+):
+    vms = cluster.vms()
+    down = [cluster.etcd.members[name] for name in ("one", "two")]
+    with Writers(cluster, herd[1:]) as writers:
+        for member in down:
+            getattr(member, fault)()
+        for command in (DRAIN, ("migrate", herd[0], "--to", "b")):
+            error = cluster.cli.error(*command, expect=FAILED)
+            assert "etcd at https://" in error and "did not answer" in error
+
+        # By now the agents' signs of life have lapsed. A first write needs the agent, for a frame.
+        assert GuestClient(vms[herd[0]]["address"])("SET", 0, "without etcd")
+        writers.wait_for_answers()
+        for member in down:
+            getattr(member, repair)()
+        wait_for_hosts(cluster)
+        assert {(name, vm["pid"]) for name, vm in cluster.vms().items()} == {
+            (name, vm["pid"]) for name, vm in vms.items()
+        }
+        assert cluster.hosts["a"].show()["state"] == "ready"
+        assert cluster.cli(*DRAIN)["state"] == "committed"
+    writers.assert_nothing_lost()
+
+
+def test_a_member_that_lost_its_disk_is_replaced(cluster, herd):
+    etcd = cluster.etcd
+    with Writers(cluster, herd) as writers:
+        etcd.lose_disk("one")
+        wait_for_hosts(cluster)
+        assert cluster.cli(*DRAIN)["state"] == "committed"
+
+        etcd.follow("Replacing a member that lost its disk", **etcd.settings["one"])
+        etcd.start_member("one", "existing")
+        etcd.wait_until_healthy()
+
+        # From here on nothing can be written without the new member.
+        etcd.lose_disk("two")
+        wait_for_hosts(cluster)
+        assert cluster.placement() == {("b", "running")}
+        cluster.cli("host", "uncordon", "a")
+        assert cluster.cli("drain", "b", "--to", "a")["state"] == "committed"
+    writers.assert_nothing_lost()
+    cluster.assert_no_leaks()
+
+
+def test_with_access_control_drains_work_and_a_host_cannot_touch_another(cluster):
+    cluster.etcd.follow("Letting etcd check who writes what")
+    for host in "ab":
+        cluster.etcd.follow("Admitting a host", HOST=host)
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster)
+
+    for key in ("cordoned", "incarnation", "record"):
+        attempt = etcdctl(cluster, "host-a", "put", f"/caravan/hosts/b/{key}", "yes")
+        assert b"permission denied" in attempt.stderr
+    assert cluster.cli(*DRAIN)["state"] == "committed"
+    assert cluster.hosts["a"].show()["state"] == "cordoned"
+    cluster.assert_no_leaks()

@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "guest/connection.h"
 #include "guest/mmu.h"
-#include "guest/pacer.h"
+#include "guest/step_pacer.h"
 #include "guest/workload.h"
 
 namespace caravan {
@@ -60,7 +60,7 @@ class Guest {
   ControlBlock& control_;
   Mmu memory_;
   Workload workload_;
-  Pacer pacer_;
+  StepPacer pacer_;
   std::map<int, Connection> connections_;
   int last_answered_ = 0;                     // The next batch starts with the connection after it.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.

@@ -9,9 +9,9 @@ namespace caravan {
 
 // Moves a guest's StepClock along with real time, in open loop: the clock gets only a little ahead
 // of the steps, so a fault or a late wake-up costs nothing and a stall is lost work.
-class Pacer {
+class StepPacer {
  public:
-  explicit Pacer(const WorkloadSpec& spec)
+  explicit StepPacer(const WorkloadSpec& spec)
       : tick_s_(std::clamp(kStepsPerTick / (spec.reads_per_s + spec.writes_per_s + 1),
                            kShortestTickS, kLongestTickS)) {}
 

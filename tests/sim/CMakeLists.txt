@@ -1,0 +1,19 @@
+# The simulator has one thread, so the thread sanitizer would have nothing to find in it.
+if(CARAVAN_SANITIZE STREQUAL "thread")
+  return()
+endif()
+
+find_package(Boost REQUIRED COMPONENTS context)
+caravan_library(sim USES caravan::agent caravan::guest Boost::context)
+target_include_directories(caravan_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_options(caravan_sim INTERFACE
+  LINKER:--wrap=_ZN7caravan10FrameStore7releaseENS_7FrameIdE)  # See table_watch.h.
+
+add_executable(simulate main.cc)
+set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+target_link_libraries(simulate PRIVATE caravan::sim CLI11::CLI11)
+
+# Two runs of the program, so that nothing may hang on addresses, the real time or the other seeds.
+add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c
+  [[first=$("$0" --seeds 50 --jobs 1) && test "$first" = "$("$0" --seeds 50 --jobs 2)"]]
+  $<TARGET_FILE:simulate>)

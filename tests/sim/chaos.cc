@@ -1,0 +1,219 @@
+#include "sim/chaos.h"
+
+#include "sim/commands.h"
+
+namespace caravan::sim {
+namespace {
+
+using Kind = wire::Message::KindCase;
+
+Machine& other_end(const Move& move, const Machine& one) {
+  return &one == move.source ? *move.destination : *move.source;
+}
+
+std::vector<Copy*> live_copies(Machine& machine) { return machine.copies(&Copy::alive); }
+
+}  // namespace
+
+Chaos::Chaos(World& world) : world_(world) {
+  const std::pair<const char*, Fault> all[] = {
+      {"crash", &Chaos::crash_host},
+      {"kill the agent of", &Chaos::kill_agent},
+      {"kill, in a checkpoint, the agent of", &Chaos::kill_agent_in_checkpoint},
+      {"kill, in a page table, the agent of", &Chaos::kill_agent_in_any_table},
+      {"kill a guest of", &Chaos::kill_guest},
+      {"freeze", &Chaos::freeze_host},
+      {"freeze the agent of", &Chaos::freeze_agent},
+      {"freeze a guest of", &Chaos::freeze_guest},
+      {"cut the link of", &Chaos::cut_link},
+      {"cut the way out of", &Chaos::cut_one_way},
+      {"cut a stream of", &Chaos::cut_one_stream},
+      {"isolate", &Chaos::isolate},
+      {"cut etcd from", &Chaos::cut_etcd},
+      {"stop etcd for all, and so for", &Chaos::stop_etcd},
+      {"make etcd time out for", &Chaos::slow_etcd},
+      {"make etcd stale for", &Chaos::stale_etcd},
+      {"cancel the migration of", &Chaos::cancel_move},
+  };
+  for (uint32_t kinds = dice_.between(1, 6); kinds > 0; --kinds) faults_.push_back(dice_.pick(all));
+  world.network.taps.push_back(this);
+}
+
+void Chaos::ambush(uint32_t most) {
+  const google::protobuf::Descriptor& messages = *wire::Message::descriptor();
+  for (uint32_t count = dice_.between(0, most); count > 0; --count) {
+    const int any = messages.field(dice_.between(0, messages.field_count() - 1))->number();
+    const Kind kind = dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
+                                    dice_.one_of({Kind::kPulse, Kind::kHandover, Kind::kApplied})});
+    const bool frequent = kind == Kind::kPulse || kind == Kind::kFrames;
+    ambushes_.push_back({kind, dice_.chance(0.5), frequent ? dice_.between(0, 40) : 0});
+  }
+}
+
+void Chaos::stop() {
+  ambushes_.clear();
+  CHECK(world_.await([&] { return faults_under_way_ == 0; }, kForever, 20ms));
+  world_.network.taps.remove(this);
+}
+
+void Chaos::spring(const Crossing& crossing, bool delivered) {
+  std::erase_if(ambushes_, [&](Ambush& ambush) {
+    if (ambush.kind != crossing.message.kind_case() || ambush.on_delivery != delivered ||
+        ambush.passes_left-- > 0) {
+      return false;
+    }
+    const Move& move = world_.oracle.move(crossing.migration);
+    do strike(move);
+    while (dice_.chance(0.3));
+    return true;
+  });
+}
+
+void Chaos::strike(const Move& move) {
+  ++faults_under_way_;
+  struck_ = true;
+  world_.scheduler.spawn([this, &move] {
+    const Duration etcd = world_.etcd.latency;
+    world_.scheduler.sleep(dice_.one_of({Duration(), dice_.scale(10us, 20ms),
+                                         dice_.scale(etcd / 4, 4 * etcd), dice_.scale(20ms, 4s)}));
+    const auto [name, fault] = dice_.pick(faults_);
+    Machine& victim = *dice_.one_of({move.source, move.destination});
+    world_.chronicle.trace("FAULT: {} {}", name, victim.name());
+    (this->*fault)(move, victim);
+    world_.chronicle.trace("fault over: {} {}", name, victim.name());
+    --faults_under_way_;
+  });
+}
+
+// Too short to be noticed, about as long as the protocol's own limits, or past every deadline.
+void Chaos::last() {
+  world_.deadlines.patrol();
+  const Duration length = dice_.one_of(
+      {dice_.scale(1ms, 1s), dice_.scale(1s, 5s), dice_.scale(1s, 5s), dice_.scale(5s, 15s)});
+  world_.scheduler.sleep(length);
+}
+
+void Chaos::impose(const std::vector<int*>& counts) {
+  for (int* const count : counts) ++*count;
+  last();
+  for (int* const count : counts) --*count;
+  world_.deadlines.patrol();
+}
+
+void Chaos::freeze(const std::vector<Process*>& processes) {
+  for (Process* const process : processes) ++process->freezes;
+  last();
+  for (Process* const process : processes) world_.scheduler.thaw(*process);
+  world_.deadlines.patrol();
+}
+
+void Chaos::crash_host(const Move&, Machine& victim) {
+  if (dice_.chance(0.5)) victim.kill_agent();
+  victim.crash();
+  last();
+  victim.restart();
+}
+
+void Chaos::kill_agent(const Move&, Machine& victim) {
+  victim.kill_agent();
+  last();
+  victim.restart();
+}
+
+void Chaos::kill_agent_in_checkpoint(const Move& move, Machine&) {
+  Machine& source = *move.source;
+  doom(source, [&source] {
+    return !source.copies([](const Copy& copy) { return copy.notes().redo.pending.load(); })
+                .empty();
+  });
+}
+
+void Chaos::kill_agent_in_any_table(const Move&, Machine& victim) {
+  doom(victim, [] { return true; });
+}
+
+void Chaos::doom(Machine& victim, std::function<bool()> counts) {
+  dooms_[victim.name()] = [this, counts = std::move(counts)] {
+    return counts() && dice_.chance(0.2);
+  };
+  const bool died = world_.await([&] { return victim.agent().process().dead; }, 1s, 10ms);
+  dooms_.erase(victim.name());
+  if (died) last();
+  victim.restart();
+}
+
+void Chaos::table_changed() {
+  for (Machine& machine : world_.machines) {
+    if (&machine.agent().process() != &world_.scheduler.process()) continue;
+    const auto doom = dooms_.find(machine.name());
+    if (doom == dooms_.end() || !doom->second()) return;
+    world_.chronicle.trace("the agent of {} dies in a page table", machine.name());
+    machine.kill_agent();
+    world_.scheduler.sleep(kForever);
+  }
+}
+
+void Chaos::kill_guest(const Move&, Machine& victim) {
+  if (const auto copies = live_copies(victim); !copies.empty()) world_.kill(*dice_.pick(copies));
+}
+
+void Chaos::freeze_host(const Move&, Machine& victim) {
+  std::vector processes = {&victim.agent().process()};
+  for (Copy* const copy : live_copies(victim)) processes.push_back(&copy->process());
+  freeze(processes);
+}
+
+void Chaos::freeze_agent(const Move&, Machine& victim) { freeze({&victim.agent().process()}); }
+
+void Chaos::freeze_guest(const Move&, Machine& victim) {
+  if (const auto copies = live_copies(victim); !copies.empty()) {
+    freeze({&dice_.pick(copies)->process()});
+  }
+}
+
+void Chaos::cut_link(const Move& move, Machine&) {
+  const std::string& source = move.source->name();
+  const std::string& destination = move.destination->name();
+  impose({&world_.network.wire(source, destination).cuts,
+          &world_.network.wire(destination, source).cuts});
+}
+
+void Chaos::cut_one_way(const Move& move, Machine& victim) {
+  impose({&world_.network.wire(victim.name(), other_end(move, victim).name()).cuts});
+}
+
+void Chaos::cut_one_stream(const Move& move, Machine&) {
+  impose({&world_.network.circuit_of(move.id)->cuts_of_some_stream()});
+}
+
+void Chaos::isolate(const Move&, Machine& victim) {
+  std::vector counts = {&world_.etcd.trouble(victim.name()).cuts};
+  for (const Machine& other : world_.machines) {
+    counts.push_back(&world_.network.wire(victim.name(), other.name()).cuts);
+    counts.push_back(&world_.network.wire(other.name(), victim.name()).cuts);
+  }
+  impose(counts);
+}
+
+void Chaos::cut_etcd(const Move&, Machine& victim) {
+  impose({&world_.etcd.trouble(victim.name()).cuts});
+}
+
+void Chaos::stop_etcd(const Move&, Machine&) {
+  std::vector<int*> counts;
+  for (const Machine& each : world_.machines)
+    counts.push_back(&world_.etcd.trouble(each.name()).cuts);
+  impose(counts);
+}
+
+void Chaos::slow_etcd(const Move&, Machine& victim) {
+  impose({&world_.etcd.trouble(victim.name()).timeouts});
+}
+
+void Chaos::stale_etcd(const Move&, Machine& victim) {
+  impose({&world_.etcd.trouble(victim.name()).stale_reads});
+}
+
+void Chaos::cancel_move(const Move& move, Machine&) { cancel(move).IgnoreError(); }
+
+}  // namespace caravan::sim

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "sim/table_watch.h"
+#include "sim/world.h"
+
+namespace caravan::sim {
+
+// The faults of one seed.
+//
+// The moments that matter last microseconds, so most faults wait for a message of some kind to
+// cross the wire, and then strike that migration. Each seed uses only some of the kinds of fault:
+// with all of them at once, few migrations would get far.
+class Chaos final : Tap {
+ public:
+  explicit Chaos(World& world);
+
+  // Arranges up to `most` faults for the migration that is about to start.
+  void ambush(uint32_t most);
+  // Returns once every fault that has struck is over. No more will.
+  void stop();
+  bool struck() const { return struck_; }
+
+ private:
+  // A fault lasts until its function returns. `victim` is at one end of the move.
+  using Fault = void (Chaos::*)(const Move& move, Machine& victim);
+  struct Ambush {
+    wire::Message::KindCase kind;
+    bool on_delivery;
+    uint32_t passes_left;
+  };
+
+  void sent(const Crossing& crossing) override { spring(crossing, false); }
+  void delivered(const Crossing& crossing) override { spring(crossing, true); }
+  void spring(const Crossing& crossing, bool delivered);
+  void strike(const Move& move);
+  void table_changed();
+
+  void crash_host(const Move& move, Machine& victim);
+  void kill_agent(const Move& move, Machine& victim);
+  void kill_agent_in_checkpoint(const Move& move, Machine& victim);
+  void kill_agent_in_any_table(const Move& move, Machine& victim);
+  void kill_guest(const Move& move, Machine& victim);
+  void freeze_host(const Move& move, Machine& victim);
+  void freeze_agent(const Move& move, Machine& victim);
+  void freeze_guest(const Move& move, Machine& victim);
+  void cut_link(const Move& move, Machine& victim);
+  void cut_one_way(const Move& move, Machine& victim);
+  void cut_one_stream(const Move& move, Machine& victim);
+  void isolate(const Move& move, Machine& victim);
+  void cut_etcd(const Move& move, Machine& victim);
+  void stop_etcd(const Move& move, Machine& victim);
+  void slow_etcd(const Move& move, Machine& victim);
+  void stale_etcd(const Move& move, Machine& victim);
+  void cancel_move(const Move& move, Machine& victim);
+
+  void doom(Machine& victim, std::function<bool()> counts);
+  void freeze(const std::vector<Process*>& processes);
+  // Raises each count for the length of a fault.
+  void impose(const std::vector<int*>& counts);
+  void last();
+
+  World& world_;
+  Dice& dice_ = world_.dice;
+  std::vector<std::pair<const char*, Fault>> faults_;
+  std::list<Ambush> ambushes_;
+  int faults_under_way_ = 0;
+  bool struck_ = false;
+  // By host: asked after each change of a page table, and true kills the agent there and then.
+  std::map<std::string, std::function<bool()>> dooms_;
+  TableWatch table_watch_{[this] { table_changed(); }};
+};
+
+}  // namespace caravan::sim

@@ -1,0 +1,69 @@
+#include "sim/client.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace caravan::sim {
+
+bool Client::write(uint32_t page, Duration patience) {
+  const Life::Word word = world_.dice.bits();
+  const std::string bytes(reinterpret_cast<const char*>(&word), sizeof word);
+  life_.possible[page].push_back(word);
+  if (!call({"SETRANGE", std::to_string(page), "0", bytes}, patience)) return false;
+  life_.possible[page] = {word};
+  return true;
+}
+
+bool Client::read(uint32_t page, Duration patience) {
+  const auto reply = call({"GETRANGE", std::to_string(page), "0", "7"}, patience);
+  if (!reply) return false;
+  Life::Word word = 0;
+  std::memcpy(&word, &(*reply)[std::strlen("$8\r\n")], sizeof word);
+  if (std::ranges::count(life_.possible[page], word) == 0) {
+    world_.chronicle.violation("P2 or P4: a client reads {:#x} from page {} of {} on {}, not {:#x}",
+                               word, page, copy_->name(), copy_->machine().name(),
+                               life_.possible[page].front());
+  }
+  life_.possible[page] = {word};
+  return true;
+}
+
+std::optional<std::string> Client::call(const std::vector<std::string>& words, Duration patience) {
+  constexpr std::string_view kMoved = "-MOVED 0 ";
+  std::string request = fmt::format("*{}\r\n", words.size());
+  for (const std::string& word : words) request += fmt::format("${}\r\n{}\r\n", word.size(), word);
+
+  const Time deadline = world_.scheduler.now() + patience;
+  if ((!socket_ || socket_->closed) && !connect([](const Copy&) { return true; })) return {};
+  while (true) {
+    socket_->to_guest += request;
+    copy_->ring();
+    socket_->changed.wait_until([&] { return socket_->closed || !socket_->to_client.empty(); },
+                                deadline - world_.scheduler.now());
+    std::string reply = std::exchange(socket_->to_client, {});
+    if (!reply.empty() && !reply.starts_with(kMoved)) {
+      CHECK(reply.front() != '-');
+      if (copy_->is(Standing::kArriving)) world_.chronicle.reach("a lent guest answered a client");
+      return reply;
+    }
+    hang_up();
+    const auto is_there = [&](const Copy& copy) {
+      return reply == fmt::format("{}{}\r\n", kMoved, copy.address().to_string());
+    };
+    if (reply.empty() || !connect(is_there)) return {};
+    world_.chronicle.reach("a client followed a redirect");
+  }
+}
+
+bool Client::connect(absl::FunctionRef<bool(const Copy&)> wanted) {
+  std::vector<Copy*> copies = life_.copies;
+  std::erase_if(copies, [&](const Copy* copy) { return !copy->alive() || !wanted(*copy); });
+  if (copies.empty()) return false;
+  copy_ = world_.dice.pick(copies);
+  socket_ = copy_->connect();
+  return true;
+}
+
+void Client::hang_up() { std::exchange(socket_, nullptr)->closed = true; }
+
+}  // namespace caravan::sim

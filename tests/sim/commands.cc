@@ -1,0 +1,146 @@
+#include "sim/commands.h"
+
+#include "agent/vm_factory.h"
+#include "agent/vms.h"
+
+namespace caravan::sim {
+namespace {
+
+Status order(Machine& machine, const std::string& what, absl::FunctionRef<Status(Agent&)> command) {
+  Chronicle& chronicle = machine.world().chronicle;
+  chronicle.trace("operator, on {}: {}", machine.name(), what);
+  Status status = machine.call(command);
+  if (!status.ok()) chronicle.trace("operator: could not {}: {}", what, message_of(status));
+  return status;
+}
+
+Status order(const Move& move, const char* verb, absl::FunctionRef<Status(Outbound&)> command) {
+  return order(*move.source, fmt::format("{} {}", verb, move.id), [&](Agent& agent) {
+    ASSIGN_OR_RETURN(const auto outbound, agent.migrations().find(move.id));
+    return command(*outbound);
+  });
+}
+
+api::Names only(const std::string& name) {
+  api::Names names;
+  names.add_names(name);
+  return names;
+}
+
+Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t pages,
+                     const std::optional<Origin>& origin, WorkloadSpec spec, uint32_t count) {
+  std::map<std::string, Life>& lives = machine.world().oracle.lives();
+  const MergedPool pool = merged_pool(spec, pages, count);
+  request.mutable_pool()->set_frames(pool.frames);
+  request.mutable_pool()->set_seed(pool.seed);
+  Names names;
+  for (uint32_t index = 0; index < count; ++index) {
+    spec.name = names.emplace_back(fmt::format("{}-{}", spec.set, index));
+    CHECK(lives.emplace(spec.name, Life{spec, index, count, origin}).second);
+    api::CreateVmsRequest::Guest& guest = *request.add_guests();
+    guest.set_name(spec.name);
+    guest.set_boot(to_boot_string(spec));
+    const MergedPages merged = merged_pages(spec, pages, index, count);
+    guest.mutable_merged_pages()->Assign(merged.pages.begin(), merged.pages.end());
+    guest.mutable_merged_frames()->Assign(merged.frames.begin(), merged.frames.end());
+  }
+  const std::string what = fmt::format("make {} of {}{}, like: {}", count, request.template_name(),
+                                       request.clone_of(), request.guests(0).boot());
+  RETURN_IF_ERROR(order(machine, what, [&](Agent& agent) {
+    RETURN_IF_ERROR(create_vms(agent.host(), request));
+    for (const std::string& name : names) lives.at(name).promised = true;
+    return ok();
+  }));
+  if (pool.frames > 0) machine.world().chronicle.reach("guests were given merged pages");
+  return names;
+}
+
+}  // namespace
+
+Status create_template(Machine& machine, const Image& image) {
+  const auto header_only = [&](api::TemplatePiece& piece) {
+    api::TemplatePiece::Header& header = *piece.mutable_header();
+    header.set_name(image.name);
+    header.set_pages(image.pages);
+    header.mutable_generated()->set_seed(image.seed);
+    header.mutable_generated()->set_zero_fraction(image.zero_fraction);
+    return true;
+  };
+  return order(machine, fmt::format("make template {} of {} pages", image.name, image.pages),
+               [&](Agent& agent) { return agent.templates().create(header_only).status(); });
+}
+
+Status drop_template(Machine& machine, const std::string& name) {
+  return order(machine, "delete template " + name,
+               [&](Agent& agent) { return agent.templates().remove(name); });
+}
+
+Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count) {
+  api::CreateVmsRequest request;
+  request.set_template_name(image.name);
+  return create(machine, request, image.pages,
+                Origin::generated(image.pages, image.seed, image.zero_fraction), std::move(spec),
+                count);
+}
+
+Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpec spec,
+                        uint32_t count) {
+  api::CreateVmsRequest request;
+  request.set_clone_of(parent);
+  const uint32_t pages = machine.world().oracle.lives().at(parent).origin->pages;
+  return create(machine, request, pages, std::nullopt, std::move(spec), count);
+}
+
+Status pause(Machine& machine, const std::string& vm, bool paused) {
+  return order(machine, (paused ? "pause " : "resume ") + vm,
+               [&](Agent& agent) { return set_paused(agent.host(), only(vm), paused); });
+}
+
+// One that fails may have been written to etcd all the same.
+Status remove(Machine& machine, const std::string& vm) {
+  machine.world().oracle.lives().at(vm).promised = false;
+  return order(machine, "delete " + vm,
+               [&](Agent& agent) { return delete_vms(agent.host(), only(vm)); });
+}
+
+Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
+                      const api::MigrationOptions& options, bool drain) {
+  api::StartMigrationRequest request;
+  request.set_destination(destination.name());
+  request.set_drain(drain);
+  request.mutable_vms()->Assign(vms.begin(), vms.end());
+  *request.mutable_options() = options;
+  Move* move = nullptr;
+  RETURN_IF_ERROR(order(source, "start " + request.ShortDebugString(), [&](Agent& agent) {
+    ASSIGN_OR_RETURN(const api::Migration status, agent.migrations().start(request, "operator"));
+    if (status.vms().empty()) return invalid("{}", status.reason());
+    move = &source.world().oracle.move_started(status, options, source, destination);
+    return ok();
+  }));
+  source.world().chronicle.reach("started " + move->manner());
+  return move;
+}
+
+Status cancel(const Move& move) {
+  return order(move, "cancel", [](Outbound& outbound) {
+    outbound.cancel("cancelled");
+    return ok();
+  });
+}
+
+Status reclaim(Move& move) {
+  move.reclaim_ordered = true;
+  return order(move, "reclaim", [](Outbound& outbound) { return outbound.reclaim().status(); });
+}
+
+Status discard(const Move& move) {
+  return order(move, "discard", [&](Outbound& outbound) {
+    ASSIGN_OR_RETURN(const api::Names names, outbound.discard());
+    World& world = move.source->world();
+    for (const std::string& name : names.names()) world.oracle.lives().at(name).promised = false;
+    world.chronicle.reach("an operator discarded a kept copy");
+    return ok();
+  });
+}
+
+}  // namespace caravan::sim

@@ -1,0 +1,39 @@
+#pragma once
+
+// What an operator does. Each is a call to a real agent, of which the oracle is told. They block.
+
+#include <string>
+#include <vector>
+
+#include "proto/agent.pb.h"
+#include "sim/world.h"
+
+namespace caravan::sim {
+
+struct Image {
+  std::string name;
+  uint32_t pages = 0;
+  uint64_t seed = 0;
+  double zero_fraction = 0;
+};
+
+Status create_template(Machine& machine, const Image& image);
+Status drop_template(Machine& machine, const std::string& name);
+
+// Each makes a set of guests, named SET-0 and so on, and returns their names.
+using Names = std::vector<std::string>;
+Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count);
+Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpec spec,
+                        uint32_t count);
+
+Status pause(Machine& machine, const std::string& vm, bool paused);
+Status remove(Machine& machine, const std::string& vm);
+
+// For a drain, `vms` are those that stay. It is an error if that leaves nothing to move.
+Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
+                      const api::MigrationOptions& options, bool drain = false);
+Status cancel(const Move& move);
+Status reclaim(Move& move);
+Status discard(const Move& move);
+
+}  // namespace caravan::sim

@@ -1,0 +1,105 @@
+#include "sim/copy.h"
+
+#include "sim/world.h"
+
+namespace caravan::sim {
+
+Copy::Copy(Machine& machine, GuestRegion region, const Arena& arena, Endpoint address)
+    : machine_(machine),
+      scheduler_(machine.world().scheduler),
+      process_{machine.clock()},
+      region_(std::move(region)),
+      arena_(arena),
+      address_(address),
+      guest_(Guest::boot(region_, arena).value()) {
+  scheduler_.spawn(process_, "guest", [this] { live(); });
+}
+
+bool Copy::may_execute() const {
+  const ControlBlock& block = control();
+  return alive() && block.started && !block.retired && !block.gate.stopped() &&
+         machine_.now() < block.lease_end.load();
+}
+
+void Copy::ring() {
+  rung_ = true;
+  doorbell_.wake_one();
+}
+
+void Copy::kill() {
+  process_.dead = true;
+  for (const auto& [id, socket] : std::exchange(sockets_, {})) {
+    socket->closed = true;
+    socket->changed.wake_all();
+  }
+  machine_.doorbell().wake_all();
+}
+
+std::shared_ptr<Socket> Copy::connect() {
+  return sockets_[++connections_] = std::make_shared<Socket>(Socket{WaitList(scheduler_)});
+}
+
+void Copy::live() {
+  while (true) {
+    const bool slow = scheduler_.dice().chance(0.1) && control().gate.try_enter();
+    const Guest::Effects effects = slow ? run_slow_batch() : run_batch();
+    if (effects.ring_agent) {
+      rang_agent = true;
+      machine_.doorbell().wake_all();
+    }
+    if (effects.exit) return kill();
+    const Duration rest = std::min(effects.wake_at - machine_.now(), kForever);
+    if (rest <= 0s || !doorbell_.wait_until([&] { return rung_; }, rest)) scheduler_.sleep(0s);
+  }
+}
+
+Guest::Effects Copy::run_batch() {
+  rung_ = false;
+  read_sockets();
+  const auto progress = [&] { return control().cpu.steps + control().pages_dirtied; };
+  const uint64_t before = progress();
+  const Guest::Effects effects = guest_->run(machine_.now());
+  machine_.world().oracle.copy_ran(*this, /*executed=*/progress() != before);
+  write_sockets();
+  return effects;
+}
+
+// Guest::run takes no simulated time. To give the agent a guest that is inside its gate, this waits
+// there, and does the batch at the last moment, even if the gate has begun to close by then.
+Guest::Effects Copy::run_slow_batch() {
+  Gate& gate = control().gate;
+  scheduler_.sleep(scheduler_.dice().scale(10us, 2ms));
+  if (!gate.leave_and_ring()) return run_batch();
+
+  machine_.world().chronicle.reach("a guest was inside its gate when that closed");
+  (void)gate.open_and_ring();
+  Guest::Effects effects = run_batch();
+  gate.close();
+  effects.ring_agent = true;
+  effects.wake_at = machine_.now();
+  return effects;
+}
+
+void Copy::read_sockets() {
+  std::erase_if(sockets_, [&](const auto& entry) {
+    const auto& [id, socket] = entry;
+    if (socket->closed) {
+      guest_->disconnect(id);
+    } else if (!socket->to_guest.empty()) {
+      guest_->connection(id).receive(std::exchange(socket->to_guest, {}));
+    }
+    return socket->closed;
+  });
+}
+
+void Copy::write_sockets() {
+  for (const auto& [id, socket] : sockets_) {
+    for (Connection& connection = guest_->connection(id); !connection.output().empty();) {
+      socket->to_client += connection.output();
+      connection.sent(connection.output().size());
+      socket->changed.wake_all();
+    }
+  }
+}
+
+}  // namespace caravan::sim

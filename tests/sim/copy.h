@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "guest/guest.h"
+#include "sim/scheduler.h"
+#include "vm/vm.h"
+
+namespace caravan::sim {
+
+class Machine;
+
+// A client's connection to a guest.
+struct Socket {
+  WaitList changed;
+  std::string to_guest;
+  std::string to_client;
+  bool closed = false;
+};
+
+// One copy of a VM on one host: a guest process, with the real Guest in it.
+class Copy {
+ public:
+  Copy(Machine& machine, GuestRegion region, const Arena& arena, Endpoint address);
+
+  Machine& machine() const { return machine_; }
+  Process& process() { return process_; }
+  const std::string& name() const { return name_; }
+  Endpoint address() const { return address_; }
+  const GuestRegion& region() const { return region_; }
+  const Arena& arena() const { return arena_; }
+  ControlBlock& control() const { return region_.control(); }
+  const Notes& notes() const { return Vm::notes_of(region_); }
+  FrameId frame(uint32_t page) const { return region_.page_table().get(PageNumber{page}).frame; }
+
+  bool alive() const { return !process_.dead; }
+  bool is(Standing standing) const { return alive() && notes().standing == standing; }
+  // Whether anything but its own timing keeps it from executing at this moment.
+  bool may_execute() const;
+
+  void ring();
+  void kill();
+  std::shared_ptr<Socket> connect();
+
+  bool rang_agent = false;  // The agent resets it.
+
+ private:
+  void live();
+  Guest::Effects run_batch();
+  Guest::Effects run_slow_batch();
+  void read_sockets();
+  void write_sockets();
+
+  Machine& machine_;
+  Scheduler& scheduler_;
+  Process process_;
+  const GuestRegion region_;
+  const Arena& arena_;
+  const std::string name_ = notes().name.str();
+  const Endpoint address_;
+  const std::unique_ptr<Guest> guest_;
+
+  WaitList doorbell_{scheduler_};
+  bool rung_ = false;
+  std::map<int, std::shared_ptr<Socket>> sockets_;
+  int connections_ = 0;
+};
+
+}  // namespace caravan::sim

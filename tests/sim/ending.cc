@@ -1,0 +1,105 @@
+#include "sim/ending.h"
+
+#include <algorithm>
+
+#include "sim/client.h"
+#include "sim/commands.h"
+
+namespace caravan::sim {
+namespace {
+
+constexpr Duration kSettleWithin = 2min;  // The slowest link needs much of it for a whole drain.
+constexpr Duration kInterval = 50ms;
+
+// Empty if nothing is.
+std::string find_unsettled(World& world) {
+  for (Machine& machine : world.machines) {
+    if (!machine.healthy()) return machine.name() + " does not serve";
+    for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
+      if (!vm->busy.empty()) return fmt::format("{} is {} on {}", name, vm->busy, machine.name());
+      if (vm->notes().standing != Standing::kResident) return name + " is not a resident";
+    }
+    if (const std::string left = Deadlines::find_leftovers(machine); !left.empty()) {
+      return fmt::format("{} has {}", machine.name(), left);
+    }
+    if (!world.etcd.truth().open_migrations_of(machine.name())->empty()) {
+      return fmt::format("a migration of {} is open in etcd", machine.name());
+    }
+  }
+  for (const Move& move : world.oracle.moves()) {
+    if (!move.ending) return move.id + " has not ended";
+  }
+  return "";
+}
+
+void settle(World& world) {
+  const auto settled = [&] {
+    for (Move& move : world.oracle.moves()) {
+      const auto kept = [&](const Move::Member& member) {
+        const auto vm = move.source->agent().hypervisor().find(member.life->spec.name);
+        return vm && vm->notes().migration.str() == move.id;
+      };
+      if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
+        reclaim(move).IgnoreError();
+      }
+    }
+    return find_unsettled(world).empty();
+  };
+  if (!world.await(settled, kSettleWithin, kInterval)) {
+    world.chronicle.violation("things do not settle: {}", find_unsettled(world));
+  }
+}
+
+void check_survivor(World& world, Life& life, Copy& copy) {
+  world.oracle.compare_memory(life, copy);
+  if (copy.notes().paused) pause(copy.machine(), copy.name(), false).IgnoreError();
+  const std::shared_ptr<Vm> vm = copy.machine().agent().hypervisor().find(copy.name());
+  if (!vm) return world.chronicle.violation("{} runs without its agent's knowledge", copy.name());
+
+  const bool idle = life.spec.reads_per_s + life.spec.writes_per_s == 0;
+  const uint64_t steps = copy.control().cpu.steps;
+  const auto progresses = [&] {
+    return idle || vm->waiting_for_memory() || copy.control().cpu.steps > steps;
+  };
+  Client client(world, copy.name());
+  const auto answers = [&] { return client.read(0, kInterval); };
+  if (!world.await(progresses, 2s, 5ms) || !world.await(answers, 10s, 5ms)) {
+    world.chronicle.violation("{} is stuck on {}", copy.name(), copy.machine().name());
+  }
+}
+
+void check_fate(World& world, Life& life) {
+  if (Copy* const copy = life.copy_that_is(Standing::kResident)) {
+    return check_survivor(world, life, *copy);
+  }
+  if (life.promised && (!life.record || !life.struck_on.contains(life.record->host()))) {
+    world.chronicle.violation("P4: {} is lost, though no fault struck it where it was owned",
+                              life.spec.name);
+  }
+}
+
+void empty(World& world, Machine& machine) {
+  Hypervisor& hypervisor = machine.agent().hypervisor();
+  for (const auto& vm : hypervisor.select([](const Vm&) { return true; })) {
+    remove(machine, vm->name()).IgnoreError();
+  }
+  const api::TemplateList list = machine.agent().templates().list();
+  for (const api::Template& each : list.templates()) {
+    if (each.held()) drop_template(machine, each.name()).IgnoreError();
+  }
+  if (!world.await([&] { return hypervisor.store().used() == 0; }, 1s, kInterval)) {
+    world.chronicle.violation("P5: {} has nothing left, but uses {} frames", machine.name(),
+                              hypervisor.store().used());
+  }
+}
+
+}  // namespace
+
+void check_ending(World& world) {
+  settle(world);
+  for (auto& [name, life] : world.oracle.lives()) check_fate(world, life);
+  for (Machine& machine : world.machines) empty(world, machine);
+  settle(world);
+}
+
+}  // namespace caravan::sim

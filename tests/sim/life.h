@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "guest/twin.h"
+#include "proto/records.pb.h"
+#include "scenario/layout.h"
+#include "sim/copy.h"
+
+namespace caravan::sim {
+
+struct Move;
+
+// All that the oracle knows of one VM, whichever hosts it passes through.
+struct Life {
+  // Clients use the first word of each client page, one request at a time.
+  using Word = uint64_t;
+
+  // Takes note of the first copy, before that has run.
+  void begin(const Copy& first);
+  // How the pages that are present differ from what its twin and its clients say. Empty if not.
+  std::string find_difference(const Copy& copy) const;
+  Copy* copy_that_is(Standing standing) const;
+
+  WorkloadSpec spec;
+  uint32_t index = 0;  // In its set, of `count`.
+  uint32_t count = 1;
+  std::optional<Origin> origin;  // A clone's is its memory at birth.
+  // For each client page: the value last acknowledged or read, and any written since in vain.
+  std::array<std::vector<Word>, kClientPages> possible;
+  // For each page, when a write last faulted. Nothing else can take a page out of its share.
+  std::vector<Time> write_faults;
+
+  std::vector<Copy*> copies;
+  std::optional<records::Vm> record;  // What etcd says.
+  Move* move = nullptr;               // The latest.
+
+  // Its memory is compared whenever another copy takes over, or the same one in another standing.
+  std::pair<const Copy*, Standing> last_compared{};
+  uint64_t steps = 0;  // When it last executed.
+
+  bool promised = false;            // An operator was told that it exists, and has not given it up.
+  std::set<std::string> struck_on;  // The hosts where a fault has killed its latest copy.
+};
+
+}  // namespace caravan::sim

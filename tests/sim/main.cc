@@ -1,0 +1,36 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "sim/campaign.h"
+
+int main(int argc, char** argv) {
+  caravan::sim::Campaign campaign{.jobs = std::thread::hardware_concurrency()};
+  bool all_paths = false;
+  CLI::App app("Runs clusters under faults in simulated time, and checks every promise.");
+  app.add_option("--seeds", campaign.seeds, "How many to run");
+  app.add_option("--from", campaign.from, "The first seed");
+  app.add_option("--jobs", campaign.jobs, "How many to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
+  app.add_flag("--trace", campaign.trace, "Tell all that happens");
+  app.add_flag("--all-paths", all_paths, "Count the rare paths, and fail if one is never reached");
+  CLI11_PARSE(app, argc, argv);
+
+  const caravan::sim::Campaign::Findings findings = campaign.run();
+  bool passed = findings.failures.empty();
+  if (all_paths) {
+    for (const auto& [path, seeds] : findings.paths) fmt::print("{:>8}  {}\n", seeds, path);
+    for (const std::string& path : findings.missed_paths()) {
+      fmt::print("{:>8}  {}\n", "NEVER", path);
+      passed = false;
+    }
+  }
+  for (const auto& [seed, failure] : findings.failures) fmt::print("seed {}: {}\n", seed, failure);
+  fmt::print("{} seeds, {} failed, digest {:016x}\n", findings.seeds, findings.failures.size(),
+             findings.digest);
+  if (!findings.failures.empty()) {
+    fmt::print("To replay one: {} --trace --from {}\n", argv[0], findings.failures.begin()->first);
+  }
+  return passed ? 0 : 1;
+}

@@ -1,0 +1,37 @@
+#include "sim/move.h"
+
+#include <unordered_map>
+
+#include "sim/machine.h"
+
+namespace caravan::sim {
+
+std::string Move::find_change_of_structure(const Machine& machine) const {
+  // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
+  const bool keeps_sharing = !options.no_sharing();
+  std::unordered_map<FrameId, FrameId> came_from;
+  std::unordered_map<FrameId, FrameId> went_to{{kZeroFrame, kZeroFrame}};
+  for (const auto& [life, frames] : members) {
+    const Copy* const copy = life->copy_that_is(Standing::kResident);
+    if (life->move != this || copy == nullptr || &copy->machine() != &machine) continue;
+    for (uint32_t page = 0; page < frames.size(); ++page) {
+      const FrameId before = frames[page];
+      const FrameId after = copy->frame(page);
+      if (came_from.try_emplace(after, before).first->second != before) {
+        return fmt::format("page {} of {} shares a frame that it did not", page, copy->name());
+      }
+      if (keeps_sharing && life->write_faults[page] < started &&
+          went_to.try_emplace(before, after).first->second != after) {
+        return fmt::format("page {} of {} has left its share unwritten", page, copy->name());
+      }
+    }
+  }
+  return "";
+}
+
+std::string Move::manner() const {
+  return fmt::format("in mode {}{}", api::MigrationOptions::Mode_Name(options.mode()),
+                     options.commit_each() ? ", each on its own" : "");
+}
+
+}  // namespace caravan::sim

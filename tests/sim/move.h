@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/model.pb.h"
+#include "sim/life.h"
+#include "sim/network.h"
+
+namespace caravan::sim {
+
+class Machine;
+
+// All that the oracle knows of one migration.
+struct Move {
+  struct Member {
+    Life* life;
+    std::vector<FrameId> frames;  // On the source, at the start.
+  };
+
+  // How the sharing among the members that live on `machine` has changed other than by their own
+  // writes. Empty if it has not.
+  std::string find_change_of_structure(const Machine& machine) const;
+  // Such as "in mode RELAY, each on its own".
+  std::string manner() const;
+
+  std::string id;
+  Machine* source;
+  Machine* destination;
+  api::MigrationOptions options;
+  Time started;
+  std::vector<Member> members;
+
+  // From the wire.
+  bool accepted = false;
+  bool leave_sent = false;
+  bool leave_delivered = false;
+  std::set<uint32_t> shares_sent;
+  std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.
+  uint32_t newest_stamp = 0;
+
+  // From etcd, the source's status, and the operator.
+  bool committed = false;
+  std::optional<api::Migration> ending;
+  bool reclaim_ordered = false;
+};
+
+}  // namespace caravan::sim

@@ -1,0 +1,226 @@
+#include "sim/network.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "migration/timing.h"
+
+namespace caravan::sim {
+namespace {
+
+constexpr Duration kKeepAliveInterval = 500ms;
+constexpr Duration kRecheck = 5ms;  // For the end of a cut or a hold, which nothing announces.
+constexpr size_t kWindowParcels = 32;
+
+Status silence() { return error(Code::kUnavailable, "nothing moved for too long"); }
+Status closed() { return error(Code::kUnavailable, "the connection was closed"); }
+
+// The network owns its circuits, so that the oracle can look at those that have ended.
+std::shared_ptr<Carrier> lend(Carrier& end) { return {std::shared_ptr<void>(), &end}; }
+
+}  // namespace
+
+Circuit::Circuit(Scheduler& scheduler, const std::list<Tap*>& taps, const wire::Hello& hello,
+                 Side source, Side destination, size_t bulk_streams)
+    : scheduler_(scheduler),
+      taps_(taps),
+      migration_(hello.migration()),
+      bandwidth_bits_per_s_(hello.bandwidth_bits_per_s()),
+      source_(*this, std::move(source)),
+      destination_(*this, std::move(destination)) {
+  const auto add = [&](End& from, End& to, Lane lane) {
+    pipes_.push_back({from, to, lane, WaitList(scheduler)});
+  };
+  add(source_, destination_, Lane::kControl);
+  add(destination_, source_, Lane::kControl);
+  add(destination_, source_, Lane::kBulk);
+  for (size_t i = 0; i < bulk_streams; ++i) add(source_, destination_, Lane::kBulk);
+}
+
+bool Circuit::touches(const std::string& host) const {
+  return source_.side.host == host || destination_.side.host == host;
+}
+
+uint32_t Circuit::faults() const {
+  std::bitset<32> faults;
+  size_t next = 0;
+  for (const End* end : {&source_, &destination_}) faults[next++] = !end->side.agent->running();
+  for (const Pipe& pipe : pipes_) faults[next++] = cut(pipe);
+  return faults.to_ulong();
+}
+
+int& Circuit::cuts_of_some_stream() { return scheduler_.dice().pick(pipes_).cuts; }
+
+void Circuit::hang_up(const Process& agent) {
+  for (End* end : {&source_, &destination_}) {
+    if (end->side.agent == &agent) shut_down(*end);
+  }
+}
+
+void Circuit::End::start(Ports given) {
+  ports = std::move(given);
+  for (Pipe& pipe : circuit.pipes_) {
+    const bool sends = &pipe.from == this;
+    const bool bulk = pipe.lane == Lane::kBulk;
+    const char* const name =
+        sends ? (bulk ? "bulk-out" : "control-out") : (bulk ? "bulk-in" : "control-in");
+    ++pumps;
+    circuit.scheduler_.spawn(*side.agent, name, [this, &pipe, sends] {
+      ports.failed(sends ? circuit.send(pipe) : circuit.receive(pipe));
+      --pumps;
+      pump_ended.wake_all();
+    });
+  }
+}
+
+void Circuit::End::wake(Lane lane) {
+  if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
+}
+
+void Circuit::End::close() {
+  circuit.shut_down(*this);
+  pump_ended.wait_until([&] { return pumps == 0; });
+}
+
+void Circuit::shut_down(End& end) {
+  if (std::exchange(end.closed, true)) return;
+  for (WaitList& senders : end.senders) senders.wake_all();
+  for (Pipe& pipe : pipes_) {
+    // A socket that is closed with input unread is reset, and what it had yet to send is lost.
+    while (&pipe.from == &end && !pipe.queue.empty() &&
+           pipe.queue.back().arrival > scheduler_.now() && scheduler_.dice().chance(0.5)) {
+      pipe.queue.pop_back();
+    }
+    if (&pipe.from == &end) put(pipe, nullptr);
+    pipe.changed.wake_all();
+  }
+}
+
+Status Circuit::send(Pipe& pipe) {
+  End& end = pipe.from;
+  bool& wanted = end.wanted[raw(pipe.lane)];
+  auto parcel = std::make_unique<Parcel>();
+  for (Time last_sent = scheduler_.now();;) {
+    RETURN_IF_ERROR(wait_for_room(pipe));
+    if (end.ports.produce(pipe.lane, *parcel)) {
+      if (end.closed) return closed();
+      for (Tap* tap : taps_) tap->sent(crossing(pipe, *parcel));
+      if (pipe.lane == Lane::kBulk) end.wake(Lane::kBulk);
+    } else {
+      end.senders[raw(pipe.lane)].wait_until([&] { return wanted || end.closed; },
+                                             kKeepAliveInterval);
+      wanted = false;
+      if (end.closed || scheduler_.now() - last_sent < kKeepAliveInterval) continue;
+      parcel->clear();
+    }
+    last_sent = scheduler_.now();
+    put(pipe, std::exchange(parcel, std::make_unique<Parcel>()));
+  }
+}
+
+Status Circuit::wait_for_room(Pipe& pipe) {
+  const auto ended = [&] { return pipe.from.closed; };
+  if (pipe.lane == Lane::kBulk) {
+    pipe.changed.wait_until(ended, pipe.from.side.outgoing->busy_until - scheduler_.now());
+    const auto room = [&] {
+      return ended() || (pipe.queue.size() < kWindowParcels && !held(pipe));
+    };
+    if (!pipe.changed.wait_until(room, kSilenceLimit)) return silence();
+  }
+  return ended() ? closed() : ok();
+}
+
+void Circuit::put(Pipe& pipe, std::unique_ptr<Parcel> parcel) {
+  Wire& wire = *pipe.from.side.outgoing;
+  const Time now = scheduler_.now();
+  const auto limit = static_cast<double>(bandwidth_bits_per_s_);
+  const double rate = limit > 0 ? std::min(limit, wire.bits_per_s) : wire.bits_per_s;
+  const Duration sending =
+      from_seconds(parcel ? static_cast<double>(parcel->wire_bytes()) * 8 / rate : 0);
+  wire.busy_until = std::max(wire.busy_until, now) + sending;
+
+  // What is urgent overtakes bulk.
+  const Time left = pipe.lane == Lane::kBulk ? wire.busy_until : now + sending;
+  const Duration jitter = from_seconds(scheduler_.dice().real(0, to_seconds(wire.jitter)));
+  pipe.queue.push_back({left + wire.latency + jitter, std::move(parcel)});
+  if (pipe.queue.size() == 1) pipe.changed.wake_all();
+}
+
+Status Circuit::receive(Pipe& pipe) {
+  while (true) {
+    RETURN_IF_ERROR(wait_for_parcel(pipe));
+    const std::unique_ptr<Parcel> parcel = std::move(pipe.queue.front().parcel);
+    pipe.queue.pop_front();
+    pipe.changed.wake_all();
+    if (!parcel) return closed();
+    if (parcel->message.kind_case() == wire::Message::KIND_NOT_SET) continue;
+    for (Tap* tap : taps_) tap->delivered(crossing(pipe, *parcel));
+    pipe.to.ports.consume(pipe.lane, *parcel);
+  }
+}
+
+Status Circuit::wait_for_parcel(Pipe& pipe) {
+  const DriftingClock& clock = pipe.to.side.agent->clock;
+  const Instant deadline = clock.at(scheduler_.now()) + kSilenceLimit;
+  while (!pipe.to.closed) {
+    const Time now = scheduler_.now();
+    Duration wait = deadline - clock.at(now);
+    const bool empty = pipe.queue.empty();
+    if (!empty) {
+      const bool blocked = cut(pipe) || held(pipe);
+      if (!blocked && pipe.queue.front().arrival <= now) return ok();
+      wait = std::min(wait, blocked ? kRecheck : pipe.queue.front().arrival - now);
+    }
+    if (clock.at(now) >= deadline) return silence();
+    pipe.changed.wait_until([&] { return pipe.to.closed || pipe.queue.empty() != empty; },
+                            wait + 1us);
+  }
+  return closed();
+}
+
+bool Circuit::held(const Pipe& pipe) const {
+  if (pipe.queue.empty() || !pipe.queue.front().parcel) return false;
+  const Crossing first = crossing(pipe, *pipe.queue.front().parcel);
+  return std::ranges::any_of(taps_, [&](Tap* tap) { return tap->holds(first); });
+}
+
+Crossing Circuit::crossing(const Pipe& pipe, const Parcel& parcel) const {
+  return {migration_, &pipe.from == &source_, pipe.lane, parcel.message};
+}
+
+Circuit* Network::circuit_of(const std::string& migration) {
+  const auto found = std::ranges::find(circuits_, migration, &Circuit::migration);
+  return found == circuits_.end() ? nullptr : &*found;
+}
+
+void Network::listen(const std::string& host, Process& agent, Accept accept) {
+  listeners_[host] = {&agent, std::move(accept)};
+}
+
+Result<std::shared_ptr<Carrier>> Network::dial(Process& agent, const std::string& host,
+                                               const wire::Hello& hello) {
+  Wire& there = wire(hello.source(), host);
+  Wire& back = wire(host, hello.source());
+  const Listener listener = listeners_[host];
+  if (listener.agent == nullptr || listener.agent->dead) return closed();
+
+  const Time deadline = scheduler_.now() + kSilenceLimit;
+  const auto cross = [&](const Wire& wire) {
+    scheduler_.sleep(wire.latency);
+    while (wire.cuts > 0 || !listener.agent->running()) {
+      if (scheduler_.now() > deadline) return false;
+      scheduler_.sleep(kRecheck);
+    }
+    return true;
+  };
+  if (!cross(there)) return silence();
+  Circuit& circuit =
+      circuits_.emplace_back(scheduler_, taps, hello, Circuit::Side{hello.source(), &agent, &there},
+                             Circuit::Side{host, listener.agent, &back}, bulk_streams);
+  listener.accept(hello, lend(circuit.destination_end()));
+  if (cross(back)) return lend(circuit.source_end());
+  circuit.source_end().close();
+  return silence();
+}
+
+}  // namespace caravan::sim

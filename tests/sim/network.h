@@ -1,0 +1,148 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "link/carrier.h"
+#include "sim/scheduler.h"
+
+namespace caravan::sim {
+
+// One direction between two hosts. What is sent during a cut arrives after it, as with TCP.
+struct Wire {
+  double bits_per_s = 100e6;
+  Duration latency = 100us;
+  Duration jitter = 0us;  // Each parcel is late by up to this, and holds up only its own stream.
+  int cuts = 0;
+  Time busy_until{};
+};
+
+// A parcel on its way.
+struct Crossing {
+  const std::string& migration;
+  bool forward;  // To the destination.
+  Lane lane;
+  const wire::Message& message;
+};
+
+class Tap {
+ public:
+  virtual ~Tap() = default;
+
+  virtual void sent(const Crossing&) {}
+  virtual void delivered(const Crossing&) {}
+  // While this says so, the parcel stays on the wire, and its stream takes no more.
+  virtual bool holds(const Crossing&) { return false; }
+};
+
+// The streams of one migration. It behaves as two Links do: each stream keeps its order and has a
+// thread at either end, senders pull, and a stream that is silent for too long fails the link.
+class Circuit {
+ public:
+  struct Side {
+    std::string host;
+    Process* agent;
+    Wire* outgoing;
+  };
+
+  Circuit(Scheduler& scheduler, const std::list<Tap*>& taps, const wire::Hello& hello, Side source,
+          Side destination, size_t bulk_streams);
+
+  const std::string& migration() const { return migration_; }
+  Carrier& source_end() { return source_; }
+  Carrier& destination_end() { return destination_; }
+  bool touches(const std::string& host) const;
+  // A bit for each stream that is cut, and for each agent that is frozen or dead.
+  uint32_t faults() const;
+  bool severed() const { return faults() != 0 || source_.closed || destination_.closed; }
+
+  // Cuts one stream, chosen by the dice, for as long as the count that is returned is above 0.
+  int& cuts_of_some_stream();
+  // The kernel closes the sockets of an agent that has died.
+  void hang_up(const Process& agent);
+
+ private:
+  struct InFlight {
+    Time arrival;
+    std::unique_ptr<Parcel> parcel;  // Null for the end of the stream.
+  };
+
+  struct End;
+  struct Pipe {
+    End& from;
+    End& to;
+    Lane lane;
+    WaitList changed;
+    std::deque<InFlight> queue;
+    int cuts = 0;
+  };
+
+  struct End final : Carrier {
+    End(Circuit& circuit, Side side) : circuit(circuit), side(std::move(side)) {}
+    void start(Ports given) override;
+    void wake(Lane lane) override;
+    void close() override;
+
+    Circuit& circuit;
+    const Side side;
+    Ports ports;
+    bool closed = false;
+    int pumps = 0;
+    WaitList pump_ended{circuit.scheduler_};
+    std::array<bool, 2> wanted{};  // By lane, as is the next.
+    std::array<WaitList, 2> senders{WaitList(circuit.scheduler_), WaitList(circuit.scheduler_)};
+  };
+
+  Status send(Pipe& pipe);
+  Status wait_for_room(Pipe& pipe);
+  void put(Pipe& pipe, std::unique_ptr<Parcel> parcel);
+  Status receive(Pipe& pipe);
+  Status wait_for_parcel(Pipe& pipe);
+  void shut_down(End& end);
+  static bool cut(const Pipe& pipe) { return pipe.cuts + pipe.from.side.outgoing->cuts > 0; }
+  bool held(const Pipe& pipe) const;
+  Crossing crossing(const Pipe& pipe, const Parcel& parcel) const;
+
+  Scheduler& scheduler_;
+  const std::list<Tap*>& taps_;
+  const std::string migration_;
+  const uint64_t bandwidth_bits_per_s_;
+  End source_;
+  End destination_;
+  std::deque<Pipe> pipes_;
+};
+
+class Network {
+ public:
+  using Accept = std::function<void(const wire::Hello&, std::shared_ptr<Carrier>)>;
+
+  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Wire& wire(const std::string& from, const std::string& to) { return wires_[{from, to}]; }
+  std::deque<Circuit>& circuits() { return circuits_; }
+  Circuit* circuit_of(const std::string& migration);
+
+  void listen(const std::string& host, Process& agent, Accept accept);
+  Result<std::shared_ptr<Carrier>> dial(Process& agent, const std::string& host,
+                                        const wire::Hello& hello);
+
+  std::list<Tap*> taps;
+  size_t bulk_streams = 1;
+
+ private:
+  struct Listener {
+    Process* agent = nullptr;
+    Accept accept;
+  };
+
+  Scheduler& scheduler_;
+  std::map<std::pair<std::string, std::string>, Wire> wires_;
+  std::map<std::string, Listener> listeners_;
+  std::deque<Circuit> circuits_;
+};
+
+}  // namespace caravan::sim

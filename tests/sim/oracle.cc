@@ -1,0 +1,138 @@
+// The Oracle, as it watches guests and etcd.
+
+#include "sim/oracle.h"
+
+#include <algorithm>
+
+#include "sim/world.h"
+
+namespace caravan::sim {
+
+Oracle::Oracle(World& world) : world_(world) {
+  world.network.taps.push_back(this);
+  world.etcd.on_change = [this] { etcd_changed(); };
+}
+
+void Oracle::copy_launched(Copy& copy) {
+  Life& life = lives_.at(copy.name());
+  if (life.copies.empty()) life.begin(copy);
+  life.copies.push_back(&copy);
+  life.struck_on.erase(copy.machine().name());
+}
+
+// Without leave, losing the destination's copy is no excuse for anything.
+void Oracle::copy_killed(const Copy& copy) {
+  if (copy.is(Standing::kArriving) || copy.is(Standing::kGone)) return;
+  lives_.at(copy.name()).struck_on.insert(copy.machine().name());
+}
+
+void Oracle::copy_ran(Copy& copy, bool executed) {
+  Life& life = lives_.at(copy.name());
+  note_write_faults(life, copy);
+  if (copy.is(Standing::kCreating)) return;
+  if (!executed && !copy.may_execute()) {
+    if (life.last_compared.first == &copy && copy.is(Standing::kLent)) life.last_compared = {};
+    return;
+  }
+
+  for (const Copy* const other : life.copies) {
+    if (other == &copy || !other->may_execute()) continue;
+    world_.chronicle.violation("P3: {} may execute on both {} and {}", copy.name(),
+                               copy.machine().name(), other->machine().name());
+  }
+  const std::pair<const Copy*, Standing> now(&copy, copy.notes().standing);
+  if (std::exchange(life.last_compared, now) != now) check_takeover(life, copy);
+  life.steps = copy.control().cpu.steps;
+}
+
+void Oracle::note_write_faults(Life& life, const Copy& copy) {
+  for (const FaultLine* line : {&copy.control().workload_faults, &copy.control().client_faults}) {
+    if (line->access == Access::kRead) continue;
+    for (const PageNumber page : std::span(line->pages).first(line->count)) {
+      life.write_faults[raw(page)] = world_.scheduler.now();
+    }
+  }
+}
+
+void Oracle::check_takeover(Life& life, const Copy& copy) {
+  const std::string& host = copy.machine().name();
+  const bool resident = copy.is(Standing::kResident);
+  world_.chronicle.trace("{} runs on {}{} from step {}", copy.name(), host,
+                         resident ? "" : ", on loan,", copy.control().cpu.steps);
+  if (copy.control().cpu.steps < life.steps) world_.chronicle.reach("a guest was rolled back");
+  compare_memory(life, copy);
+  if (!resident) return;
+
+  check_owner(life);
+  for (uint32_t page = 0; page < copy.region().pages(); ++page) {
+    if (!copy.arena().absent(copy.frame(page))) continue;
+    world_.chronicle.violation("P3: {} lives on {} without its page {}", copy.name(), host, page);
+  }
+  if (life.move == nullptr) return;
+  if (const std::string change = life.move->find_change_of_structure(copy.machine());
+      !change.empty()) {
+    world_.chronicle.violation("P7: after {}, on {}, {}", life.move->id, host, change);
+  }
+}
+
+void Oracle::compare_memory(const Life& life, const Copy& copy) {
+  if (const std::string difference = life.find_difference(copy); !difference.empty()) {
+    world_.chronicle.violation("P1, P2 or P4: in {} on {}, {}", copy.name(), copy.machine().name(),
+                               difference);
+  }
+}
+
+void Oracle::check_owner(const Life& life) {
+  const Copy* const copy = life.copy_that_is(Standing::kResident);
+  if (copy == nullptr || !life.promised) return;
+  if (!life.record || life.record->host() != copy->machine().name() ||
+      life.record->epoch() != raw(copy->notes().epoch)) {
+    world_.chronicle.violation("P3: {} lives on {} in epoch {}, but etcd says: {}", copy->name(),
+                               copy->machine().name(), raw(copy->notes().epoch),
+                               life.record ? life.record->ShortDebugString() : "nothing");
+  }
+}
+
+void Oracle::etcd_changed() {
+  const std::vector<records::Vm> records = world_.etcd.truth().vms().value();
+  std::set<const Life*> moved;
+  for (auto& [name, life] : lives_) {
+    const auto found = std::ranges::find(records, name, &records::Vm::name);
+    if (found == records.end()) {
+      life.record.reset();
+    } else {
+      if (life.record && life.record->epoch() != found->epoch()) moved.insert(&life);
+      life.record = *found;
+    }
+  }
+  for (const auto& [name, life] : lives_) {
+    if (moved.contains(&life)) check_new_owner(life, moved);
+    check_owner(life);
+  }
+}
+
+void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& moved) {
+  Chronicle& chronicle = world_.chronicle;
+  const std::string& name = life.record->name();
+  const std::string& owner = life.record->host();
+  chronicle.trace("etcd gives {} to {}", name, owner);
+  Move* const move = life.move;
+  if (move != nullptr && move->reclaim_ordered && owner == move->source->name()) {
+    return chronicle.reach("an operator reclaimed a guest");
+  }
+  if (move == nullptr || owner != move->destination->name() || !move->leave_delivered) {
+    return chronicle.violation("P3: etcd gives {} to {} without the source's leave", name, owner);
+  }
+
+  move->committed = true;
+  if (move->ending) check_ending(*move);
+  if (!move->destination->agent().serving()) chronicle.reach("a dead destination's commit won");
+  for (const Move::Member& member : move->members) {
+    if (moved.contains(member.life) || !member.life->record) continue;
+    if (!move->options.commit_each()) {
+      chronicle.violation("P8: {} commits {} without {}", move->id, name, member.life->spec.name);
+    }
+  }
+}
+
+}  // namespace caravan::sim

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "sim/client.h"
+#include "sim/commands.h"
+#include "sim/ending.h"
+
+// The interleaving that a test is about must come to pass, or the test has shown nothing.
+#define AWAIT(condition) ASSERT_TRUE(world.await([&] { return condition; }, 2s)) << #condition
+
+namespace caravan::sim {
+
+// For scripted tests: two hosts, and guests that touch only what their clients ask for. A test
+// forces its interleaving by holding parcels on the wire and threads in their gaps. The oracle
+// watches as it does any seed, and has the last word.
+class Stage : public testing::Test, Tap {
+ protected:
+  using Options = api::MigrationOptions;
+  using Kind = wire::Message::KindCase;
+  using Filter = std::function<bool(const Crossing&)>;
+
+  static constexpr uint32_t kRoomy = 1000;
+  static constexpr Duration kPatience = 500ms;
+
+  Stage() { world.network.taps.push_back(this); }
+
+  void TearDown() override {
+    release();
+    if (!violation_expected) check_ending(world);
+  }
+
+  Names make_guests(uint32_t count, double private_fraction = 0) {
+    CHECK(create_template(source, image).ok());
+    const WorkloadSpec idle{.set = fmt::format("set{}", world.oracle.lives().size()),
+                            .private_fraction = private_fraction,
+                            .writes_per_s = 0,
+                            .reads_per_s = 0};
+    return create_set(source, image, idle, count).value();
+  }
+
+  // The bandwidth and the stall are low, so that a parcel is a few pages, and none are negligible.
+  void start(const Names& group, Mode mode, Machine* to = nullptr) {
+    Options options;
+    options.set_mode(mode);
+    options.set_bandwidth_bits_per_s(8'000'000);
+    options.set_max_stall_us(5'000);
+    sent_.clear();
+    move = migrate(source, to != nullptr ? *to : destination, group, options).value();
+  }
+
+  void release() {
+    held = nothing;
+    for (Machine& machine : world.machines) machine.holds_thread = [](auto, Gap) { return false; };
+  }
+
+  api::Migration::State finish() {
+    release();
+    CHECK(world.await([&] { return move->ending.has_value(); }, 1min, 1ms));
+    return move->ending->state();
+  }
+
+  static bool nothing(const Crossing&) { return false; }
+  static Filter every(Kind kind) {
+    return [=](const Crossing& crossing) { return crossing.message.kind_case() == kind; };
+  }
+  static bool bulk_frames(const Crossing& crossing) {
+    return crossing.lane == Lane::kBulk && crossing.message.has_frames();
+  }
+  // The image is the group's only template, so a page's share has its number.
+  static Filter share(uint32_t page) {
+    return [=](const Crossing& crossing) {
+      return std::ranges::count(crossing.message.frames().shares(), page) > 0;
+    };
+  }
+  static Filter private_page(uint32_t page) {
+    return [=](const Crossing& crossing) {
+      return std::ranges::any_of(crossing.message.frames().private_pages(), [&](const auto& list) {
+        return std::ranges::count(list.pages(), page) > 0;
+      });
+    };
+  }
+  // How many parcels of the move that match have been sent.
+  int count(const Filter& filter) const {
+    return static_cast<int>(std::ranges::count_if(sent_, [&](const Sent& parcel) {
+      return filter({move->id, parcel.forward, parcel.lane, parcel.message});
+    }));
+  }
+  int count(Kind kind) const { return count(every(kind)); }
+
+  // Stops the source's next copy of frames in a gap, and says so in `paused`.
+  void pause_copying(Gap where) {
+    source.holds_thread = [=, this](std::string_view thread, Gap gap) {
+      const bool here = thread == "bulk-out" && gap == where && count(Kind::kReady) > 0;
+      paused |= here;
+      return here;
+    };
+  }
+
+  Copy& copy(const std::string& vm, Machine& machine) {
+    return *machine.copies([&](const Copy& each) { return each.name() == vm; }).back();
+  }
+  FrameId frame(const std::string& vm, Machine& machine, uint32_t page) {
+    return copy(vm, machine).frame(page);
+  }
+  bool landed(const std::string& vm, uint32_t page) {
+    return !copy(vm, destination).arena().absent(frame(vm, destination, page));
+  }
+  bool write(const std::string& vm, uint32_t page) { return client(vm).write(page, kPatience); }
+  bool read(const std::string& vm, uint32_t page) { return client(vm).read(page, kPatience); }
+  // It starts at the guest's home, and is sent on from there.
+  Client client(const std::string& vm) {
+    Client client(world, vm);
+    client.connect([&](const Copy& copy) { return &copy.machine() == &source; });
+    return client;
+  }
+
+  bool violation_expected = false;
+  World world{1, {.on_violation = [this](const std::string& violation) {
+                EXPECT_TRUE(violation_expected) << violation;
+              }}};
+  Machine& source = world.add_machine(kRoomy);
+  Machine& destination = world.add_machine(kRoomy);
+  Image image{"base", 32, 7};
+  Move* move = nullptr;
+  Filter held = nothing;
+  bool paused = false;
+
+ private:
+  struct Sent {
+    bool forward;
+    Lane lane;
+    wire::Message message;
+  };
+
+  void sent(const Crossing& crossing) override {
+    sent_.push_back({crossing.forward, crossing.lane, crossing.message});
+  }
+  bool holds(const Crossing& crossing) override { return held(crossing); }
+
+  std::vector<Sent> sent_;
+};
+
+}  // namespace caravan::sim

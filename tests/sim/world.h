@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/chronicle.h"
+#include "sim/deadlines.h"
+#include "sim/etcd.h"
+#include "sim/machine.h"
+#include "sim/network.h"
+#include "sim/oracle.h"
+#include "sim/scheduler.h"
+
+namespace caravan::sim {
+
+// A cluster in one thread, watched by the oracle. All that happens in it follows from the seed.
+// journal/simulation.md has the design.
+struct World {
+  World(uint64_t seed, Chronicle::Options options);
+
+  // Returns once its agent serves.
+  Machine& add_machine(uint32_t capacity, double clock_rate = 1);
+  // Lets time pass until `done`, which is asked every `interval`. False if `limit` passed first.
+  bool await(absl::FunctionRef<bool()> done, Duration limit, Duration interval = 100us);
+  // As a fault, which the oracle will take as an excuse for losing this copy.
+  void kill(Copy& copy);
+
+  Scheduler scheduler;
+  Dice& dice = scheduler.dice();
+  Chronicle chronicle;
+  Network network{scheduler};
+  Etcd etcd{scheduler, chronicle};
+  std::deque<Machine> machines;
+  Oracle oracle{*this};
+  Deadlines deadlines{*this};
+};
+
+}  // namespace caravan::sim

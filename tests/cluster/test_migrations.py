@@ -16,6 +16,7 @@ from harness import (
     Writers,
     apply_herd,
     frames_of,
+    snapshot,
     wait_until,
 )
 
@@ -133,6 +134,20 @@ def test_only_an_admitted_drain_cordons_and_a_cordon_keeps_vms_out(cluster, herd
     cluster.cli(*DRAIN)
     assert (a.show()["state"], b.show()["state"]) == ("cordoned", "ready")
     assert cluster.cli(*DRAIN)["vms"] == []
+
+
+@pytest.mark.sanitize
+def test_groups_that_share_frames_cross_in_both_directions_at_once(cluster, mode):
+    cluster.add_hosts("a", "b", "c")
+    names = apply_herd(cluster, count=9, writes_per_s=0)
+    contents = snapshot(cluster, names).contents
+    cluster.cli("migrate", *names[:3], "--to", "b")
+    moves = {"a": names[:3], "b": names[3:6], "c": names[6:]}
+    flags = ("--bandwidth", "50mbit", *mode)
+    ids = [cluster.begin("migrate", *group, "--to", host, *flags) for host, group in moves.items()]
+    assert [cluster.outcome(id)["state"] for id in ids] == ["committed"] * 3
+    assert snapshot(cluster, names).contents == contents
+    cluster.assert_no_leaks()
 
 
 def test_a_drain_to_a_dead_host_is_refused(cluster, herd):

@@ -3,7 +3,17 @@
 import os
 
 import pytest
-from harness import PAGE, REFUSED, SCENARIOS, GuestClient, apply_herd, frames_of, page_map, snapshot
+from harness import (
+    PAGE,
+    REFUSED,
+    SCENARIOS,
+    GuestClient,
+    apply_herd,
+    frames_of,
+    page_map,
+    snapshot,
+    wait_until,
+)
 
 TEMPLATE_PAGES = 1024
 
@@ -86,6 +96,16 @@ def test_a_live_clone_shares_everything_until_either_writes(cluster, mode):
     parent("SET", 0, "parent")
     assert child("GETRANGE", 0, 0, 5) == b"common"
     assert len(frames_of(cluster, ["web-0", "fork"])) == TEMPLATE_PAGES + 1
+
+
+def test_writing_an_absent_shared_frame_leaves_it_intact_for_the_others(cluster, herd):
+    writer, reader = (GuestClient(cluster.vms()[name]["address"]) for name in herd[:2])
+    originals = [reader("GET", page) for page in range(16)]
+    cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "2mbit")
+    wait_until(lambda: writer("PING") and len(writer.trail) == 2, "the handover")
+    for page, original in reversed(list(enumerate(originals))):
+        writer("SETRANGE", page, 0, "mine")
+        assert (writer("GET", page), reader("GET", page)) == (b"mine" + original[4:], original)
 
 
 def test_stayers_and_residents_are_left_alone(cluster, mode):

@@ -92,3 +92,10 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `Greeting.ACallerThatTricklesIsCutOff`.
 - **Cause:** The time limit applied to each read.
 - **Fix:** The whole greeting has one deadline.
+
+## Admission saw no growth in guests that had just been resumed
+
+- **Symptom:** a drain begun right after `vm resume` gave a growth of 0 for guests that had split 5 MiB.
+- **Found by** `test_a_group_that_outgrows_the_destination_never_passes_its_cap`, in three runs of four.
+- **Cause:** the offer used the rate as of the host's last tick, up to 100 ms earlier.
+- **Fix:** the source samples each guest as it makes the offer.

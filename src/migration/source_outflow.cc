@@ -26,7 +26,10 @@ void Source::send_offer() {
   phase_ = Phase::kOffering;
   wire::Offer& offer = *send().mutable_offer();
   sender_.describe(offer);
-  for (const auto& vm : group_) offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());
+  for (const auto& vm : group_) {
+    vm->sample(now());  // It may have begun to run since the host last looked.
+    offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());
+  }
   offer.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
   offer.set_max_stall_us(max_stall_ / 1us);
   offer.set_audit_seed(audit_seed_);

@@ -37,3 +37,9 @@ def herd(cluster):
 def mode(request):
     """Runs the test once for each mode, as flags for `drain`, `migrate` or `bench`."""
     return MODES[request.param]
+
+
+@pytest.fixture(params=[*MODES, "each"])
+def way(request):
+    """Like `mode`, with `--commit each` too: for tests in which no drain stops partway."""
+    return MODES.get(request.param, ("--commit", "each"))

@@ -26,19 +26,19 @@ def assert_cap_held(host):
     assert host.store_bytes() <= shown["memory_cap_bytes"]
 
 
-def test_admission_is_exact_to_the_frame(cluster, mode):
+def test_admission_is_exact_to_the_frame(cluster, way):
     cluster.add_hosts("a", "b")
     names = apply_herd(cluster, writes_per_s=0)
     footprint = len(frames_of(cluster, names)) * PAGE
     short, exact = cluster.add_host("short", footprint - PAGE), cluster.add_host("exact", footprint)
 
-    status = cluster.cli("drain", "a", "--to", "short", *mode, expect=REFUSED)
+    status = cluster.cli("drain", "a", "--to", "short", *way, expect=REFUSED)
     assert status["state"] == "refused"
     assert str(footprint) in status["reason"] and str(footprint - PAGE) in status["reason"]
     assert status["wire_bytes"] < PAGE
     assert (short.show()["frames_peak"], short.store_bytes()) == (0, 0)
 
-    cluster.cli("drain", "a", "--to", "exact", *mode)
+    cluster.cli("drain", "a", "--to", "exact", *way)
     exact.wait_for_frames(footprint // PAGE)
     assert_cap_held(exact)
 
@@ -139,14 +139,14 @@ def test_a_guest_on_a_full_host_waits_visibly_until_there_is_room(cluster):
     assert_cap_held(a)
 
 
-def test_a_source_with_no_free_frame_is_drained(make_cluster, mode):
+def test_a_source_with_no_free_frame_is_drained(make_cluster, way):
     full, roomy = make_cluster(), make_cluster()
     a = fill_host_until_a_guest_waits(full)
     fill_host_until_a_guest_waits(roomy)
     roomy.cli("template", "delete", "ballast", "--host", "a")
     full.add_host("b")
 
-    full.cli("drain", "a", "--to", "b", *mode)
+    full.cli("drain", "a", "--to", "b", *way)
     for cluster in (full, roomy):
         cluster.wait_for_steps(1000)
     snapshot(full, ["hungry"]).assert_equals(snapshot(roomy, ["hungry"]))
@@ -168,21 +168,21 @@ def test_what_does_not_fit_a_host_is_not_made(cluster):
     cluster.assert_no_leaks()
 
 
-def test_a_shared_frame_is_one_real_frame_and_goes_back_to_the_system(cluster, mode):
+def test_a_shared_frame_is_one_real_frame_and_goes_back_to_the_system(cluster, way):
     a, b = cluster.add_hosts("a", "b")
     frames = len(frames_of(cluster, apply_herd(cluster, writes_per_s=0)))
     assert a.store_bytes() == a.show()["frames_used"] * PAGE
-    cluster.cli("drain", "a", "--to", "b", *mode)
+    cluster.cli("drain", "a", "--to", "b", *way)
     wait_until(lambda: a.store_bytes() == 4 * MIB, "the source to keep only its template")
     wait_until(lambda: b.store_bytes() == frames * PAGE, "the destination to hold the footprint")
     cluster.assert_no_leaks()
 
 
-def test_a_group_of_a_thousand_commits_as_one(cluster, mode):
+def test_a_group_of_a_thousand_commits(cluster, way):
     cluster.add_hosts("a", "b")
     tiny = {"size": "256KiB", "private_fraction": 0.1, "writes_per_s": 1, "reads_per_s": 0}
     names = apply_herd(cluster, count=1000, **tiny)
-    status = cluster.cli("drain", "a", "--to", "b", *mode)
+    status = cluster.cli("drain", "a", "--to", "b", *way)
     assert (len(status["vms"]), status["pages_verified"]) == (1000, 1000 * 64)
     assert cluster.placement() == {("b", "running")} and list(cluster.vms()) == names
     cluster.assert_no_leaks()

@@ -57,11 +57,11 @@ def test_a_paused_guest_answers_when_it_runs_again(cluster, herd):
 
 
 @pytest.mark.sanitize
-def test_writes_before_and_during_a_drain_are_all_there_after(cluster, mode):
+def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
     cluster.add_hosts("a", "b")
     names = cluster.apply(SCENARIOS / "lumenfield.toml", "--scale", "1/1024")
     with Writers(cluster, names[::8]) as writers:
-        cluster.cli("drain", "a", "--to", "b", "--bandwidth", "500mbit", *mode)
+        cluster.cli("drain", "a", "--to", "b", "--bandwidth", "500mbit", *way)
         writers.wait_for_answers()
 
     vms = cluster.vms()
@@ -73,10 +73,10 @@ def test_writes_before_and_during_a_drain_are_all_there_after(cluster, mode):
     cluster.assert_no_leaks()
 
 
-def test_redis_cli_follows_a_guest_through_a_drain(cluster, herd, mode):
+def test_redis_cli_follows_a_guest_through_a_drain(cluster, herd, way):
     address = cluster.vms()["web-0"]["address"]
     redis_cli(address, "-c", "SET", 0, "before")
-    id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", "50mbit", *mode)
+    id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", "50mbit", *way)
     written = b""
     while not written or cluster.migration(id)["state"] not in ("committed", "aborted"):
         redis_cli(address, "-c", "SETRANGE", 1, len(written), "x")

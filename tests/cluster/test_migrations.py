@@ -33,7 +33,7 @@ def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
     assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
-    assert status["mode"] == mode[1] or mode[1] == "auto"
+    assert status["mode"] in (mode or ("precopy", "postcopy", "relay"))
     assert (status["vms"], status["committed_vms"], status["reason"]) == (herd, herd, "")
     assert status["seconds"] > 0 and 0 < status["stall_ms"]["median"] <= status["stall_ms"]["max"]
     for counter in (
@@ -137,13 +137,13 @@ def test_only_an_admitted_drain_cordons_and_a_cordon_keeps_vms_out(cluster, herd
 
 
 @pytest.mark.sanitize
-def test_groups_that_share_frames_cross_in_both_directions_at_once(cluster, mode):
+def test_groups_that_share_frames_cross_in_both_directions_at_once(cluster, way):
     cluster.add_hosts("a", "b", "c")
     names = apply_herd(cluster, count=9, writes_per_s=0)
     contents = snapshot(cluster, names).contents
     cluster.cli("migrate", *names[:3], "--to", "b")
     moves = {"a": names[:3], "b": names[3:6], "c": names[6:]}
-    flags = ("--bandwidth", "50mbit", *mode)
+    flags = ("--bandwidth", "50mbit", *way)
     ids = [cluster.begin("migrate", *group, "--to", host, *flags) for host, group in moves.items()]
     assert [cluster.outcome(id)["state"] for id in ids] == ["committed"] * 3
     assert snapshot(cluster, names).contents == contents
@@ -158,10 +158,10 @@ def test_a_drain_to_a_dead_host_is_refused(cluster, herd):
     assert cluster.placement() == {("a", "running")}
 
 
-def test_paused_and_running_guests_keep_their_states(cluster, herd, mode):
+def test_paused_and_running_guests_keep_their_states(cluster, herd, way):
     cluster.cli("vm", "pause", *herd[:3])
     before = cluster.vms()
-    cluster.cli(*DRAIN, *mode)
+    cluster.cli(*DRAIN, *way)
     for name, vm in cluster.vms().items():
         assert (vm["host"], vm["state"]) == ("b", before[name]["state"])
         assert name not in herd[:3] or vm["steps"] == before[name]["steps"]

@@ -48,10 +48,10 @@ def assert_as_expected(result, scenario):
 
 
 @pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
-def test_each_scenario_ends_as_it_expects(scenario, mode):
+def test_each_scenario_ends_as_it_expects(scenario, way):
     # Any smaller, and that group has outgrown the destination before the drain begins.
     scale = "1/64" if scenario.stem == "outgrowing" else "1/256"
-    assert_as_expected(Cli()("bench", scenario, "--scale", scale, *mode), scenario)
+    assert_as_expected(Cli()("bench", scenario, "--scale", scale, *way), scenario)
 
 
 def test_an_ordinary_users_bench_is_paced_in_process_with_a_fresh_seed(ordinary):

@@ -19,7 +19,7 @@ TEMPLATE_PAGES = 1024
 
 
 @pytest.mark.sanitize
-def test_a_template_that_the_destination_holds_is_linked(cluster, mode):
+def test_a_template_that_the_destination_holds_is_linked(cluster, way):
     _, b = cluster.add_hosts("a", "b")
     for host in "ab":
         cluster.cli("template", "create", "web", "--host", host, "--size", "4MiB")
@@ -29,7 +29,7 @@ def test_a_template_that_the_destination_holds_is_linked(cluster, mode):
     before = snapshot(cluster, ["mover"])
     private = cluster.hosts["a"].show()["frames_used"] - TEMPLATE_PAGES
 
-    status = cluster.cli("migrate", "mover", "--to", "b", *mode)
+    status = cluster.cli("migrate", "mover", "--to", "b", *way)
     assert (status["footprint_bytes"], status["shared_frames_sent"]) == (private * PAGE, 0)
     assert status["wire_bytes"] < 1.05 * private * PAGE
     assert len(frames_of(cluster, ["mover"]) - frames_of(cluster, ["resident"])) == private
@@ -84,13 +84,13 @@ def test_equal_bytes_stay_in_separate_frames(cluster, tmp_path, mode):
     b.wait_for_frames(128)
 
 
-def test_a_live_clone_shares_everything_until_either_writes(cluster, mode):
+def test_a_live_clone_shares_everything_until_either_writes(cluster, way):
     cluster.add_hosts("a", "b")
     apply_herd(cluster, count=1, writes_per_s=0)
     parent = GuestClient(cluster.vms()["web-0"]["address"])
     parent("SET", 0, "common")
     child = GuestClient(cluster.cli("vm", "clone", "web-0", "fork", "--writes-per-s", 0)["address"])
-    cluster.cli("drain", "a", "--to", "b", *mode)
+    cluster.cli("drain", "a", "--to", "b", *way)
     assert page_map(cluster, "web-0") == page_map(cluster, "fork")
 
     parent("SET", 0, "parent")
@@ -108,19 +108,19 @@ def test_writing_an_absent_shared_frame_leaves_it_intact_for_the_others(cluster,
         assert (writer("GET", page), reader("GET", page)) == (b"mine" + original[4:], original)
 
 
-def test_stayers_and_residents_are_left_alone(cluster, mode):
+def test_stayers_and_residents_are_left_alone(cluster, way):
     a, _ = cluster.add_hosts("a", "b")
     names = cluster.apply(SCENARIOS / "lineage.toml", "--scale", "1/1024", "--paused")
     stayers = ["pinned-0", "pinned-1"]
     residents = [name for name in names if name.startswith("resident")]
     movers = sorted(set(names) - {*stayers, *residents})
     before = [snapshot(cluster, group) for group in (stayers, residents, movers)]
-    pids = {name: cluster.vms()[name]["pid"] for name in (*stayers, residents[0])}
+    pids = {name: vm["pid"] for name, vm in cluster.vms().items() if name not in movers}
 
-    status = cluster.cli("drain", "a", "--to", "b", "--except", ",".join(stayers), *mode)
+    status = cluster.cli("drain", "a", "--to", "b", "--except", ",".join(stayers), *way)
     assert sorted(status["vms"]) == movers
     assert {name for name, vm in cluster.vms().items() if vm["host"] == "a"} == set(stayers)
-    assert {name: cluster.vms()[name]["pid"] for name in pids} == pids
+    assert {name: vm["pid"] for name, vm in cluster.vms().items() if name in pids} == pids
     for group, expected in zip((stayers, residents, movers), before):
         snapshot(cluster, group).assert_equals(expected)
     for template in ("web", "db"):

@@ -5,19 +5,19 @@ from harness import PAGE, Twins, family, frames_of, snapshot
 
 
 @pytest.mark.sanitize
-def test_after_a_drain(make_cluster, tmp_path, mode):
+def test_after_a_drain(make_cluster, tmp_path, way):
     twins = Twins(make_cluster, family(tmp_path))
-    status = twins.cluster.cli("drain", "a", "--to", "b", "--bandwidth", "200mbit", *mode)
+    status = twins.cluster.cli("drain", "a", "--to", "b", "--bandwidth", "200mbit", *way)
     assert status["shared_frames_resent"] == 0
     assert twins.cluster.placement() == {("b", "running")}
     twins.assert_alike()
 
 
-def test_after_moving_from_a_to_b_to_c_to_a(make_cluster, tmp_path, mode):
+def test_after_moving_from_a_to_b_to_c_to_a(make_cluster, tmp_path, way):
     twins = Twins(make_cluster, family(tmp_path), "--seed", 7)
     twins.cluster.add_host("c")
     for host in "bca":
-        twins.cluster.cli("migrate", *twins.names, "--to", host, "--bandwidth", "300mbit", *mode)
+        twins.cluster.cli("migrate", *twins.names, "--to", host, "--bandwidth", "300mbit", *way)
         assert twins.cluster.placement() == {(host, "running")}
     twins.assert_alike()
 
@@ -53,14 +53,14 @@ def test_twins_differ_with_the_seed_and_with_their_steps(make_cluster, tmp_path)
     assert usual != ending(1, 1100)
 
 
-def test_paused_guests_arrive_paused_with_the_same_frames(cluster, tmp_path, mode):
+def test_paused_guests_arrive_paused_with_the_same_frames(cluster, tmp_path, way):
     _, b = cluster.add_hosts("a", "b")
     names = cluster.apply(family(tmp_path), "--paused")
     before = snapshot(cluster, names)
     frames = len(frames_of(cluster, names))
     pages = sum(vm["pages"] for vm in cluster.vms().values())
 
-    status = cluster.cli("drain", "a", "--to", "b", *mode)
+    status = cluster.cli("drain", "a", "--to", "b", *way)
     assert status["footprint_bytes"] == frames * PAGE
     assert status["unshared_bytes"] == pages * PAGE
     assert status["pages_verified"] == pages

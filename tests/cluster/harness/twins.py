@@ -41,9 +41,14 @@ class Twins:
         for cluster in (self._stayed, self.cluster):
             self.names = cluster.apply(scenario, *flags)
 
-    def assert_alike(self):
+    def assert_alike(self, across_drains=False):
+        """Of guests that moved in separate drains only the templates are still shared."""
         for cluster in (self._stayed, self.cluster):
             cluster.wait_for_steps(STEPS)
         assert {vm["steps"] for vm in self.cluster.vms().values()} == {STEPS}
-        snapshot(self.cluster, self.names).assert_equals(snapshot(self._stayed, self.names))
+        moved, stayed = (snapshot(each, self.names) for each in (self.cluster, self._stayed))
+        if across_drains:
+            assert moved.contents == stayed.contents
+        else:
+            moved.assert_equals(stayed)
         self.cluster.assert_no_leaks()

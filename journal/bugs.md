@@ -99,3 +99,10 @@ Each one that a test or a check found in code that had landed.
 - **Found by** `test_a_group_that_outgrows_the_destination_never_passes_its_cap`, in three runs of four.
 - **Cause:** the offer used the rate as of the host's last tick, up to 100 ms earlier.
 - **Fix:** the source samples each guest as it makes the offer.
+
+## A restarted agent forgot which VMs had moved under `--commit each`
+
+- **Symptom:** the drain ended `aborted` with no `committed_vms`, though some VMs had moved.
+- **Found by** `test_commit_each.py`, which kills the source's agent partway.
+- **Cause:** the list lived only in the agent, whose successor closed the record as it was opened.
+- **Fix:** recovery settles each of the migration's rounds in etcd, and rebuilds the list from them.

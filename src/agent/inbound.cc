@@ -22,7 +22,7 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
 void Inbound::recover(Group adopted) {
   driver_
       .insist([&]() -> Status {
-        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
+        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
         record_ = entry.record;
         return ok();
       })

@@ -32,7 +32,7 @@ Status Migrations::recover() {
   for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
   std::vector<MigrationEntry> unsettled;
   for (const std::string& id : ids) {
-    ASSIGN_OR_RETURN(unsettled.emplace_back(), host_.registry.migration(id));
+    ASSIGN_OR_RETURN(unsettled.emplace_back(), host_.registry.settle_rounds(host_.self, id));
   }
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host_.registry.vms_on(host_.name()));
 

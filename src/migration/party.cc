@@ -57,7 +57,7 @@ wire::Pulse& Party::send_pulse() {
 
 void Party::begin_round(const std::string& migration, uint32_t number,
                         std::vector<GuestIndex> guests) {
-  round_ = {number == 0 ? migration : fmt::format("{}.{}", migration, number)};
+  round_ = {round_id(migration, number)};
   round_guests_ = std::move(guests);
   for (const GuestIndex guest : round_guests_) round_.vms.push_back(group_[guest]->name());
 }

@@ -150,6 +150,21 @@ Result<MigrationEntry> Registry::migration(const std::string& id) {
   return migration_in(snapshot, id);
 }
 
+Result<MigrationEntry> Registry::settle_rounds(const Incarnation& self, const std::string& id) {
+  ASSIGN_OR_RETURN(MigrationEntry entry, migration(id));
+  for (uint32_t number = 1; entry.open; ++number) {
+    Result<MigrationEntry> round = migration(round_id(id, number));
+    if (absl::IsNotFound(round.status())) break;
+    RETURN_IF_ERROR(round.status());
+    if (!round->outcome) {
+      ASSIGN_OR_RETURN(round->outcome, decide(self, round_id(id, number), Outcome::kAbort));
+    }
+    if (round->outcome != Outcome::kCommit) break;
+    entry.record.mutable_status()->mutable_committed_vms()->MergeFrom(round->record.status().vms());
+  }
+  return entry;
+}
+
 Result<std::vector<MigrationEntry>> Registry::migrations() {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::migrations())}));
   return migrations_in(snapshot);

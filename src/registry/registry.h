@@ -104,6 +104,9 @@ class Registry {
   // such as a refusal, is recorded too.
   Status close_migration(const api::Migration& status, bool overwrite);
   Result<MigrationEntry> migration(const std::string& id);
+  // The same, for an agent that has restarted and forgotten the migration's rounds. It aborts one
+  // that is undecided, and adds the VMs of those that committed to the status.
+  Result<MigrationEntry> settle_rounds(const Incarnation& self, const std::string& id);
   Result<std::vector<MigrationEntry>> migrations();
   // The open migrations that have `host` at either end.
   Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);

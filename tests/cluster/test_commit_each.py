@@ -44,6 +44,7 @@ def test_a_host_that_dies_takes_only_its_own_vms(cluster, herd, victim):
     cluster.outcome(id)
     cluster.hosts[victim].start()
     assert_stopped_partway(cluster, id, {"a": "running", "b": "running", victim: "lost"})
+    assert [status["id"] for status in cluster.cli("migration", "list")] == [id]
     cluster.assert_no_leaks()
 
 

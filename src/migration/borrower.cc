@@ -15,7 +15,7 @@ constexpr Duration kReadersInterval = 100ms;
 
 void Borrower::assume_rate(double pages_per_s) {
   if (credit_pages_ > 0) return;
-  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(round_trip_ + max_stall_ / 3));
+  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(tolerable_delay()));
 }
 
 void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
@@ -145,7 +145,7 @@ void Borrower::adapt(Duration latency) {
   const Instant now = host_.environment().now();
   if (now - adapted_at_ < latency + 1ms) return;
   adapted_at_ = now;
-  if (latency > round_trip_ + max_stall_ / 3) {
+  if (latency > tolerable_delay()) {
     credit_pages_ = std::max(kLeastCredit, credit_pages_ * 0.9);
   } else if (slowed_ > 0) {
     credit_pages_ *= 1.05;
@@ -161,7 +161,7 @@ void Borrower::share_credit() {
     left -= static_cast<double>(control.pages_dirtied - guests_[guest].dirtied_at_acknowledgement);
     if (control.pages_dirtied >= control.dirty_limit) ++slowed_;
   }
-  const double fair = credit_pages_ / static_cast<double>(2 * lent_.size());
+  const double fair = credit_pages_ / static_cast<double>(lent_.size());
   const auto allowed = static_cast<uint64_t>(
       std::clamp<double>(std::max(left / 2, fair), 1, checkpoint_pages_ - kOvershootPages));
   for (const GuestIndex guest : lent_) {

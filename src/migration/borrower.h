@@ -66,6 +66,8 @@ class Borrower {
 
   bool needs_checkpoint(GuestIndex guest) const;
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
+  // A lost packet costs all that is behind it a second round trip, and that is not congestion.
+  Duration tolerable_delay() const { return round_trip_ * 5 / 2 + max_stall_ / 4; }
   void adapt(Duration latency);
   void share_credit();
 

@@ -14,15 +14,16 @@ using Options = api::MigrationOptions;
 
 // What pre-copy lets guests use up after each setback. Past the last, it gives up on converging.
 constexpr std::array kRations = {0.5, 0.1};
-// Resending less than this is not worth avoiding.
-constexpr double kTolerableWaste = 0.02;
+// Resending less than this is not worth a loan, or within one wave, not worth faults.
+constexpr double kWasteForLoan = 0.02;
+constexpr double kWasteForFaults = 0.008;
 // What lent guests may write in all. The rest of the way back keeps its queue short.
-// A load near that is reached only at the end if every guest fits, and otherwise lasts.
-constexpr double kPeakLoad = 0.85;
-constexpr double kLastingLoad = 0.6;
+constexpr double kLendableLoad = 0.88;
 
+// If not every guest can be lent, one may take this many times its fair part of the way back.
+constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
-constexpr double kCrawlShare = 0.02;
+constexpr double kCrawlShare = 0.035;
 
 }  // namespace
 
@@ -57,7 +58,7 @@ void Planner::choose_mode() {
   if (!conditions_.can_lend) mode_ = Options::PRECOPY;
   if (!automatic_ || !conditions_.can_lend || mode_ == Options::RELAY) return;
   const double writes = rate_of(waiting_, &Guest::writes) + rate_of(wave_, &Guest::writes);
-  if (writes > kTolerableWaste * conditions_.link_pages_per_s) {
+  if (writes > kWasteForLoan * conditions_.link_pages_per_s) {
     mode_ = Options::RELAY;
     waiting_.insert(waiting_.end(), wave_.begin(), wave_.end());
     wave_.clear();
@@ -89,13 +90,15 @@ Planner::Guests Planner::lendable() const {
   Guests lightest = waiting_;
   const auto writes = [&](GuestIndex guest) { return guests_[guest].writes.per_second(); };
   std::ranges::stable_sort(lightest, {}, writes);
-  const double lent = rate_of(gone_, &Guest::writes);
-  if (lent + rate_of(waiting_, &Guest::writes) <= kPeakLoad * conditions_.link_pages_per_s)
-    return lightest;
-  double room = kLastingLoad * conditions_.link_pages_per_s - lent;
-  const auto too_many =
-      std::ranges::find_if(lightest, [&](GuestIndex guest) { return (room -= writes(guest)) < 0; });
-  lightest.erase(too_many, lightest.end());
+  double room = kLendableLoad * conditions_.link_pages_per_s - conditions_.checkpoint_pages_per_s;
+  if (rate_of(waiting_, &Guest::writes) <= room) return lightest;
+
+  const double fair_per_page =
+      conditions_.link_pages_per_s / static_cast<double>(sender_.footprint());
+  std::erase_if(lightest, [&](GuestIndex guest) {
+    const double fair = fair_per_page * sender_.backlog(guest).size();
+    return writes(guest) > kMostAppetite * fair || (room -= writes(guest)) < 0;
+  });
   return lightest;
 }
 
@@ -120,9 +123,13 @@ std::vector<GuestIndex> Planner::take_due() {
        ready_.pop_front()) {
     ahead += sender_.backlog(ready_.front()).size();
     due.push_back(ready_.front());
-    gone_.push_back(ready_.front());
   }
   return due;
+}
+
+void Planner::handed_over(GuestIndex guest) {
+  urgent_.push_back(guest);
+  sender_.seek(guest, PageNumber{0});
 }
 
 bool Planner::wave_is_ready() const {
@@ -134,7 +141,7 @@ bool Planner::wave_is_ready() const {
   if (mode_ == Options::PRECOPY) return convergence_.setbacks() > kRations.size();
 
   const bool wasteful =
-      rate_of(wave_, &Guest::resends) > kTolerableWaste * conditions_.link_pages_per_s;
+      rate_of(wave_, &Guest::resends) > kWasteForFaults * conditions_.link_pages_per_s;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(sender_.footprint())) return true;
   return convergence_.setbacks() > 0 || copying_is_futile();
 }

@@ -19,6 +19,7 @@ using Mode = api::MigrationOptions::Mode;
 // What the source has measured.
 struct Conditions {
   double link_pages_per_s = 1;
+  double checkpoint_pages_per_s = 0;
   bool can_lend = false;
   bool loan_strained = false;  // Lent guests keep being slowed: the way back is full.
 };
@@ -49,7 +50,7 @@ class Planner {
   // The guests to hand over now. Each is named once.
   std::vector<GuestIndex> take_due();
   // A guest that was named has stopped, and its backlog is final.
-  void handed_over(GuestIndex guest) { urgent_.push_back(guest); }
+  void handed_over(GuestIndex guest);
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
   std::optional<double> ration() const;
 
@@ -91,12 +92,10 @@ class Planner {
   std::optional<Instant> watching_since_;
   Duration watched_{};
 
-  // A guest passes through these in turn. It stays in `gone_`, and in `urgent_` only for as long as
-  // it has a backlog.
+  // A guest passes through these in turn. It is urgent while it is lent and has a backlog.
   Guests waiting_;
   Guests wave_;
   std::deque<GuestIndex> ready_;
-  Guests gone_;
   Guests urgent_;
 
   Convergence convergence_;

@@ -83,8 +83,10 @@ void Source::harvest() {
     if (guests_[guest].stage == Stage::kHome)
       throttle_.charge(guest, sender_.harvest(guest, stale));
   }
+  return_rate_.sample(bytes_received_, now());
   dirty_rate_.sample(sender_.counts().pages_dirtied, now());
-  planner_.update({link_pages_per_s(), lender_.checkpoint_pages() > 0, strain_.per_second() > 500},
+  planner_.update({link_pages_per_s(), return_rate_.per_second() / kPageBytes,
+                   lender_.checkpoint_pages() > 0, strain_.per_second() > 500},
                   now());
   if (phase_ == Phase::kProbing) return;
   throttle_.apply(planner_.ration(), now());

@@ -44,7 +44,7 @@ Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
       return error(Code::kResourceExhausted, "{} has {} migrations to this host, which is the most",
                    hello.source(), kMostPerSource);
     }
-    known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s());
+    known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
     migrations_.receive(hello, link);
   }
   return link;

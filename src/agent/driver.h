@@ -30,6 +30,11 @@ class Driver {
   // lock whenever it may need something else. When this returns, no thread is left in the party.
   void run_to_end(const std::function<void()>& attend);
 
+  // With the lock.
+  std::optional<Carrier::Traffic> traffic() const {
+    return link_ ? link_->traffic() : std::nullopt;
+  }
+
   // Calls `attempt` until etcd gives an answer of any kind.
   Status insist(const std::function<Status()>& attempt) const;
 

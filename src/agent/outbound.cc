@@ -66,6 +66,7 @@ Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination)
   wire::Hello hello;
   hello.set_migration(id_);
   hello.set_source(host_.name());
+  hello.set_compress(!options_.no_compression());
   hello.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
   auto link = host_.platform.dial({name, address}, hello, bulk_streams_for(record_));
   if (link.ok()) return link;
@@ -147,6 +148,10 @@ void Outbound::publish() {
   published_at_ = host_.lock.now();
   const bool news = state != status_.state();
   status_ = source_->status();
+  if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
+    status_.set_wire_bytes(traffic->sent);
+    status_.set_reverse_wire_bytes(traffic->received);
+  }
   if (news)
     spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(state), status_.reason());
   changed_.notify_all();

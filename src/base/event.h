@@ -26,6 +26,11 @@ class Event {
     changed_.notify_all();
   }
 
+  bool closed() {
+    const std::lock_guard lock(mutex_);
+    return closed_;
+  }
+
   // Returns false once it is closed.
   bool wait(Duration timeout) {
     std::unique_lock lock(mutex_);

@@ -1,1 +1,1 @@
-caravan_library(link USES caravan::transfer caravan::security OpenSSL::SSL)
+caravan_library(link USES caravan::transfer caravan::security OpenSSL::SSL PkgConfig::zstd)

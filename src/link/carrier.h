@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/status.h"
 #include "transfer/parcel.h"
@@ -22,6 +23,12 @@ class Carrier {
   virtual void start(Ports ports) = 0;
   // There may be something new to produce.
   virtual void wake(Lane lane) = 0;
+  // How many bytes have really crossed, each way, if that is not just the sum of the parcels.
+  struct Traffic {
+    uint64_t sent;
+    uint64_t received;
+  };
+  virtual std::optional<Traffic> traffic() const { return std::nullopt; }
   // Once this returns, the ports are not called again.
   virtual void close() = 0;
 };

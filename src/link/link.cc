@@ -1,12 +1,12 @@
 #include "link/link.h"
 
-#include <linux/tcp.h>
-#include <netinet/in.h>
 #include <poll.h>
 
 #include <algorithm>
 
 #include "base/socket.h"
+#include "link/outflow.h"
+#include "link/path.h"
 #include "link/queue_keeper.h"
 
 namespace caravan {
@@ -15,12 +15,9 @@ namespace {
 // An idle stream carries an empty parcel this often, so that silence means something.
 constexpr Duration kKeepAliveInterval = 500ms;
 
-void tune(const Stream& stream, Lane lane) {
-  choose_congestion_control(stream.fd());
-  if (lane == Lane::kControl) return;
-  const int unsent_bytes = 512 << 10;
-  ::setsockopt(stream.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
-}
+// Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
+constexpr Duration kLinger = 1500us;
+constexpr size_t kWorthSendingAtOnce = 128 << 10;
 
 }  // namespace
 
@@ -30,7 +27,7 @@ Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction,
       pumps_, [&](const Pump& pump) { return pump.lane == lane && pump.direction == direction; });
   if (closed_) return error(Code::kAborted, "the migration is over");
   if (rank >= most) return protocol_error("a stream too many");
-  if (direction == Direction::kSend) tune(*stream, lane);
+  if (lane == Lane::kBulk && direction == Direction::kSend) ++bulk_senders_;
   Pump& pump = pumps_.emplace_back(Pump{std::move(stream), lane, direction, rank});
   if (started_) run(pump);
   return ok();
@@ -65,40 +62,62 @@ void Link::close() {
   pumps_.clear();
 }
 
-Status Link::receive(const Pump& pump) const {
-  QueueKeeper keeper(pump.stream->fd());
+Status Link::receive(const Pump& pump) {
+  Stream& stream = *pump.stream;
+  std::optional<QueueKeeper> keeper;
+  if (pump.lane == Lane::kBulk) keeper.emplace(stream.fd());
   Parcel parcel;
   while (true) {
-    RETURN_IF_ERROR(pump.stream->read(parcel.message, &parcel.payload));
-    if (pump.lane == Lane::kBulk)
-      keeper.received(parcel.payload.size(), sending_bytes_per_s_, Clock::now());
+    const uint64_t before = stream.bytes_read();
+    RETURN_IF_ERROR(stream.read(parcel.message, &parcel.payload));
+    bytes_received_ += stream.bytes_read() - before;
+    if (keeper) keeper->received(stream.bytes_read() - before, sending_bytes_per_s_, Clock::now());
     if (parcel.message.kind_case() != wire::Message::KIND_NOT_SET)
       ports_.consume(pump.lane, parcel);
   }
 }
 
 Status Link::send(const Pump& pump) {
-  Stream& stream = *pump.stream;
-  Event& wanted = pump.lane == Lane::kControl ? control_wanted_ : bulk_wanted_;
+  const bool bulk = pump.lane == Lane::kBulk;
+  Event& wanted = bulk ? bulk_wanted_ : control_wanted_;
+  Outflow outflow(pump.stream->fd());
+  Compressor compressor;
   Parcel parcel;
-  for (Instant last_sent = Clock::now(); closing_.wait(0s);) {
-    const bool its_turn = wait_for_turn(pump);
-    if (!its_turn || !ports_.produce(pump.lane, parcel)) {
-      if (its_turn) wanted.wait(kKeepAliveInterval);
+  for (Instant last_sent = Clock::now(); !closing_.closed();) {
+    outflow.tend(Clock::now());
+    if (bulk) outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
+    const Turn turn = wait_for_turn(pump);
+    if (turn == Turn::kNotYet || !ports_.produce(pump.lane, parcel)) {
+      if (turn != Turn::kNotYet) wanted.wait(kKeepAliveInterval);
       if (Clock::now() - last_sent < kKeepAliveInterval) continue;
       parcel.clear();
     }
     last_sent = Clock::now();
-    pacer_.charge(parcel.wire_bytes(), last_sent);
-    if (pump.lane == Lane::kBulk) bulk_bytes_ += parcel.payload.size();
-    if (pump.lane == Lane::kBulk && width_ > 1) wanted.signal();
-    RETURN_IF_ERROR(stream.write(parcel.message, parcel.payload.bytes()));
-    RETURN_IF_ERROR(stream.flush());
+    if (bulk && width_ > 1) wanted.signal();
+
+    // While the link waits for us, compressing would only make it wait longer.
+    const bool compress = compress_ && bulk && !parcel.message.has_padding() &&
+                          (turn == Turn::kLinkBusy || outflow.backed_up());
+    RETURN_IF_ERROR(transmit(pump, parcel, compress ? &compressor : nullptr));
+    if (parcel.message.has_checkpoints() && parcel.payload.size() < kWorthSendingAtOnce) {
+      std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
+    }
   }
   return error(Code::kCancelled, "the link was closed");
 }
 
-bool Link::wait_for_turn(const Pump& pump) {
+Status Link::transmit(const Pump& pump, const Parcel& parcel, Compressor* compressor) {
+  const std::span<const std::byte> plain = parcel.payload.bytes();
+  const auto packed = compressor != nullptr ? compressor->compress(plain) : std::nullopt;
+  const size_t bytes = parcel.wire_bytes() - plain.size() + packed.value_or(plain).size();
+  pacer_.charge(bytes, Clock::now());
+  bytes_sent_ += bytes;
+  payload_bytes_ += plain.size();
+  RETURN_IF_ERROR(pump.stream->write(parcel.message, packed.value_or(plain), packed.has_value()));
+  return pump.stream->flush();
+}
+
+Link::Turn Link::wait_for_turn(const Pump& pump) {
   // What is urgent may run up a debt, which bulk then waits out.
   constexpr Duration kUrgentCredit = 20ms;
   constexpr Duration kRecheck = 10ms;
@@ -108,25 +127,30 @@ bool Link::wait_for_turn(const Pump& pump) {
   const Duration debt = pacer_.debt(Clock::now()) - (bulk ? 0ms : kUrgentCredit);
   if (pump.rank >= width_ || debt > kRecheck) {
     std::this_thread::sleep_for(kRecheck);
-    return false;
+    return Turn::kNotYet;
   }
   if (debt > 0s) std::this_thread::sleep_for(debt);
-  return !bulk || wait_for(pump.stream->fd(), POLLOUT, kRecheck);
+  if (bulk && !wait_for(pump.stream->fd(), POLLOUT, kRecheck)) return Turn::kNotYet;
+  return debt > -1ms ? Turn::kLinkBusy : Turn::kLinkIdle;
 }
 
 void Link::choose_width(const Pump& first) {
   // Well under what one stream can do, so that using all of it leads to another.
-  constexpr double kStreamBytesPerS = 200e6;
+  constexpr double kStreamBytesPerS = 150e6;
   constexpr double kStreamWindowBytes = 1e6;
 
   const Instant now = Clock::now();
   if (now - width_chosen_at_ < 5ms) return;
   width_chosen_at_ = now;
-  bulk_rate_.sample(bulk_bytes_, now);
-  const double each = std::min(
-      kStreamBytesPerS, kStreamWindowBytes / to_seconds(shortest_round_trip(first.stream->fd())));
-  sending_bytes_per_s_ = bulk_rate_.per_second();
-  width_ = 1 + static_cast<size_t>(bulk_rate_.per_second() / each);
+  payload_rate_.sample(payload_bytes_, now);
+  sending_rate_.sample(bytes_sent_, now);
+  sending_bytes_per_s_ = sending_rate_.per_second();
+  const double for_processors = payload_rate_.per_second() / kStreamBytesPerS;
+  const double for_windows = sending_rate_.per_second() *
+                             to_seconds(shortest_round_trip(first.stream->fd())) /
+                             kStreamWindowBytes;
+  width_ = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
+                    bulk_senders_.load());
 }
 
 }  // namespace caravan

@@ -21,11 +21,12 @@ namespace caravan {
 // ours, and little in the kernel's. If any stream breaks or falls silent, the link has failed.
 class Link final : public Carrier {
  public:
-  static constexpr size_t kMaxBulkStreams = 12;
+  static constexpr size_t kMaxBulkStreams = 16;
 
   enum class Direction { kSend, kReceive };
 
-  explicit Link(uint64_t bandwidth_bits_per_s) : pacer_(bandwidth_bits_per_s) {}
+  explicit Link(uint64_t bandwidth_bits_per_s, bool compress = false)
+      : pacer_(bandwidth_bits_per_s), compress_(compress) {}
   ~Link() override { close(); }
 
   // Streams may be added before or after the start. It takes at `most` so many of a kind.
@@ -34,6 +35,7 @@ class Link final : public Carrier {
   void wake(Lane lane) override {
     (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal();
   }
+  std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
   void close() override;
 
  private:
@@ -46,23 +48,30 @@ class Link final : public Carrier {
   };
 
   void run(Pump& pump);
-  Status receive(const Pump& pump) const;
+  Status receive(const Pump& pump);
   Status send(const Pump& pump);
-  // Waits until the stream should carry more. False if that is not soon.
-  bool wait_for_turn(const Pump& pump);
+  // Waits until the stream should carry more, unless that is not soon.
+  enum class Turn { kNotYet, kLinkIdle, kLinkBusy };
+  Turn wait_for_turn(const Pump& pump);
+  Status transmit(const Pump& pump, const Parcel& parcel, Compressor* compressor);
   void choose_width(const Pump& first);
 
   Ports ports_;
   Pacer pacer_;
+  const bool compress_;
+  std::atomic<uint64_t> bytes_sent_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
   Event control_wanted_;
   Event bulk_wanted_;
   Event closing_;
 
   // How many of the bulk streams are in use. More of them than the link needs only add queueing.
   std::atomic<size_t> width_ = 1;
-  std::atomic<uint64_t> bulk_bytes_ = 0;
+  std::atomic<size_t> bulk_senders_ = 0;
+  std::atomic<uint64_t> payload_bytes_ = 0;  // Before compression.
   std::atomic<double> sending_bytes_per_s_ = 0;
-  RateMeter bulk_rate_{30ms};  // These two belong to the first bulk stream's thread.
+  RateMeter payload_rate_{20ms};  // These three belong to the first bulk stream's thread.
+  RateMeter sending_rate_{20ms};
   Instant width_chosen_at_{};
 
   std::mutex mutex_;

@@ -1,43 +1,28 @@
 #include "link/queue_keeper.h"
 
-#include <linux/tcp.h>
-#include <netinet/in.h>
-
 #include <algorithm>
 #include <cmath>
-#include <string_view>
 #include <utility>
+
+#include "link/path.h"
 
 namespace caravan {
 namespace {
 
-constexpr Duration kShortPath = 4ms;
 // Enough to cover the gaps between acknowledgements.
 constexpr Duration kStandingQueue = 700us;
 constexpr double kLeastWindowBytes = 24 << 10;
 constexpr double kOpenWindowBytes = 16 << 20;
 
-tcp_info info_of(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
 }  // namespace
 
-Duration shortest_round_trip(int socket) {
-  return std::max<Duration>(info_of(socket).tcpi_min_rtt * 1us, 1us);
-}
-
-void choose_congestion_control(int socket) {
-  // If the system does not allow it, its default will do.
-  const std::string_view name = shortest_round_trip(socket) < kShortPath ? "cubic" : "bbr";
-  ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
-}
-
 QueueKeeper::QueueKeeper(int socket)
-    : socket_(socket), round_trip_(shortest_round_trip(socket)), queue_last_short_(Clock::now()) {}
+    : socket_(socket), round_trip_(shortest_round_trip(socket)), queue_last_short_(Clock::now()) {
+  // If this end is the slower one, the queue moves into its buffer, so that is kept short too.
+  constexpr int kBufferBytes = 1 << 20;
+  if (round_trip_ < kStandingQueue)
+    ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof kBufferBytes);
+}
 
 void QueueKeeper::received(size_t bytes, double opposite_bytes_per_s, Instant now) {
   if (round_trip_ >= kShortPath) return;

@@ -15,11 +15,6 @@
 
 namespace caravan {
 
-Duration shortest_round_trip(int socket);
-
-// Sets up the sending end of a stream.
-void choose_congestion_control(int socket);
-
 // For the receiving end of a bulk stream.
 class QueueKeeper {
  public:

@@ -17,6 +17,8 @@ namespace {
 constexpr long kWriteBufferBytes = 256 << 10;
 constexpr size_t kMaxGreetingBytes = 4096;
 
+constexpr uint32_t kCompressed = 1U << 31;
+
 using Prefix = std::array<uint32_t, 2>;
 static_assert(sizeof(Prefix) == Parcel::kPrefixBytes);
 
@@ -66,10 +68,11 @@ Status Stream::diagnose() const {
 }
 
 Status Stream::write(const google::protobuf::MessageLite& message,
-                     std::span<const std::byte> payload) {
+                     std::span<const std::byte> payload, bool compressed) {
   scratch_.resize(sizeof(Prefix));
   message.AppendToString(&scratch_);
-  const Prefix prefix = {htole32(scratch_.size() - sizeof(Prefix)), htole32(payload.size())};
+  const Prefix prefix = {htole32(scratch_.size() - sizeof(Prefix)),
+                         htole32(payload.size() | (compressed ? kCompressed : 0))};
   std::memcpy(scratch_.data(), prefix.data(), sizeof prefix);
   RETURN_IF_ERROR(write_bytes(std::as_bytes(std::span(scratch_))));
   return write_bytes(payload);
@@ -93,7 +96,8 @@ Status Stream::read(google::protobuf::MessageLite& message, Payload* payload) {
   Prefix prefix{};
   RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(prefix))));
   const size_t message_bytes = le32toh(prefix[0]);
-  const size_t payload_bytes = le32toh(prefix[1]);
+  const size_t payload_bytes = le32toh(prefix[1]) & ~kCompressed;
+  const bool compressed = (le32toh(prefix[1]) & kCompressed) != 0;
   if (message_bytes > (payload != nullptr ? Parcel::kMaxPartBytes : kMaxGreetingBytes) ||
       payload_bytes > (payload != nullptr ? Parcel::kMaxPartBytes : 0)) {
     return protocol_error("a parcel of {} and {} bytes", message_bytes, payload_bytes);
@@ -102,12 +106,15 @@ Status Stream::read(google::protobuf::MessageLite& message, Payload* payload) {
   RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(scratch_))));
   if (!message.ParseFromString(scratch_)) return protocol_error("a message cannot be decoded");
   if (payload == nullptr) return ok();
-  payload->resize(0);
-  payload->resize(payload_bytes);
-  return read_bytes(payload->bytes());
+  Payload& arriving = compressed ? packed_ : *payload;
+  arriving.resize(0);
+  arriving.resize(payload_bytes);
+  RETURN_IF_ERROR(read_bytes(arriving.bytes()));
+  return compressed ? decompressor_.decompress(packed_.bytes(), *payload) : ok();
 }
 
 Status Stream::read_bytes(std::span<std::byte> bytes) {
+  bytes_read_ += bytes.size();
   BIO* const reader = peer_host_ ? chain_.get() : BIO_next(chain_.get());
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
     errno = 0;

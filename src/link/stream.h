@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "link/compressor.h"
 #include "link/tls.h"
 #include "transfer/parcel.h"
 
@@ -32,10 +33,11 @@ class Stream {
 
   // Writes are buffered until `flush`.
   Status write(const google::protobuf::MessageLite& message,
-               std::span<const std::byte> payload = {});
+               std::span<const std::byte> payload = {}, bool compressed = false);
   Status flush();
   // With no `payload` to read into, only a short message will do.
   Status read(google::protobuf::MessageLite& message, Payload* payload = nullptr);
+  uint64_t bytes_read() const { return bytes_read_; }
   void shut_down() const;
 
  private:
@@ -54,6 +56,9 @@ class Stream {
   std::unique_ptr<BIO, FreeChain> chain_;  // TLS, if any; then a buffer; then the socket.
   std::optional<std::string> peer_host_;
   std::string scratch_;
+  Payload packed_;
+  Decompressor decompressor_;
+  uint64_t bytes_read_ = 0;
 };
 
 }  // namespace caravan

@@ -39,6 +39,7 @@ class Payload {
 };
 
 // On the wire:  | message length: u32 | payload length: u32 | message | payload |
+// The top bit of the payload's length says that it is compressed.
 struct Parcel {
   static constexpr size_t kPrefixBytes = 8;
   static constexpr size_t kMaxPartBytes = 64 << 20;

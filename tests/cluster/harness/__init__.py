@@ -15,5 +15,5 @@ MODES = {
     "precopy": ("--mode", "precopy"),
     "postcopy": ("--mode", "postcopy"),
     "relay": ("--mode", "relay"),
-    "auto": (),
+    "auto": ("--mode", "auto"),
 }

@@ -1,0 +1,67 @@
+#include "link/outflow.h"
+
+#include <linux/inet_diag.h>
+
+#include <cstdlib>
+#include <limits>
+#include <string_view>
+
+#include "link/path.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kRestartInterval = 9s;
+
+// If the system does not allow it, what the socket has will do.
+bool use_congestion_control(int socket, std::string_view name) {
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+uint64_t bbr_bytes_per_s(int socket) {
+  tcp_bbr_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_CC_INFO, &info, &size);
+  return uint64_t{info.bbr_bw_hi} << 32 | info.bbr_bw_lo;
+}
+
+void limit_rate(int socket, uint64_t bytes_per_s) {
+  ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
+}
+
+}  // namespace
+
+Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(socket)) {
+  if (round_trip_ < kShortPath) {
+    use_congestion_control(socket, "cubic");
+  } else if (use_congestion_control(socket, "bbr")) {
+    restart_at_ = Clock::now() + kRestartInterval - 3s;  // The connection is older than this is.
+  }
+}
+
+void Outflow::tend(Instant now) {
+  constexpr uint64_t kLeastBytesPerS = 4'000'000;
+  if (now >= restart_at_) {
+    limit_rate(socket_, std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20));
+    use_congestion_control(socket_, "reno");
+    use_congestion_control(socket_, "bbr");
+    restart_at_ = now + kRestartInterval;
+    release_at_ = now + 8 * round_trip_;
+  } else if (now >= release_at_) {
+    limit_rate(socket_, std::numeric_limits<uint64_t>::max());
+    release_at_ = kNever;
+  }
+}
+
+void Outflow::limit_unsent(double bytes_per_s) {
+  // The socket asks for more when half of this is left.
+  constexpr Duration kUnsent = 5ms;
+  const auto limit = static_cast<int>(std::clamp(bytes_per_s * to_seconds(kUnsent), 64e3, 4e6));
+  if (std::abs(limit - unsent_limit_) < unsent_limit_ / 4) return;
+  unsent_limit_ = limit;
+  ::setsockopt(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
+}
+
+bool Outflow::backed_up() const { return info_of(socket_).tcpi_notsent_bytes > 0; }
+
+}  // namespace caravan

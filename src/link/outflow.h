@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/clock.h"
+
+namespace caravan {
+
+// Looks after the sending end of one connection.
+//
+// On a short path it uses CUBIC, and leaves the queue to the receiver's QueueKeeper. On a long one
+// it uses BBR, which shrugs off random loss. But BBR all but stops for 200 ms whenever it has not
+// seen its shortest round trip for 10 s, and every lent guest would stall with it. So it is started
+// afresh before then, held to the rate that it had found.
+class Outflow {
+ public:
+  explicit Outflow(int socket);
+
+  // Call at least twice a second.
+  void tend(Instant now);
+  // Keeps only a few milliseconds of bytes waiting in the socket, at this rate.
+  void limit_unsent(double bytes_per_s);
+  // Whether bytes are waiting for the link.
+  bool backed_up() const;
+
+ private:
+  int socket_;
+  Duration round_trip_;
+  int unsent_limit_ = 0;
+  Instant restart_at_ = kNever;
+  Instant release_at_ = kNever;
+};
+
+}  // namespace caravan

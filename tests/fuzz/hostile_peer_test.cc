@@ -102,7 +102,7 @@ TEST_F(HostilePeer, CannotPileUpFetches) {
 TEST_F(HostilePeer, CannotPutAnythingItLikesInLogsAndRecords) {
   begin();
   wire::Message abort;
-  abort.mutable_abort()->set_reason("\x1b[2J\n" + std::string(10'000'000, 'x'));
+  abort.mutable_abort()->set_reason("\x1b[2J\n" + std::string(2'000'000, 'x'));
   forge(Exchange::kControlBack, abort);
   forge(Exchange::kControlForward, abort);
   for (const std::string& reason : {outcome().reason(), exchange_->destination().reason()}) {

@@ -63,10 +63,10 @@ void Exchange::pass(Duration time) {
   for (Party* party : std::array<Party*, 2>{&*destination_, &*source_}) {
     party->tick();
     if (const std::optional<Outcome> proposal = party->proposal()) {
-      if (!outcome_) outcome_ = proposal;
-      party->decided(*outcome_);
+      party->decided(outcomes_.try_emplace(party->round().id, *proposal).first->second);
     }
   }
+  source_->round_recorded();
   if (destination_->confirming()) destination_->confirmed(destination_->survivors());
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "migration/destination.h"
@@ -54,7 +55,7 @@ class Exchange {
   std::optional<Source> source_;
   std::optional<Destination> destination_;
   std::deque<Stream> streams_;
-  std::optional<Outcome> outcome_;
+  std::map<std::string, Outcome> outcomes_;  // By round.
 };
 
 }  // namespace caravan

@@ -16,7 +16,7 @@ class Script {
 
   void play() {
     constexpr int kMostSteps = 64;
-    constexpr int kRoundsToFinish = 10;
+    constexpr int kRoundsToFinish = 12;
     hosts_.world.in_gap = [this] { interrupt(); };
     for (int rounds = input_.ConsumeIntegralInRange(0, kRoundsToFinish); rounds > 0; --rounds) {
       exchange_.round();
@@ -31,6 +31,7 @@ class Script {
     api::MigrationOptions options;
     options.set_mode(static_cast<api::MigrationOptions::Mode>(
         input_.ConsumeIntegralInRange<int>(0, api::MigrationOptions::Mode_MAX)));
+    options.set_commit_each(input_.ConsumeBool());
     options.set_no_sharing(input_.ConsumeIntegralInRange(0, 7) == 7);
     options.set_dry_run(input_.ConsumeIntegralInRange(0, 15) == 15);
     return options;
@@ -53,7 +54,7 @@ class Script {
       case 6:
         return exchange_.pass(input_.ConsumeIntegralInRange(0, 255) * 16ms);
       case 7:
-        return (void)exchange_.source().status();
+        return tidy();
       default:
         return disturb();
     }
@@ -112,6 +113,15 @@ class Script {
   void pick_payload(Parcel& parcel) {
     parcel.payload.resize(input_.ConsumeIntegralInRange<size_t>(0, 16) * kPageBytes / 2);
     std::ranges::fill(parcel.payload.bytes(), std::byte{0x66});
+  }
+
+  // Frees the frames of guests that have gone, while their migration goes on.
+  void tidy() {
+    for (Victim* victim : {&hosts_.source, &hosts_.destination}) {
+      while (victim->host().dismantling() && victim->host().tidy_some()) continue;
+      victim->check_intact();
+    }
+    exchange_.source().status();
   }
 
   // What guests and operators do meanwhile.

@@ -106,3 +106,11 @@ Each one that a test or a check found in code that had landed.
 - **Found by** `test_commit_each.py`, which kills the source's agent partway.
 - **Cause:** the list lived only in the agent, whose successor closed the record as it was opened.
 - **Fix:** recovery settles each of the migration's rounds in etcd, and rebuilds the list from them.
+## A destination could pass the audit early, and be sent freed frames
+
+- **Symptom:** With `--commit each`, the source released a guest that still had a backlog, and then
+  sent whatever its old frames had come to hold, or stopped on a broken invariant.
+- **Found:** By reading; `HostilePeer.CannotPassTheAuditWithoutThePages`.
+- **Cause:** Right digests were taken as proof that the pages had been sent, but a peer can know the
+  bytes from an earlier attempt.
+- **Fix:** Digests are a protocol error while the guest has a backlog.

@@ -206,7 +206,7 @@ Status Source::on_checkpoints(const Parcel& parcel) {
 
 Status Source::on_digests(const wire::Digests& digests) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(digests.guest()));
-  if (guests_[guest].stage != Stage::kHandedOver ||
+  if (guests_[guest].stage != Stage::kHandedOver || sender_.backlog(guest).size() > 0 ||
       std::cmp_not_equal(digests.blocks_size(), audit_.digests(guest).size())) {
     return protocol_error("digests that were not expected");
   }

@@ -68,6 +68,21 @@ TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
             kZeroFrame);
 }
 
+// With commits guest by guest, the source would go on to send those pages, from freed frames.
+TEST_F(HostilePeer, CannotPassTheAuditWithoutThePages) {
+  begin();
+  const wire::Message remembered = intercept(wire::Message::kDigests);
+  exchange_->end();
+
+  begin();
+  intercept(wire::Message::kReady);
+  Exchange::Stream& back = exchange_->stream(Exchange::kControlBack);
+  while (!back.in_flight.empty()) exchange_->deliver(back);
+  while (exchange_->source().work()) continue;
+  forge(Exchange::kBulkBack, remembered);
+  EXPECT_THAT(outcome().reason(), HasSubstr("digests that were not expected"));
+}
+
 TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
   begin();
   intercept(wire::Message::kRunning);

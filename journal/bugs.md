@@ -114,3 +114,10 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Right digests were taken as proof that the pages had been sent, but a peer can know the
   bytes from an earlier attempt.
 - **Fix:** Digests are a protocol error while the guest has a backlog.
+
+## A long migration id could stop the destination's agent
+
+- **Symptom:** A broken invariant, when a round's id was written into a guest's notes.
+- **Found:** By reading; `Greeting.AnIdLeavesRoomForTheNumberOfARound`.
+- **Cause:** The id was checked against the limit on names, and then had the round's number added.
+- **Fix:** The greeting takes ids of half that length at most.

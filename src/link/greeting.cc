@@ -66,6 +66,9 @@ Status vet(const Caller& caller) {
   }
   RETURN_IF_ERROR(check_name("host", hello.source()));
   RETURN_IF_ERROR(check_name("migration", hello.migration()));
+  // The ids of its rounds are longer, and must be names too.
+  if (hello.migration().size() > kMaxNameBytes / 2)
+    return protocol_error("the migration's id is too long");
   if (!wire::Hello::Stream_IsValid(hello.stream()))
     return protocol_error("an unknown kind of stream");
   if (caller.stream->peer_host().value_or(hello.source()) != hello.source()) {

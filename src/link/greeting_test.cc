@@ -65,6 +65,11 @@ TEST_F(Greeting, AnIdThatIsNotANameNeverReachesEtcd) {
   EXPECT_THAT(call_as(authority_.of_host("a")), FailsWith(Code::kInvalidArgument, "migration"));
 }
 
+TEST_F(Greeting, AnIdLeavesRoomForTheNumberOfARound) {
+  hello_.set_migration(std::string(kMaxNameBytes, 'm'));
+  EXPECT_THAT(call_as(authority_.of_host("a")), FailsWith(Code::kInvalidArgument, "too long"));
+}
+
 TEST_F(Greeting, TheSourceChecksWhoAnswers) {
   constexpr int kStreams = 4;
   const std::jthread answering([&] {

@@ -9,6 +9,14 @@
 namespace caravan {
 namespace {
 
+// To walk a huge page table would take the time of a thousand inputs, and show nothing new.
+void shrink_huge_guests(wire::Message& message) {
+  if (!message.has_offer()) return;
+  for (wire::Offer::Guest& guest : *message.mutable_offer()->mutable_guests()) {
+    if (guest.pages() <= kMaxGuestPages) guest.set_pages(guest.pages() % (4 * kSliceEntries));
+  }
+}
+
 class Script {
  public:
   Script(Exchange::Hosts& hosts, FuzzedDataProvider& input)
@@ -87,6 +95,7 @@ class Script {
     if (parcels.empty()) return;
     Parcel& parcel = parcels[input_.ConsumeIntegralInRange<size_t>(0, parcels.size() - 1)];
     tamper(parcel.message, input_);
+    shrink_huge_guests(parcel.message);
     if (input_.ConsumeBool()) pick_payload(parcel);
   }
 
@@ -107,6 +116,7 @@ class Script {
     for (int changes = input_.ConsumeIntegralInRange(0, 3); changes > 0; --changes) {
       tamper(parcel.message, input_);
     }
+    shrink_huge_guests(parcel.message);
     pick_payload(parcel);
   }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "agent/fault_points.h"
+
 namespace caravan {
 namespace {
 
@@ -63,21 +65,23 @@ void Driver::work() {
   }
 }
 
-void Driver::plug_in(std::shared_ptr<Carrier> link) {
+void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>& on_parcel) {
   {
     const Locked locked(host_.lock);
     link_ = std::move(link);
   }
   link_->start({
       .produce =
-          [this](Lane lane, Parcel& parcel) {
+          [this, on_parcel](Lane lane, Parcel& parcel) {
             const Locked locked(host_.lock);
+            on_parcel();
             return party_->produce(lane, parcel);
           },
       .consume =
-          [this](Lane lane, const Parcel& parcel) {
+          [this, on_parcel](Lane lane, const Parcel& parcel) {
             const Locked locked(host_.lock);
             party_->consume(lane, parcel);
+            on_parcel();
           },
       .failed =
           [this](const Status& why) {
@@ -110,6 +114,7 @@ void Driver::settle_proposal() {
   if (!proposal) return;
   const std::string round = party_->round().id;
   locked.unlock();
+  if (*proposal == Outcome::kCommit) fault_point("proposing");
   const Result<Outcome> outcome = host_.registry.decide(host_.self, round, *proposal);
   if (!outcome.ok())
     return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));

@@ -24,8 +24,9 @@ class Driver {
   // Starts the clock and the workers. `on_tick` is called with the lock, after the party's tick.
   void start(
       Party& party, std::function<void()> on_tick = [] {});
-  // Connects the party to the link.
-  void plug_in(std::shared_ptr<Carrier> link);
+  // Connects the party to the link. `on_parcel` is called with the lock, between any two parcels.
+  void plug_in(
+      std::shared_ptr<Carrier> link, const std::function<void()>& on_parcel = [] {});
   // Settles the party's proposals with etcd until it has finished, and calls `attend` without the
   // lock whenever it may need something else. When this returns, no thread is left in the party.
   void run_to_end(const std::function<void()>& attend);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/fault_points.h"
+
 namespace caravan {
 
 Inbound::Inbound(Host& host, std::string id, std::string source)
@@ -78,9 +80,11 @@ void Inbound::attend() {
   const std::vector<std::string> survivors = destination_->survivors();
   const records::Migration round = record_of_round(*record_, destination_->round());
   locked.unlock();
+  fault_point("won");
   const Result<std::vector<std::string>> arrivals =
       host_.registry.confirm_arrivals(host_.self, round, survivors);
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
+  fault_point("confirmed");
   locked.lock();
   destination_->confirmed(*arrivals);
 }

@@ -1,8 +1,11 @@
 #include "agent/outbound.h"
 
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "agent/fault_points.h"
 
 namespace caravan {
 namespace {
@@ -46,7 +49,7 @@ void Outbound::run(const HostEntry& destination) {
     source_->refuse(message_of(link.status()));
     source_->link_failed(message_of(link.status()));
   } else {
-    driver_.plug_in(*link);
+    driver_.plug_in(*link, [this] { pass_fault_point(); });
   }
   finish();
 }
@@ -155,6 +158,14 @@ void Outbound::publish() {
   if (news)
     spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(state), status_.reason());
   changed_.notify_all();
+}
+
+// Each phase has one at its start.
+void Outbound::pass_fault_point() {
+  if (!fault_points_enabled()) return;
+  const api::Migration::State state = source_->phase_for_operator();
+  if (std::exchange(last_fault_point_, state) != state)
+    fault_point(absl::AsciiStrToLower(api::Migration::State_Name(state)));
 }
 
 api::Migration Outbound::status() const {

@@ -41,6 +41,7 @@ class Outbound {
   // With the lock.
   void attend_round();
   void publish();
+  void pass_fault_point();
   Status check_keeping() const;
 
   Host& host_;
@@ -49,8 +50,9 @@ class Outbound {
   const bool drain_;
   records::Migration record_;
   Driver driver_;
-  std::optional<Source> source_;  // Guarded by the host's lock, as are the next two.
+  std::optional<Source> source_;  // Guarded by the host's lock, as are the next three.
   bool cordon_settled_;
+  std::optional<api::Migration::State> last_fault_point_;
   Instant published_at_{};
   // Only the running thread uses these, which say how things stand in the registry.
   bool closed_ = false;

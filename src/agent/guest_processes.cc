@@ -81,7 +81,7 @@ GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, Options optio
 }
 
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::launch(const std::shared_ptr<Vm>& vm) {
-  ASSIGN_OR_RETURN(const Fd listener, listen_on(options_.host.with_port(0)));
+  ASSIGN_OR_RETURN(const Fd listener, listen_on(options_.host.with_port(vm->address().port())));
   Result<GuestHandles> handles;
   lock_.unlocked([&] { handles = spawn(*vm, listener); });
   RETURN_IF_ERROR(handles.status());

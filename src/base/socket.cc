@@ -54,13 +54,17 @@ sockaddr_in Endpoint::to_sockaddr() const {
 
 Result<Fd> listen_on(Endpoint endpoint) {
   ASSIGN_OR_RETURN(Fd socket, new_socket());
-  const int reuse = endpoint.port() != 0 ? 1 : 0;
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  const auto allow_reuse = [&] {
+    const int yes = 1;
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  };
+  if (endpoint.port() != 0) allow_reuse();
   const sockaddr_in address = endpoint.to_sockaddr();
   if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return os_error("cannot listen on {}", endpoint.to_string());
   }
+  allow_reuse();  // So that its dying connections do not keep a successor from the port.
   return socket;
 }
 

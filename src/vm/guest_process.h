@@ -28,7 +28,8 @@ class Launcher {
  public:
   virtual ~Launcher() = default;
 
-  // Called with the host's lock, which it may release meanwhile.
+  // Called with the host's lock, which it may release meanwhile. A VM that has had a process before
+  // gets the same address again.
   virtual Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) = 0;
 };
 

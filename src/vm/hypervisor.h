@@ -71,6 +71,7 @@ class Hypervisor {
   // Events.
 
   void guest_rang(Vm& vm);
+  // It may release the lock.
   void guest_exited(Vm& vm);
   static constexpr Duration kTickInterval = 100ms;
   // Also ends the VMs whose processes have died, unless they are busy.

@@ -26,6 +26,7 @@ Notes& Vm::notes_of(const GuestRegion& region) {
 void Vm::attach(std::unique_ptr<GuestProcess> process) {
   notes().address = process->address().pack();
   process_ = std::move(process);
+  exited_ = false;
 }
 
 void Vm::start() {

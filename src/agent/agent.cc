@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "agent/anchor.h"
 #include "agent/data_port.h"
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
@@ -71,9 +72,15 @@ Result<std::string> token_of(Registry& registry, const std::string& name) {
   return fmt::format("{}-{:016x}", name, fresh_seed());
 }
 
-Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options,
-                                               std::optional<Arena> left) {
+Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
   const auto capacity = static_cast<uint32_t>(options.memory_bytes / kPageBytes);
+  std::optional<Arena> left = std::move(orphans.arena);
+  if (left && left->capacity() != capacity && orphans.guests.empty()) {
+    RETURN_IF_ERROR(lock_arena(*left).status());
+    spdlog::warn("the cap has changed, so the host's templates are dropped");
+    left.reset();
+    orphans.dismiss_helpers();
+  }
   if (!left) return FrameStore::create(capacity, options.store_file);
   if (left->capacity() != capacity) {
     spdlog::warn("the cap stays at {} while the host has guests", format_frames(left->capacity()));
@@ -81,8 +88,7 @@ Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options,
   return FrameStore::adopt(*std::move(left));
 }
 
-Result<GuestProcesses::Options> guest_options(const AgentOptions& options,
-                                              const std::string& token) {
+Result<Spawner> make_spawner(const AgentOptions& options, const std::string& token) {
   std::error_code failure;
   std::filesystem::create_directories(options.state_dir, failure);
   if (failure)
@@ -90,9 +96,8 @@ Result<GuestProcesses::Options> guest_options(const AgentOptions& options,
                    failure.message());
   ASSIGN_OR_RETURN(Fd log,
                    open_file(options.state_dir / "guests.log", O_WRONLY | O_CREAT | O_APPEND));
-  return GuestProcesses::Options{
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"), token,
-      options.listen, std::move(log)};
+  return Spawner{std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"),
+                 token, std::move(log)};
 }
 
 void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
@@ -168,10 +173,9 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(once_etcd_answers(
       endings, [&] { return (token = token_of(registry, options.name)).status(); }));
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token));
-  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store,
-                   open_store(options, std::move(orphans.arena)));
+  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
   ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
-  ASSIGN_OR_RETURN(GuestProcesses::Options launching, guest_options(options, *token));
+  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, *token));
 
   records::Host record;
   record.set_name(options.name);
@@ -182,19 +186,22 @@ Status run_agent(const AgentOptions& options) {
   record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
   ASSIGN_OR_RETURN(const Incarnation self, enrol(registry, record, endings));
 
+  RETURN_IF_ERROR(tether(spawner, orphans.guests));
   NativePlatform platform(tls);
   NativeLock lock;
-  GuestProcesses processes(lock, store->arena(), std::move(launching));
+  GuestProcesses processes(lock, store->arena(), spawner, options.listen);
   Hypervisor hypervisor(lock, std::move(store), processes);
   adopt(std::move(orphans.guests), hypervisor, processes);
   Host host{options, platform, lock, hypervisor, registry, self};
-  Templates templates(host);
+  Anchor anchor(spawner, host.store().arena());
+  Templates templates(host, [&](bool holding) { anchor.set_needed(holding); });
   Migrations migrations(host);
   std::thread([&] { processes.serve(hypervisor); }).detach();
 
   Status caught_up = once_etcd_answers(endings, [&] { return templates.reconcile(); });
   caught_up.Update(once_etcd_answers(endings, [&] { return migrations.recover(); }));
   if (!caught_up.ok()) quit(caught_up);
+  orphans.dismiss_helpers();
   std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
   service.open(host, templates, migrations);
   spdlog::info("listening on {} with {}", record.api_address(),

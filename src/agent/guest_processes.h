@@ -1,20 +1,18 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <memory>
-#include <string>
 
 #include "abi/doorbell.h"
 #include "agent/host_lock.h"
+#include "agent/spawner.h"
 #include "vm/hypervisor.h"
 
 namespace caravan {
 
 // The agent's ends of one guest process.
 struct GuestHandles {
-  int pid;
-  Fd process;  // A pidfd, which cannot come to mean another process.
+  ProcessHandle process;
   Doorbell to_guest;
   Doorbell from_guest;
 };
@@ -22,14 +20,8 @@ struct GuestHandles {
 // Runs guests as processes, and is the thread that answers their doorbells.
 class GuestProcesses final : public Launcher {
  public:
-  struct Options {
-    std::filesystem::path program;
-    std::string token;
-    Endpoint host;  // Guests listen on its IP.
-    Fd log;
-  };
-
-  GuestProcesses(HostLock& lock, const Arena& arena, Options options);
+  // Guests listen on the IP of `host`.
+  GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, Endpoint host);
 
   Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
   // Listens to a process that is running already. Call it with the lock.
@@ -51,7 +43,8 @@ class GuestProcesses final : public Launcher {
 
   HostLock& lock_;
   const Arena& arena_;
-  const Options options_;
+  const Spawner& spawner_;
+  const Endpoint host_;
   Fd epoll_;
   std::map<uint64_t, Watched> watched_;  // Guarded by the lock, as is the next.
   uint64_t next_key_ = 0;

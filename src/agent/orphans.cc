@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -15,15 +14,17 @@
 namespace caravan {
 namespace {
 
-bool carries_token(const std::filesystem::path& process, const std::string& token) {
+// The flag that follows the token on the process's command line. Empty if it is not this host's.
+std::string role_of(const std::filesystem::path& process, const std::string& token) {
   struct stat status {};
-  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return false;
+  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return "";
   std::ifstream command(process / "cmdline");
   std::string program;
   std::string flag;
   std::string value;
-  for (std::string* word : {&program, &flag, &value}) std::getline(command, *word, '\0');
-  return flag == "--agent" && value == token;
+  std::string role;
+  for (std::string* word : {&program, &flag, &value, &role}) std::getline(command, *word, '\0');
+  return flag == "--agent" && value == token ? role : "";
 }
 
 Result<Fd> reopen(int pid, GuestFd descriptor) {
@@ -31,24 +32,36 @@ Result<Fd> reopen(int pid, GuestFd descriptor) {
                    O_RDWR | O_NONBLOCK);
 }
 
-Status add_orphan(int pid, Orphans& orphans) {
-  Fd process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-  if (!process) return os_error("cannot watch process {}", pid);
+Status find_arena(int pid, Orphans& orphans) {
+  if (orphans.arena) return ok();
+  ASSIGN_OR_RETURN(Fd frames, reopen(pid, kFramesFd));
+  ASSIGN_OR_RETURN(Fd ledger, reopen(pid, kLedgerFd));
+  ASSIGN_OR_RETURN(Arena arena, Arena::map(std::move(frames), std::move(ledger)));
+  orphans.arena.emplace(std::move(arena));
+  return ok();
+}
+
+Status add_guest(ProcessHandle process, Orphans& orphans) {
+  const int pid = process.pid();
   ASSIGN_OR_RETURN(Fd region_file, reopen(pid, kRegionFd));
   ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::map(std::move(region_file)));
   if (Vm::notes_of(region).standing == Standing::kGone) return ok();
 
   ASSIGN_OR_RETURN(Fd to_guest, reopen(pid, kGuestDoorbellFd));
   ASSIGN_OR_RETURN(Fd from_guest, reopen(pid, kAgentDoorbellFd));
-  if (!orphans.arena) {
-    ASSIGN_OR_RETURN(Fd frames, reopen(pid, kFramesFd));
-    ASSIGN_OR_RETURN(Fd ledger, reopen(pid, kLedgerFd));
-    ASSIGN_OR_RETURN(Arena arena, Arena::map(std::move(frames), std::move(ledger)));
-    orphans.arena.emplace(std::move(arena));
-  }
+  RETURN_IF_ERROR(find_arena(pid, orphans));
   orphans.guests.push_back(
       {std::move(region),
-       {pid, std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}});
+       {std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}});
+  return ok();
+}
+
+Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
+  ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
+  if (role == "--vm") return add_guest(std::move(process), orphans);
+  if (role == "--anchor") RETURN_IF_ERROR(find_arena(pid, orphans));
+  // A tether is ended by its upper half. To kill the lower would be to kill the guests.
+  if (role == "--anchor" || ::getsid(pid) == pid) orphans.helpers.push_back(std::move(process));
   return ok();
 }
 
@@ -58,17 +71,35 @@ Result<Orphans> find_orphans(const std::string& token) {
   Orphans orphans;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const int pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c): 0 will do.
-    if (pid == 0 || !carries_token(entry.path(), token)) continue;
-    const Status added = add_orphan(pid, orphans);
+    const std::string role = pid == 0 ? "" : role_of(entry.path(), token);
+    if (role.empty()) continue;
+    const Status added = add_orphan(pid, role, orphans);
     if (added.ok()) continue;
     // One that has just exited is no loss. To miss one that lives would be to free its frames.
     std::this_thread::sleep_for(100ms);
-    if (carries_token(entry.path(), token)) {
+    if (!role_of(entry.path(), token).empty()) {
       return error(Code::kInternal, "cannot adopt the guest in process {}: {}", pid,
                    message_of(added));
     }
   }
   return orphans;
+}
+
+void Orphans::dismiss_helpers() {
+  for (const ProcessHandle& helper : std::exchange(helpers, {})) {
+    helper.kill();
+    helper.reap();
+  }
+}
+
+Status tether(const Spawner& spawner, const std::vector<Orphans::Guest>& guests) {
+  if (guests.empty()) return ok();
+  std::vector<int> processes;
+  for (const Orphans::Guest& guest : guests) processes.push_back(guest.handles.process.fd());
+  ASSIGN_OR_RETURN(ProcessHandle process,
+                   spawner.spawn({"--tether", std::to_string(guests.size())}, processes));
+  std::thread([process = std::move(process)] { process.reap(); }).detach();
+  return ok();
 }
 
 Result<Fd> lock_arena(const Arena& arena) {

@@ -23,9 +23,17 @@ struct Orphans {
 
   std::optional<Arena> arena;
   std::vector<Guest> guests;
+  std::vector<ProcessHandle> helpers;  // Anchors and tethers.
+
+  // Ends the helpers, once this agent has its own or needs none.
+  void dismiss_helpers();
 };
 
 Result<Orphans> find_orphans(const std::string& token);
+
+// A process cannot change to a group of another session. So guests that are adopted stay in their
+// first agent's group, and a tether passes on to them what happens to ours.
+Status tether(const Spawner& spawner, const std::vector<Orphans::Guest>& guests);
 
 // Only the holder of this may change an arena. It fails while an earlier agent exists, however
 // frozen that is.

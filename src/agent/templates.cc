@@ -177,6 +177,7 @@ Result<api::Template> Templates::hold(const TemplateIdentity& identity, const Pi
     for (const FrameId frame : index.entries().at(*slot).frames) host_.store().retain(frame);
     index.set_held(*slot, true);
   }
+  report_holding();
   return describe(*slot);
 }
 
@@ -216,6 +217,7 @@ Status Templates::remove(const std::string& name) {
   Status dropped;
   host_.lock.unlocked([&] { dropped = host_.registry.drop_template(host_.self, name); });
   if (dropped.ok()) release(*slot);
+  report_holding();
   return dropped;
 }
 
@@ -223,6 +225,13 @@ void Templates::release(TemplateSlot slot) {
   TemplateIndex& index = host_.store().templates();
   index.set_held(slot, false);
   for (const FrameId frame : index.entries().at(slot).frames) host_.store().release(frame);
+}
+
+void Templates::report_holding() {
+  const TemplateIndex& index = host_.store().templates();
+  const bool any = std::ranges::any_of(index.entries(),
+                                       [&](const auto& entry) { return index.held(entry.first); });
+  host_.lock.unlocked([&] { holding_(any); });
 }
 
 Status Templates::reconcile() {
@@ -237,6 +246,7 @@ Status Templates::reconcile() {
     for (const auto& [slot, entry] : index.entries()) {
       if (index.held(slot) && std::ranges::count(recorded, entry.identity.name) == 0) release(slot);
     }
+    report_holding();
   }
   for (const std::string& name : lost)
     RETURN_IF_ERROR(host_.registry.drop_template(host_.self, name));

@@ -12,7 +12,10 @@ namespace caravan {
 // An operator's commands on a host's templates. Thread-safe.
 class Templates {
  public:
-  explicit Templates(Host& host) : host_(host) {}
+  // `holding` is told, without the host's lock, whether any template is held.
+  explicit Templates(
+      Host& host, std::function<void(bool)> holding = [](bool) {})
+      : host_(host), holding_(std::move(holding)) {}
 
   // `read` gives the request's next piece, or false at its end.
   Result<api::Template> create(const std::function<bool(api::TemplatePiece&)>& read);
@@ -26,10 +29,12 @@ class Templates {
   Result<api::Template> hold(const TemplateIdentity& identity, const Pins& frames);
   api::Template describe(TemplateSlot slot) const;
   void release(TemplateSlot slot);
+  void report_holding();
 
   Host& host_;
-  std::mutex
-      changing_;  // Keeps the registry's holds in step with ours. Taken before the host's lock.
+  const std::function<void(bool)> holding_;
+  // Keeps the registry's holds and `holding_` in step with ours. Taken before the host's lock.
+  std::mutex changing_;
 };
 
 }  // namespace caravan

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "guest/helpers.h"
 #include "guest/process.h"
 #include "guest/twin.h"
 
@@ -76,16 +77,24 @@ int run(int argc, char** argv) {
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
   app.add_option("--agent", "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
+  const CLI::Option* const anchor =
+      app.add_flag("--anchor")->description("Only keep the host's memory in existence");
+  int tethered = 0;
+  app.add_option("--tether", tethered, "Only pass its group's signals on to so many processes");
   ReplayOptions options;
   const CLI::Option* const replaying = add_replay_options(app, options);
   try {
     app.parse(argc, argv);
-    if (!*vm && !*replaying) throw CLI::RequiredError("--vm or --replay");
+    if (!*vm && !*replaying && !*anchor && tethered == 0)
+      throw CLI::RequiredError("--vm or --replay");
   } catch (const CLI::ParseError& failure) {
     return app.exit(failure) == 0 ? 0 : 2;
   }
 
-  const Status status = *replaying ? replay(options) : run_guest_process();
+  if (*anchor) run_anchor();
+  const Status status = *replaying     ? replay(options)
+                        : tethered > 0 ? run_tether(tethered)
+                                       : run_guest_process();
   if (status.ok()) return 0;
   std::cerr << "caravan-guest: " << status.message() << '\n';
   return status.code() == Code::kInvalidArgument ? 2 : 1;

@@ -1,5 +1,6 @@
 #include "security/grpc_security.h"
 
+#include <absl/base/internal/sysinfo.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
@@ -107,6 +108,11 @@ void configure_agent_server(grpc::ServerBuilder& builder) {
 }
 
 grpc::ChannelArguments direct_channel_arguments(Duration ping_interval) {
+  // gRPC 1.51 takes a lock between connect(2) and its look at errno. The first time that any lock
+  // is contended, Abseil looks for a file that few machines have, and the connection would fail
+  // with "No such file or directory". So that look is got over with here.
+  absl::base_internal::NominalCPUFrequency();
+
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

@@ -53,6 +53,8 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
         fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
     host.set_vms(host_->hypervisor.vms().size());
     host.set_vms_waiting_for_memory(host_->hypervisor.select(&Vm::waiting_for_memory).size());
+    const auto in_doubt = [](const Vm& vm) { return vm.notes().standing == Standing::kInDoubt; };
+    host.set_vms_in_doubt(host_->hypervisor.select(in_doubt).size());
     host.set_pid(::getpid());
     return host;
   });

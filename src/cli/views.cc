@@ -79,6 +79,7 @@ std::string format_details(const api::Host& host) {
                            {"free", format_bytes(free_bytes(host))},
                            {"VMs", to_string(host.vms())},
                            {"waiting for memory", to_string(host.vms_waiting_for_memory())},
+                           {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},
                            {"agent's pid", to_string(host.pid())}});
   return format_table(rows);

@@ -34,9 +34,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   return status;
 }
 
+// The source knows best. It may still be in doubt of a migration that the destination has closed.
 api::Migration current_status(const Client& client, const MigrationEntry& entry) {
   api::Migration status = as_recorded(entry.record.status(), entry);
-  if (!entry.open) return status;
   const Result<AgentClient> source = client.agent(status.source());
   const auto take_one = [&](const api::Migration& live) {
     status = live;
@@ -63,8 +63,10 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client) {
   std::erase_if(entries, [](const MigrationEntry& entry) {
     return !entry.record.status().round_of().empty();
   });
-  std::vector<api::Migration> migrations = map_in_parallel(
-      entries, [&](const MigrationEntry& entry) { return current_status(client, entry); });
+  std::vector<api::Migration> migrations =
+      map_in_parallel(entries, [&](const MigrationEntry& entry) {
+        return entry.open ? current_status(client, entry) : entry.record.status();
+      });
   std::ranges::stable_sort(migrations, {}, &api::Migration::started_unix_ms);
   return migrations;
 }

@@ -9,6 +9,8 @@ pytest.register_assert_rewrite("harness")
 
 from harness import MODES, Cluster, apply_herd  # noqa: E402 (only now are its asserts rewritten)
 
+pytest_plugins = ["faults.tally"]
+
 
 @pytest.fixture
 def make_cluster(tmp_path):

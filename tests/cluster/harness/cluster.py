@@ -62,7 +62,7 @@ class Host(Daemon):
         self.name = name
         self.address = address or free_address()
         self._cli = cluster.cli
-        self._ended_on_purpose = False
+        self.ended_on_purpose = False
         directory = cluster.directory / name
         self.state_dir = directory / "state"
         agent = self._cli.command("agent", "--name", name, "--memory", memory)
@@ -72,21 +72,22 @@ class Host(Daemon):
     def start(self):
         """Starts an agent, for the first time or again, and waits until it answers."""
         super().start()
-        self._ended_on_purpose = False
+        self.ended_on_purpose = False
         wait_until(self._answers, f"the agent of {self.name}")
 
     def kill(self):
-        self._ended_on_purpose = True
+        self.ended_on_purpose = True
         super().kill()
 
     def kill_agent(self, number=signal.SIGKILL):
         """Ends the agent alone."""
-        self._ended_on_purpose = True
+        self.ended_on_purpose = True
         os.kill(self.pid, number)
         wait_until(lambda: not self.running(), f"the agent of {self.name} to end")
 
     def freeze_agent(self):
         os.kill(self.pid, signal.SIGSTOP)
+        self._wait_until_frozen()
 
     def show(self):
         return self._cli("host", "show", self.name)
@@ -107,7 +108,7 @@ class Host(Daemon):
         self._cli("host", "check", self.name)
 
     def close(self):
-        crashed = not self._ended_on_purpose and not self.running()
+        crashed = not self.ended_on_purpose and not self.running()
         super().close()
         print(f"--- {self.log_path}\n{self.log()[-4000:]}")  # Shown if the test has failed.
         for log in (self.log_path, *self.state_dir.glob("*.log")):

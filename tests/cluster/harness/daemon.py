@@ -29,6 +29,12 @@ def assert_sound(log, origin):
         raise AssertionError(f"{origin}:\n{log[max(0, found.start() - 500):][:8000]}")
 
 
+def process_state(pid):
+    """Its letter in `ps`, or None if it is gone."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
 def _living_groups():
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
@@ -78,6 +84,7 @@ class Daemon:
 
     def freeze(self):
         self._signal_groups(signal.SIGSTOP)
+        self._wait_until_frozen()
 
     def thaw(self):
         self._signal_groups(signal.SIGCONT)
@@ -92,6 +99,14 @@ class Daemon:
         self.kill()
         while self._leaders:
             self._leaders.pop().wait()
+
+    def _wait_until_frozen(self):
+        """A signal is only asked for, and on a busy machine other threads run on for a while."""
+
+        def states():
+            return {process_state(task.name) for task in Path(f"/proc/{self.pid}/task").iterdir()}
+
+        wait_until(lambda: states() <= {"T", "Z", None}, "the process to freeze")
 
     def _signal_groups(self, number):
         for leader in self._leaders:

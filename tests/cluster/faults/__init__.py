@@ -1,0 +1,5 @@
+"""The promises, held against real processes that are killed, frozen and cut off.
+
+catalogue.py lists the faults and the moments. trial.py runs one of each against a drain on rig.py,
+while witness.py records what clients see, and history.py judges that record.
+"""

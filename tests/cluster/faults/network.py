@@ -1,0 +1,106 @@
+"""A private network: a namespace for each node, routed through one hub that can drop packets."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+
+HUB = "10.0.0.1"  # Where the operator and the guests' clients are.
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _check(result):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def _open_current():
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+@contextlib.contextmanager
+def _coming_back():
+    home = _open_current()
+    try:
+        yield
+    finally:
+        _libc.setns(home, _CLONE_NEWNET)
+        os.close(home)
+
+
+class Namespace:
+    """It has no name, so it goes by itself with its last process."""
+
+    def __init__(self):
+        with _coming_back():
+            _check(_libc.unshare(_CLONE_NEWNET))
+            self._fd = _open_current()
+        self.path = f"/proc/{os.getpid()}/fd/{self._fd}"
+        self.prefix = ("nsenter", f"--net={self.path}")
+        self.run("ip link set lo up")
+
+    @contextlib.contextmanager
+    def entered(self):
+        """Moves this thread here, and so the threads and processes that it starts."""
+        with _coming_back():
+            _check(_libc.setns(self._fd, _CLONE_NEWNET))
+            yield
+
+    def run(self, command, lines=()):
+        script = "\n".join([*lines, ""])
+        subprocess.run([*self.prefix, *command.split()], input=script, text=True, check=True)
+
+    def close(self):
+        os.close(self._fd)
+
+
+class Network:
+    def __init__(self, names):
+        self.hub = Namespace()
+        self.nodes = {name: Namespace() for name in names}
+        self.ip = {name: f"10.0.0.{number}" for number, name in enumerate(names, 2)}
+        with self.hub.entered(), open("/proc/sys/net/ipv4/ip_forward", "w") as forwarding:
+            forwarding.write("1")
+        for name, node in self.nodes.items():
+            self._wire(name, node)
+
+    def _wire(self, name, node):
+        ip = self.ip[name]
+        near = [
+            f"link add to-{name} up type veth peer name eth0 netns {node.path}",
+            f"address add {HUB} peer {ip} dev to-{name}",
+        ]
+        far = [
+            f"address add {ip} peer {HUB} dev eth0",
+            "link set eth0 up",
+            f"route add default via {HUB}",
+        ]
+        self.hub.run("ip -batch -", near)
+        node.run("ip -batch -", far)
+
+    def cut(self, directions):
+        """Silently drops what is sent along these (from, to) pairs of IPs, from one instant on."""
+        pairs = ", ".join(f"{sender} . {receiver}" for sender, receiver in directions)
+        rules = ["table ip cuts {"]
+        for hook in ("input", "forward", "output"):
+            rules += [
+                f"chain {hook} {{ type filter hook {hook} priority 0;",
+                f"ip saddr . ip daddr {{ {pairs} }} drop; }}",
+            ]
+        self.hub.run("nft -f -", [*rules, "}"])
+
+    def heal(self):
+        self.hub.run("nft flush ruleset")
+
+    def close(self):
+        for namespace in (self.hub, *self.nodes.values()):
+            namespace.close()
+
+
+def why_unavailable():
+    """Why a Network cannot be made here, or None."""
+    try:
+        Namespace().close()
+    except OSError as error:
+        return f"the fault tests make network namespaces, which takes root: {error}"

@@ -1,0 +1,27 @@
+"""A pytest plugin that sums up the faulted drains at the end of a run."""
+
+import collections
+
+from .catalogue import PHASES
+
+_OUTCOMES = ("committed", "aborted", "refused", "unrecorded")
+
+
+def pytest_terminal_summary(terminalreporter):
+    reports = terminalreporter.stats.get("passed", ())
+    trials = [value for each in reports for key, value in each.user_properties if key == "trial"]
+    if not trials:
+        return
+    say = terminalreporter.write_line
+    terminalreporter.section(f"{len(trials)} faulted drains passed, seed {trials[0]['seed']}")
+    say("".join(f"{title:>12}" for title in ("struck in", *_OUTCOMES)))
+    counts = collections.Counter((trial["phase"], trial["outcome"]) for trial in trials)
+    for phase in PHASES:
+        say(f"{phase:>12}" + "".join(f"{counts[phase, outcome]:>12}" for outcome in _OUTCOMES))
+    say(f"modes: {dict(collections.Counter(trial['mode'] for trial in trials))}")
+    aimed = [trial for trial in trials if trial["aim"]]
+    hits = sum(trial["phase"] == trial["aim"] for trial in aimed)
+    say(f"{hits} of the {len(aimed)} faults that were aimed at a phase struck in it")
+    say(f"{sum(trial['requests'] for trial in trials)} clients' requests were checked")
+    for key, what in (("silence_s", "silence of a guest"), ("freed_s", "time to see frames freed")):
+        say(f"longest {what}: {max(trial.get(key, 0) for trial in trials):.2f} s")

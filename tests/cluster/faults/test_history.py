@@ -1,0 +1,103 @@
+"""The checkers must reject what is wrong, or the fault tests prove nothing."""
+
+import math
+import random
+
+import pytest
+
+from .history import Operation, assert_linearizable, assert_one_place_at_a_time, longest_silence
+
+
+def write(value, sent, answered=math.inf, page=0):
+    return Operation(page, True, value, sent, answered)
+
+
+def read(value, sent, answered, page=0):
+    return Operation(page, False, value, sent, answered)
+
+
+GOOD = {
+    "in order": [write("x", 0, 1), read("x", 2, 3), write("y", 4, 5), read("y", 6, 7)],
+    "old, then new, during a write": [
+        *(write("x", 0, 1), write("y", 2, 9)),
+        *(read("x", 3, 4), read("y", 5, 6)),
+    ],
+    "a broken write had no effect": [write("x", 0, 1), write("y", 2), read("x", 3, 4)],
+    "a broken write came late": [write("x", 0, 1), write("y", 2), read("x", 3, 4), read("y", 5, 6)],
+    "pages are apart": [write("x", 0, 1), write("y", 2, 3, page=1), read("x", 4, 5)],
+}
+BAD = {
+    "a lost write": [write("x", 0, 1), write("y", 2, 3), read("x", 4, 5)],
+    "a rollback of what was read": [
+        *(write("x", 0, 1), write("y", 2)),
+        *(read("y", 3, 4), read("x", 5, 6)),
+    ],
+    "two copies": [
+        *(write("x", 0, 3), write("y", 1, 2)),
+        *(read("x", 4, 5), read("y", 6, 7)),
+    ],
+    "another guest's bytes": [write("x", 0, 1), read("foreign", 2, 3)],
+    "another page's bytes": [write("x", 0, 1), write("y", 0, 1, page=1), read("y", 2, 3)],
+    "a read of the future": [read("x", 0, 1), write("x", 2, 3)],
+}
+
+
+def accepts(history):
+    try:
+        assert_linearizable(history)
+    except AssertionError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("name", GOOD | BAD)
+def test_known_histories(name):
+    assert accepts((GOOD | BAD)[name]) == (name in GOOD)
+
+
+def has_legal_order(history, value=None):
+    """The definition, by trying every order."""
+    return not history or any(
+        has_legal_order([each for each in history if each is not first], first.value)
+        for first in history
+        if first.sent < min(each.answered for each in history)
+        if first.writes or first.value == value
+    )
+
+
+def test_the_checker_agrees_with_an_exhaustive_search():
+    draw = random.Random(1)
+
+    def interval():
+        sent = draw.uniform(0, 10)
+        return sent, sent + draw.expovariate(0.3)
+
+    verdicts = []
+    for _ in range(5000):
+        history = [write(value, *interval()[: draw.choice((1, 2, 2))]) for value in "xyz"]
+        history += [read(draw.choice("xyz"), *interval()) for _ in range(4)]
+        verdicts.append(has_legal_order(history))
+        assert accepts(history) == verdicts[-1], history
+    assert 500 < sum(verdicts) < 4500
+
+
+def answered_by(addresses):
+    return [Operation(0, False, "", time, time + 0.5, at) for time, at in enumerate(addresses)]
+
+
+@pytest.mark.parametrize("addresses", ["AAA", "AABB", "ABBA", "ABACC"])
+def test_a_guest_may_move_and_be_called_back(addresses):
+    assert_one_place_at_a_time(answered_by(addresses))
+
+
+@pytest.mark.parametrize("addresses", ["ABAB", "AABBAACB"])
+def test_a_guest_may_not_answer_in_two_places(addresses):
+    with pytest.raises(AssertionError, match="took turns"):
+        assert_one_place_at_a_time(answered_by(addresses))
+
+
+def test_silence_counts_from_the_start_and_to_the_end():
+    history = [write("x", 0, 3), write("y", 3), write("z", 4, 5)]
+    assert longest_silence(history, 0, 6) == 3
+    assert longest_silence(history, 2, 6) == 2
+    assert longest_silence(history, 2, 9) == 4

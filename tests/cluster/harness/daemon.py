@@ -36,9 +36,10 @@ def process_state(pid):
 
 
 def _living_groups():
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):  # It may end at any moment.
+            stat = Path("/proc", pid, "stat").read_text()
+            state, _, group = stat.rpartition(")")[2].split()[:3]
             if state != "Z":
                 yield int(group)
 

@@ -13,6 +13,15 @@ add_executable(simulate main.cc)
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 target_link_libraries(simulate PRIVATE caravan::sim CLI11::CLI11)
 
+# A seed takes some 20 ms, and ten times that under the address sanitizer.
+if(CARAVAN_SANITIZE)
+  add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 500)
+else()
+  add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 10000 --all-paths)
+endif()
+cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
+set_tests_properties(Simulation.EveryPromiseHolds PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+
 # Two runs of the program, so that nothing may hang on addresses, the real time or the other seeds.
 add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c
   [[first=$("$0" --seeds 50 --jobs 1) && test "$first" = "$("$0" --seeds 50 --jobs 2)"]]

@@ -40,6 +40,7 @@ constexpr const char* kRarePaths[] = {
     "a source in doubt had to wait for etcd",
     "a stale list was overtaken",
     "a template was linked",
+    "an abort kept the rounds before it",
     "an abort won after leave was given",
     "an agent adopted a guest in doubt",
     "an agent adopted a lent guest",

@@ -15,9 +15,10 @@ Status order(Machine& machine, const std::string& what, absl::FunctionRef<Status
 }
 
 Status order(const Move& move, const char* verb, absl::FunctionRef<Status(Outbound&)> command) {
-  return order(*move.source, fmt::format("{} {}", verb, move.id), [&](Agent& agent) {
-    ASSIGN_OR_RETURN(const auto outbound, agent.migrations().find(move.id));
-    return command(*outbound);
+  return order(*move.source, fmt::format("{} {}", verb, move.id), [&](Agent&) {
+    Status status;
+    for (const auto& outbound : move.outbounds()) status.Update(command(*outbound));
+    return status;
   });
 }
 

@@ -13,6 +13,7 @@ constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kResumeWithin = 5s;
 constexpr Duration kFreeWithin = 10s;
 constexpr Duration kGiveWayWithin = 500ms;
+constexpr Duration kLeaveDoubtWithin = 2s;  // A call to etcd may have to time out first.
 
 uint64_t real_frames(const Arena& arena) {
   constexpr uint64_t kBlockBytes = 512;
@@ -27,8 +28,9 @@ size_t count(Machine& machine, Standing standing) {
 
 // It has given leave, or is a new agent that cannot know. The promise is that its status says so.
 bool source_in_doubt(const Move& move) {
-  const auto outbound = move.source->agent().migrations().find(move.id);
-  return outbound.ok() && (*outbound)->status().state() == api::Migration::COMMITTING;
+  return std::ranges::any_of(move.outbounds(), [](const auto& outbound) {
+    return outbound->status().state() == api::Migration::COMMITTING;
+  });
 }
 
 }  // namespace
@@ -121,7 +123,13 @@ void Deadlines::watch_residents(Machine& machine) {
       continue;
     }
     world_.chronicle.reach("a resident waited for a frame");
-    if (count(machine, Standing::kArriving) > 0 && has_lasted(name + " starves", kGiveWayWithin)) {
+    // A host in doubt cannot give way until etcd has answered.
+    const bool stalled = count(machine, Standing::kInDoubt) > 0
+                             ? world_.etcd.reliable_for(machine.name()) &&
+                                   has_lasted(name + " waits for a commit", kLeaveDoubtWithin)
+                             : count(machine, Standing::kArriving) > 0 &&
+                                   has_lasted(name + " starves", kGiveWayWithin);
+    if (stalled) {
       world_.chronicle.violation("P6: {} stalls for a drain into {}", name, machine.name());
     }
   }

@@ -37,7 +37,7 @@ void settle(World& world) {
     for (Move& move : world.oracle.moves()) {
       const auto kept = [&](const Move::Member& member) {
         const auto vm = move.source->agent().hypervisor().find(member.life->spec.name);
-        return vm && vm->notes().migration.str() == move.id;
+        return vm && vm->notes().migration.str().starts_with(move.id);
       };
       if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
         reclaim(move).IgnoreError();

@@ -61,4 +61,11 @@ Copy* Life::copy_that_is(Standing standing) const {
   return found == copies.end() ? nullptr : *found;
 }
 
+Copy& Life::latest_on(const Machine& machine) const {
+  const auto found = std::find_if(copies.rbegin(), copies.rend(),
+                                  [&](Copy* copy) { return &copy->machine() == &machine; });
+  CHECK(found != copies.rend());
+  return **found;
+}
+
 }  // namespace caravan::sim

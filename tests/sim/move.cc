@@ -29,6 +29,19 @@ std::string Move::find_change_of_structure(const Machine& machine) const {
   return "";
 }
 
+std::vector<std::shared_ptr<Outbound>> Move::outbounds() const {
+  std::vector<std::shared_ptr<Outbound>> found;
+  if (!source->agent().serving()) return found;
+  std::set ids = {id};
+  for (const Member& member : members)
+    ids.insert(member.life->latest_on(*source).notes().migration.str());
+  for (const std::string& each : ids) {
+    const auto outbound = source->agent().migrations().find(each);
+    if (outbound.ok() && each.starts_with(id)) found.push_back(*outbound);
+  }
+  return found;
+}
+
 std::string Move::manner() const {
   return fmt::format("in mode {}{}", api::MigrationOptions::Mode_Name(options.mode()),
                      options.commit_each() ? ", each on its own" : "");

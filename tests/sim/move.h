@@ -5,12 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "proto/model.pb.h"
+#include "agent/outbound.h"
 #include "sim/life.h"
 #include "sim/network.h"
 
 namespace caravan::sim {
 
+class Agent;
 class Machine;
 
 // All that the oracle knows of one migration.
@@ -23,12 +24,15 @@ struct Move {
   // How the sharing among the members that live on `machine` has changed other than by their own
   // writes. Empty if it has not.
   std::string find_change_of_structure(const Machine& machine) const;
+  // What drives it on the source. A new agent takes up a round as a migration of its own.
+  std::vector<std::shared_ptr<Outbound>> outbounds() const;
   // Such as "in mode RELAY, each on its own".
   std::string manner() const;
 
   std::string id;
   Machine* source;
   Machine* destination;
+  const Agent* first_agent;  // Of the source.
   api::MigrationOptions options;
   Time started;
   std::vector<Member> members;
@@ -36,13 +40,13 @@ struct Move {
   // From the wire.
   bool accepted = false;
   bool leave_sent = false;
-  bool leave_delivered = false;
+  std::set<const Life*> given_leave;  // As the destination has heard.
   std::set<uint32_t> shares_sent;
   std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.
   uint32_t newest_stamp = 0;
 
   // From etcd, the source's status, and the operator.
-  bool committed = false;
+  std::set<std::string> committed;
   std::optional<api::Migration> ending;
   bool reclaim_ordered = false;
 };

@@ -120,11 +120,11 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   if (move != nullptr && move->reclaim_ordered && owner == move->source->name()) {
     return chronicle.reach("an operator reclaimed a guest");
   }
-  if (move == nullptr || owner != move->destination->name() || !move->leave_delivered) {
+  if (move == nullptr || owner != move->destination->name() || !move->given_leave.contains(&life)) {
     return chronicle.violation("P3: etcd gives {} to {} without the source's leave", name, owner);
   }
 
-  move->committed = true;
+  move->committed.insert(name);
   if (move->ending) check_ending(*move);
   if (!move->destination->agent().serving()) chronicle.reach("a dead destination's commit won");
   for (const Move::Member& member : move->members) {

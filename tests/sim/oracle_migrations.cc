@@ -48,15 +48,15 @@ Move& Oracle::move(const std::string& id) {
 Move& Oracle::move_started(const api::Migration& status, const api::MigrationOptions& options,
                            Machine& source, Machine& destination) {
   Move& move = moves_.emplace_back(
-      Move{status.id(), &source, &destination, options, world_.scheduler.now()});
+      Move{status.id(), &source, &destination, &source.agent(), options, world_.scheduler.now()});
   for (const std::string& name : status.vms()) {
     Life& life = lives_.at(name);
-    if (life.move != nullptr && life.move->committed && life.move->source == &destination) {
+    if (life.move != nullptr && life.move->committed.contains(name) &&
+        life.move->source == &destination) {
       world_.chronicle.reach("a guest set out on a return trip");
     }
     life.move = &move;
-    const Copy& copy = **std::ranges::find(life.copies.rbegin(), life.copies.rend(), &source,
-                                           [](const Copy* each) { return &each->machine(); });
+    const Copy& copy = life.latest_on(source);
     note_write_faults(life, copy);
     std::vector<FrameId>& frames = move.members.emplace_back(Move::Member{&life}).frames;
     for (uint32_t page = 0; page < copy.region().pages(); ++page)
@@ -94,7 +94,8 @@ void Oracle::delivered(const Crossing& crossing) {
   const wire::Message& message = crossing.message;
   if (message.has_pulse()) return;
   Move& move = this->move(crossing.migration);
-  move.leave_delivered |= message.has_leave();
+  for (const uint32_t guest : message.leave().guests())
+    move.given_leave.insert(move.members.at(guest).life);
   const uint32_t stamp = std::max(message.frames().stamp(), message.stale().stamp());
   if (stamp > 0 && stamp < move.newest_stamp) {
     world_.chronicle.reach(message.has_stale() ? "a stale list was overtaken"
@@ -114,8 +115,8 @@ void Oracle::check_frames(Move& move, const wire::Frames& frames) {
 void Oracle::check_fetch(Move& move, const wire::Fetch& fetch) {
   world_.chronicle.reach("a lent guest fetched a frame");
   for (const wire::Pages& list : fetch.pages()) {
-    const Copy* const copy = move.members.at(list.guest()).life->copy_that_is(Standing::kArriving);
-    if (copy == nullptr) continue;
+    const Copy* const copy = &move.members.at(list.guest()).life->latest_on(*move.destination);
+    if (copy->is(Standing::kGone) || !copy->alive()) continue;
     for (const uint32_t page : list.pages()) {
       const FrameId frame = copy->frame(page);
       if (!copy->arena().absent(frame)) continue;
@@ -154,13 +155,23 @@ void Oracle::check_ending(const Move& move) {
   chronicle.trace("{} is {}: {}", move.id, state, status.reason());
   check_reason(move, status.reason());
   const bool said_committed = status.state() == api::Migration::COMMITTED;
-  if (said_committed != move.committed && (said_committed || !move.options.commit_each())) {
+  const bool any_committed = !move.committed.empty();
+  if (said_committed != any_committed && (said_committed || !move.options.commit_each())) {
     chronicle.violation("P8: the operator is told that {} is {}, and etcd disagrees", move.id,
                         state);
   }
+  // A new agent has no account of the rounds that its predecessor closed.
+  const bool full_account =
+      !move.options.commit_each() || &move.source->agent() == move.first_agent;
+  const std::set<std::string> listed(status.committed_vms().begin(), status.committed_vms().end());
+  if (full_account && listed != move.committed) {
+    chronicle.violation("P8: {} lists {} VMs as committed, not {}", move.id, listed.size(),
+                        move.committed.size());
+  }
   if (status.shared_frames_resent() > 0) chronicle.violation("P7: {} resent shares", move.id);
 
-  if (move.leave_sent && !move.committed) chronicle.reach("an abort won after leave was given");
+  if (move.leave_sent && !any_committed) chronicle.reach("an abort won after leave was given");
+  if (any_committed && !said_committed) chronicle.reach("an abort kept the rounds before it");
   if (status.state() == api::Migration::FITS) chronicle.reach("a dry run fitted");
   if (said_committed) chronicle.reach("committed " + move.manner());
 }

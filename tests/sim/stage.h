@@ -103,7 +103,7 @@ class Stage : public testing::Test, Tap {
   }
 
   Copy& copy(const std::string& vm, Machine& machine) {
-    return *machine.copies([&](const Copy& each) { return each.name() == vm; }).back();
+    return world.oracle.lives().at(vm).latest_on(machine);
   }
   FrameId frame(const std::string& vm, Machine& machine, uint32_t page) {
     return copy(vm, machine).frame(page);

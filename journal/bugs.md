@@ -121,3 +121,12 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `Greeting.AnIdLeavesRoomForTheNumberOfARound`.
 - **Cause:** The id was checked against the limit on names, and then had the round's number added.
 - **Fix:** The greeting takes ids of half that length at most.
+
+## A destination in doubt kept a failed link open
+
+- **Symptom:** With one stream cut and etcd out of the destination's reach, guests ran on the source
+  again after 6 s, not 5 (P4).
+- **Found:** By the simulator, seed 1839; `Loan.ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce`.
+- **Cause:** A link was closed only when its party had finished. The destination gave up after 3 s,
+  but could not finish, so the source needed 3 s more to notice that the pulses had stopped.
+- **Fix:** The driver hangs up within a tick of the link's failure.

@@ -46,9 +46,13 @@ void Driver::start(Party& party, std::function<void()> on_tick) {
   party_ = &party;
   threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
     while (ending_->wait(kTickInterval)) {
-      const Locked locked(host_.lock);
+      std::unique_lock locked(host_.lock);
       party_->tick();
       on_tick();
+      // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
+      const std::shared_ptr<Carrier> failed = party_->link_up() ? nullptr : link_;
+      locked.unlock();
+      if (failed) failed->close();
     }
   });
   const unsigned workers = std::clamp(host_.platform.processors() / 4, 1U, 8U);

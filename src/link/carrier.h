@@ -29,7 +29,7 @@ class Carrier {
     uint64_t received;
   };
   virtual std::optional<Traffic> traffic() const { return std::nullopt; }
-  // Once this returns, the ports are not called again.
+  // Once this returns, the ports are not called again. It may be called more than once.
   virtual void close() = 0;
 };
 

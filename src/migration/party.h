@@ -43,6 +43,7 @@ class Party : public Supervisor {
   void tick();
   // Nothing more will be sent or received.
   void link_failed(const std::string& why);
+  bool link_up() const { return link_up_; }
 
   // Guests commit in *rounds*. By default the whole group is the only one, and its id is the
   // migration's. Otherwise each round is a migration of its own to the registry.

@@ -183,7 +183,8 @@ void Chaos::cut_one_way(const Move& move, Machine& victim) {
 }
 
 void Chaos::cut_one_stream(const Move& move, Machine&) {
-  impose({&world_.network.circuit_of(move.id)->cuts_of_some_stream()});
+  Circuit& circuit = *world_.network.circuit_of(move.id);
+  impose({&circuit.cuts_of_stream(dice_.between(0, circuit.streams() - 1))});
 }
 
 void Chaos::isolate(const Move&, Machine& victim) {

@@ -49,8 +49,6 @@ uint32_t Circuit::faults() const {
   return faults.to_ulong();
 }
 
-int& Circuit::cuts_of_some_stream() { return scheduler_.dice().pick(pipes_).cuts; }
-
 void Circuit::hang_up(const Process& agent) {
   for (End* end : {&source_, &destination_}) {
     if (end->side.agent == &agent) shut_down(*end);

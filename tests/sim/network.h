@@ -60,8 +60,10 @@ class Circuit {
   uint32_t faults() const;
   bool severed() const { return faults() != 0 || source_.closed || destination_.closed; }
 
-  // Cuts one stream, chosen by the dice, for as long as the count that is returned is above 0.
-  int& cuts_of_some_stream();
+  // The streams of bulk on the way to the destination come last.
+  size_t streams() const { return pipes_.size(); }
+  // A stream is cut for as long as this is above 0.
+  int& cuts_of_stream(size_t stream) { return pipes_.at(stream).cuts; }
   // The kernel closes the sockets of an agent that has died.
   void hang_up(const Process& agent);
 

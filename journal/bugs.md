@@ -130,3 +130,12 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** A link was closed only when its party had finished. The destination gave up after 3 s,
   but could not finish, so the source needed 3 s more to notice that the pulses had stopped.
 - **Fix:** The driver hangs up within a tick of the link's failure.
+
+## Old pulses kept a dead destination alive
+
+- **Symptom:** A destination died or froze during a cut, the cut healed just short of 3 s, and guests
+  ran on the source again after nearly 6 s (P4).
+- **Found:** By the simulator, seeds 3753, 23266 and 28858; `Loan.PulsesThatWereLongOnTheWayAreNoSignOfLife`.
+- **Cause:** Silence was counted from the arrival of the last pulse, and those that the cut had held
+  up arrived at its end.
+- **Fix:** It is counted from the sending of the last pulse that the peer has answered.

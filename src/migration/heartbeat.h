@@ -13,7 +13,7 @@ namespace caravan {
 // lease. Neither end ever reads the other's clock: it only hands its readings back.
 class Heartbeat {
  public:
-  explicit Heartbeat(Instant now) : heard_at_(now) {}
+  explicit Heartbeat(Instant now) : began_at_(now), heard_at_(now) {}
 
   void fill(wire::Pulse& pulse, Instant now) const {
     pulse.set_sent_ns(now.time_since_epoch().count());
@@ -31,7 +31,8 @@ class Heartbeat {
     round_trip_ = std::min(round_trip_.value_or(Duration::max()), now - echoed - held);
   }
 
-  bool silent(Instant now) const { return now - heard_at_ > kSilenceLimit; }
+  // Only an answer shows life. A pulse may have been held up on its way, and outlived its sender.
+  bool silent(Instant now) const { return now - std::max(began_at_, echoed_) > kSilenceLimit; }
   // When the peer's newest pulse arrived: no earlier than it was sent.
   Instant heard_at() const { return heard_at_; }
   // When our newest pulse that the peer has answered was sent: no later than the peer heard it.
@@ -40,6 +41,7 @@ class Heartbeat {
   Duration round_trip() const { return round_trip_.value_or(Duration::zero()); }
 
  private:
+  Instant began_at_;
   Instant heard_at_;
   Instant echoed_{};
   int64_t peer_sent_ns_ = 0;

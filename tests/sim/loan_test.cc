@@ -27,5 +27,18 @@ TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
   --etcd_cuts;
 }
 
+TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  held = [](const Crossing& crossing) { return !crossing.forward; };
+  world.scheduler.sleep(600ms);
+  ++destination.agent().process().freezes;
+  world.scheduler.sleep(2200ms);
+
+  release();
+  EXPECT_TRUE(home_within(5s - 2200ms));
+  world.scheduler.thaw(destination.agent().process());
+}
+
 }  // namespace
 }  // namespace caravan::sim

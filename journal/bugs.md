@@ -139,3 +139,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Silence was counted from the arrival of the last pulse, and those that the cut had held
   up arrived at its end.
 - **Fix:** It is counted from the sending of the last pulse that the peer has answered.
+
+## With `--commit each`, a guest could run on pages that had gone stale
+
+- **Symptom:** A lent guest read old bytes, and its checkpoints carried the damage home (P1, P2).
+- **Found:** By the simulator, seed 34197; `Loan.NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound`.
+- **Cause:** The destination had no frame for a page in a Stale. That ends a migration, but a round
+  was in doubt, so it only noted the reason and went on, and ran the next guest that was handed over.
+- **Fix:** A destination that has given up runs no further guest.

@@ -112,6 +112,8 @@ Status Destination::on_frames(const Parcel& parcel) {
 }
 
 Status Destination::on_handover(const wire::Handover& handover) {
+  // It has given up, and only waits for the round in doubt. It may have missed a Stale meanwhile.
+  if (!reason_.empty()) return ok();
   const uint32_t checkpoint_pages = std::min(handover.checkpoint_pages(), kMaxCheckpointPages);
   borrower_->assume_rate(
       std::max(receive_rate_.per_second() / kPageBytes,

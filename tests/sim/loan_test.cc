@@ -1,4 +1,4 @@
-// Ways for a loan to end that once took too long.
+// Ways for a loan to end that once went wrong.
 
 #include "sim/stage.h"
 
@@ -38,6 +38,28 @@ TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
   release();
   EXPECT_TRUE(home_within(5s - 2200ms));
   world.scheduler.thaw(destination.agent().process());
+}
+
+TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
+  const std::string busy = make_guests(1, 0.5).front();
+  Machine& full = world.add_machine(image.pages + image.pages / 2);
+  int& etcd_cuts = world.etcd.trouble(full.name()).cuts;
+  options.set_commit_each(true);
+  held = [](const Crossing& crossing) {
+    return !crossing.message.frames().private_pages().empty();
+  };
+  start({vms[0], busy}, Options::PRECOPY, &full);
+  AWAIT(count(Kind::kReady) == 1);
+  ++etcd_cuts;
+  AWAIT(copy(vms[0], full).is(Standing::kInDoubt));
+
+  // The destination has no frame for this split, so the page still maps its share there.
+  ASSERT_TRUE(write(busy, 0));
+  release();
+  AWAIT(count(Kind::kHandover) == 2);
+  EXPECT_FALSE(read(busy, 0));
+  --etcd_cuts;
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
 }
 
 }  // namespace

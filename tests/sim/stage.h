@@ -46,7 +46,6 @@ class Stage : public testing::Test, Tap {
 
   // The bandwidth and the stall are low, so that a parcel is a few pages, and none are negligible.
   void start(const Names& group, Mode mode, Machine* to = nullptr) {
-    Options options;
     options.set_mode(mode);
     options.set_bandwidth_bits_per_s(8'000'000);
     options.set_max_stall_us(5'000);
@@ -127,6 +126,7 @@ class Stage : public testing::Test, Tap {
   Machine& source = world.add_machine(kRoomy);
   Machine& destination = world.add_machine(kRoomy);
   Image image{"base", 32, 7};
+  Options options;
   Move* move = nullptr;
   Filter held = nothing;
   bool paused = false;

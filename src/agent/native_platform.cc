@@ -21,11 +21,28 @@ class NativeWakeup final : public Platform::Wakeup {
 
 }  // namespace
 
+// The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
+// would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::lock() {
-  ++waiting_;
-  mutex_.lock();
-  --waiting_;
+  constexpr Duration kSpin = 40us;
+  if (!mutex_.try_lock()) {
+    ++waiting_;
+    const Instant give_up = Clock::now() + kSpin;
+    while (held_ || !mutex_.try_lock()) {
+      if (Clock::now() < give_up) continue;
+      mutex_.lock();
+      break;
+    }
+    --waiting_;
+  }
+  held_ = true;
   ++turns_;
+  held_since_ = Clock::now();
+}
+
+void NativeLock::unlock() {
+  held_ = false;
+  mutex_.unlock();
 }
 
 void NativeLock::unlocked(absl::FunctionRef<void()> work) {
@@ -36,7 +53,8 @@ void NativeLock::unlocked(absl::FunctionRef<void()> work) {
 
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
 void NativeLock::yield() {
-  if (waiting_ == 0) return;
+  constexpr Duration kFairTurn = 50us;
+  if (waiting_ == 0 || Clock::now() - held_since_ < kFairTurn) return;
   const uint64_t turn = turns_;
   unlocked([&] {
     while (turns_ == turn) std::this_thread::yield();

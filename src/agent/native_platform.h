@@ -15,7 +15,7 @@ namespace caravan {
 class NativeLock final : public HostLock {
  public:
   void lock() override;
-  void unlock() override { mutex_.unlock(); }
+  void unlock() override;
   Instant now() const override { return Clock::now(); }
   void unlocked(absl::FunctionRef<void()> work) override;
   void yield() override;
@@ -24,6 +24,8 @@ class NativeLock final : public HostLock {
   void nap(Duration duration) override;
 
   std::mutex mutex_;
+  Instant held_since_;
+  std::atomic<bool> held_ = false;
   std::atomic<uint32_t> waiting_ = 0;
   std::atomic<uint64_t> turns_ = 0;
 };

@@ -41,6 +41,8 @@ std::string Service::caller(const Context* context) const {
 grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
   return serve(context, reply, [&] {
     const Locked locked(host_->lock);
+    // An operator who has just seen a drain end expects its frames to be gone.
+    host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
     const FrameStore& store = host_->store();
     api::Host host;
     host.set_name(host_->name());

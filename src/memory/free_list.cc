@@ -15,9 +15,10 @@ FreeList::FreeList(const Arena& arena)
 
 FreeList::Frame FreeList::take() {
   const bool zeroed = warm_.empty();
-  const std::optional<uint32_t> frame = zeroed ? cold_.take(0) : warm_.take(cursor_);
+  uint32_t& cursor = zeroed ? cold_cursor_ : warm_cursor_;
+  const std::optional<uint32_t> frame = (zeroed ? cold_ : warm_).take(cursor);
   CHECK(frame.has_value());
-  cursor_ = *frame;
+  cursor = *frame;
   least_warm_ = std::min(least_warm_, warm_.count());
   return {FrameId{*frame}, zeroed};
 }
@@ -50,6 +51,7 @@ bool FreeList::trim_some() {
                       static_cast<off_t>(*first * kPageBytes),
                       static_cast<off_t>(run * kPageBytes)) == 0);
     for (uint32_t frame = *first; frame < end; ++frame) cold_.insert(frame);
+    cold_cursor_ = std::min(cold_cursor_, *first);
     trim_cursor_ = end;
     surplus_ -= std::min(surplus_, run);
     spent += run + kCallCost;

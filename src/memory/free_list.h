@@ -38,9 +38,10 @@ class FreeList {
   const Arena& arena_;
   Bitmap warm_;
   Bitmap cold_;
-  // Both searches go on from where they stopped, so that neighbours in time are neighbours in
+  // Searches go on from where they stopped, so that neighbours in time are neighbours in
   // memory, and a guest's frames can be given back in long runs.
-  uint32_t cursor_ = 0;
+  uint32_t warm_cursor_ = 0;
+  uint32_t cold_cursor_ = 0;
   uint32_t trim_cursor_ = 0;
   uint32_t least_warm_ = 0;
   uint32_t surplus_ = 0;

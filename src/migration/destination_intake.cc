@@ -165,6 +165,7 @@ bool Destination::audit_some() {
     receiver_->unprotect(sweep->guest, PageNumber{page});
   }
   report_if_audited(sweep->guest);
+  wake_(Duty::kWork);  // Another thread can take the next run of pages.
   return true;
 }
 

@@ -13,13 +13,17 @@ bool Source::work() {
     return true;
   }
   if (phase_ == Phase::kReleasing) {
-    if (host_.dismantling()) return host_.tidy_some();
+    // What is left after this is the host's own housekeeping.
+    constexpr Duration kTimeToFree = 20ms;
+    if (host_.dismantling() && now() - phase_since_ < kTimeToFree) return host_.tidy_some();
     finish();
   }
   if (!copying()) return false;
   const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
-  if (sweep) verify(sweep->guest);
-  return sweep.has_value();
+  if (!sweep) return false;
+  verify(sweep->guest);
+  wake_(Duty::kWork);  // Another thread can take the next run of pages.
+  return true;
 }
 
 void Source::send_offer() {

@@ -44,13 +44,13 @@ Each one that a test or a check found in code that had landed.
   index were used unseen.
 - **Fix:** Such a frame is used only if its bytes match, and otherwise leaves the index.
 
-## A destination without etcd blamed the protocol
+## A destination without etcd never got to say so
 
-- **Symptom:** The refusal said "the offer is not the migration that the registry has".
-- **Found:** By reading; `HostilePeer.ADestinationThatCouldNotReadTheRecordSaysSo`.
-- **Cause:** The offer was compared with a record that had not been read, before the refusal was
-  looked at.
-- **Fix:** The refusal comes first.
+- **Symptom:** The drain was aborted with "lost the link", and not refused.
+- **Found:** By reading; `test_a_destination_that_alone_has_lost_etcd_refuses_and_says_so`.
+- **Cause:** It waited longer for etcd than the source waits for a silent peer. Had it answered, it
+  would have blamed the protocol, having compared the offer with a record that it had not read.
+- **Fix:** It gives etcd two seconds, and its refusal comes before the comparison.
 
 ## A destination could keep an aborted migration open for good
 

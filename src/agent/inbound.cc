@@ -40,12 +40,16 @@ void Inbound::recover(Group adopted) {
 
 Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
-  Result<MigrationEntry> entry;
-  {
-    const Thread beside(host_.platform, "inbound",
-                        [&] { ticket.refusal = message_of(host_.check_open()); });
-    entry = host_.registry.migration(id_);
-  }
+  // A refusal must reach the source before it takes this host's silence for a broken link.
+  const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
+  const Errand<Status> checking(host_.platform, [&host = host_] { return host.check_open(); });
+  const Errand<Result<MigrationEntry>> reading(
+      host_.platform, [&host = host_, id = id_] { return host.registry.migration(id); });
+  const Status late =
+      error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",
+            host_.name());
+  ticket.refusal = message_of(checking.result(deadline - host_.lock.now()).value_or(late));
+  const Result<MigrationEntry> entry = reading.result(deadline - host_.lock.now()).value_or(late);
   if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
 
   // Anybody else gets no further than a dry run would.

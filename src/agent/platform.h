@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/clock.h"
 #include "link/carrier.h"
@@ -55,6 +57,28 @@ class Thread {
 
  private:
   std::shared_ptr<Platform::Wakeup> ended_;
+};
+
+// A call in a thread of its own, which the caller may stop waiting for. So the call must own
+// whatever could end before it does.
+template <typename T>
+class Errand {
+ public:
+  Errand(Platform& platform, std::function<T()> call) : done_(platform.make_wakeup()) {
+    platform.spawn("errand", [done = done_, result = result_, call = std::move(call)] {
+      *result = call();
+      done->close();
+    });
+  }
+
+  std::optional<T> result(Duration patience) const {
+    if (done_->wait(std::max(patience, Duration::zero()))) return std::nullopt;
+    return *result_;
+  }
+
+ private:
+  std::shared_ptr<Platform::Wakeup> done_;
+  std::shared_ptr<T> result_ = std::make_shared<T>();
 };
 
 }  // namespace caravan

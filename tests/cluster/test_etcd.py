@@ -1,7 +1,10 @@
 """etcd over TLS, down, and with a member replaced, all as docs/etcd.md describes it."""
 
+import contextlib
+
 import pytest
-from harness import FAILED, GuestClient, Writers, apply_herd, wait_until
+from harness import FAILED, REFUSED, Daemon, GuestClient, Writers
+from harness import apply_herd, free_address, wait_until
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import etcdctl
 
@@ -46,6 +49,21 @@ def test_without_a_majority_guests_run_on_and_a_drain_says_why_it_cannot_start(
         assert cluster.hosts["a"].show()["state"] == "ready"
         assert cluster.cli(*DRAIN)["state"] == "committed"
     writers.assert_nothing_lost()
+
+
+def test_a_destination_that_alone_has_lost_etcd_refuses_and_says_so(cluster):
+    address = free_address()
+    member = cluster.etcd.settings["one"]["CLIENT_URL"].removeprefix("https://")
+    command = ["etcd", "gateway", "start", "--endpoints", member, "--listen-addr", address]
+    with contextlib.closing(Daemon(command, cluster.directory / "gateway")) as gateway:
+        gateway.start()
+        cluster.add_host("a")
+        cluster.add_host("b", flags=("--etcd", f"https://{address}"))
+        apply_herd(cluster)
+    # The second is for when the drain is slower to start than b's sign of life is to lapse.
+    reason = cluster.cli(*DRAIN, expect=REFUSED)["reason"]
+    assert "b cannot reach etcd" in reason or "b is unreachable" in reason
+    assert cluster.hosts["a"].show()["state"] == "ready"
 
 
 def test_a_member_that_lost_its_disk_is_replaced(cluster, herd):

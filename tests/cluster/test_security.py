@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import ssl
+import time
 
 import grpc
 import pytest
@@ -139,9 +140,11 @@ def test_a_host_cannot_open_migrations_without_limit(cluster):
         assert len(streams) < 200
         streams.append(WireStream(connect(address, cluster.certs / "host-c")))
         streams[-1].greet("c", f"m-{len(streams)}")
+        # Only an echo keeps a migration alive, and on one machine the agent's clock is ours.
+        pulse = f"pulse {{ echo_ns: {time.clock_gettime_ns(time.CLOCK_BOOTTIME)} }}"
         for stream in streams:
             with contextlib.suppress(OSError):
-                stream.send("pulse {}")
+                stream.send(pulse)
     assert a.show()["state"] == "ready"
 
 

@@ -88,8 +88,8 @@ TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
   intercept(wire::Message::kRunning);
   exchange_->source().cancel("cancelled");
   wire::Message pulse;
-  pulse.mutable_pulse();
   for (Duration waited{}; waited < 2 * kSilenceLimit; waited += 100ms) {
+    pulse.mutable_pulse()->set_echo_ns(hosts_.world.now().time_since_epoch().count());
     forge(Exchange::kControlBack, pulse);
     exchange_->pass(100ms);
   }

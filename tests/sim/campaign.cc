@@ -16,6 +16,7 @@ namespace caravan::sim {
 namespace {
 
 constexpr const char* kRarePaths[] = {
+
     "a client followed a redirect",
     "a dead destination's commit won",
     "a destination in doubt had to wait for etcd",
@@ -29,6 +30,7 @@ constexpr const char* kRarePaths[] = {
     "a guest was inside its gate when that closed",
     "a guest was rolled back",
     "a guest's death ended a migration",
+    "a lent copy got a new process",
     "a lent guest answered a client",
     "a lent guest fetched a frame",
     "a lost link ended a migration",

@@ -22,6 +22,14 @@ Status order(const Move& move, const char* verb, absl::FunctionRef<Status(Outbou
   });
 }
 
+Status change_templates(Machine& machine, const std::string& what,
+                        absl::FunctionRef<Status(Templates&)> change) {
+  if (std::exchange(machine.changing_templates, true)) return invalid("one at a time");
+  Status status = order(machine, what, [&](Agent& agent) { return change(agent.templates()); });
+  machine.changing_templates = false;
+  return status;
+}
+
 api::Names only(const std::string& name) {
   api::Names names;
   names.add_names(name);
@@ -67,13 +75,14 @@ Status create_template(Machine& machine, const Image& image) {
     header.mutable_generated()->set_zero_fraction(image.zero_fraction);
     return true;
   };
-  return order(machine, fmt::format("make template {} of {} pages", image.name, image.pages),
-               [&](Agent& agent) { return agent.templates().create(header_only).status(); });
+  return change_templates(
+      machine, fmt::format("make template {} of {} pages", image.name, image.pages),
+      [&](Templates& templates) { return templates.create(header_only).status(); });
 }
 
 Status drop_template(Machine& machine, const std::string& name) {
-  return order(machine, "delete template " + name,
-               [&](Agent& agent) { return agent.templates().remove(name); });
+  return change_templates(machine, "delete template " + name,
+                          [&](Templates& templates) { return templates.remove(name); });
 }
 
 Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count) {

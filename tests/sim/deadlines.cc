@@ -22,8 +22,10 @@ uint64_t real_frames(const Arena& arena) {
   return status.st_blocks * kBlockBytes / kPageBytes;
 }
 
+// With or without a process.
 size_t count(Machine& machine, Standing standing) {
-  return machine.copies([&](const Copy& copy) { return copy.is(standing); }).size();
+  const auto wanted = [&](const Vm& vm) { return vm.notes().standing == standing; };
+  return machine.agent().hypervisor().select(wanted).size();
 }
 
 // It has given leave, or is a new agent that cannot know. The promise is that its status says so.

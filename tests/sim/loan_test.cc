@@ -1,4 +1,4 @@
-// Ways for a loan to end that once went wrong.
+// Ways for a loan to end that seeds seldom find.
 
 #include "sim/stage.h"
 
@@ -59,6 +59,25 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   AWAIT(count(Kind::kHandover) == 2);
   EXPECT_FALSE(read(busy, 0));
   --etcd_cuts;
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+}
+
+TEST_F(Loan, ASourceThatRunsOutOfFramesKeepsEveryWriteThatItAcknowledged) {
+  constexpr uint32_t kStagingFrames = 64;
+  const Names group = make_guests(5);
+  const FrameStore& store = source.agent().hypervisor().store();
+  ASSERT_TRUE(create_template(source, {"ballast", store.available() - 2 * kStagingFrames}).ok());
+
+  source.holds_thread = [&](std::string_view thread, Gap) { return thread == "work"; };
+  start(group, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) > 0);
+  ASSERT_TRUE(create_template(source, {"more-ballast", store.available()}).ok());
+
+  for (uint32_t split = 0; split < kStagingFrames; ++split) {
+    ASSERT_TRUE(write(group[split / kClientPages], split % kClientPages));
+  }
+  EXPECT_FALSE(write(group.back(), 0));
+  ASSERT_TRUE(cancel(*move).ok());
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 }
 

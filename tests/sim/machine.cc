@@ -30,8 +30,11 @@ Status Machine::call(absl::FunctionRef<Status(Agent&)> command) {
 }
 
 Copy& Machine::add_copy(GuestRegion region, const Arena& arena) {
-  const auto port = static_cast<uint16_t>(copies_.size() + 1);
-  Copy& copy = copies_.emplace_back(*this, std::move(region), arena, address_.with_port(port));
+  const uint64_t earlier = Vm::notes_of(region).address;
+  const Endpoint address =
+      earlier != 0 ? Endpoint::unpack(earlier) : address_.with_port(copies_.size() + 1);
+  if (earlier != 0) world_.chronicle.reach("a lent copy got a new process");
+  Copy& copy = copies_.emplace_back(*this, std::move(region), arena, address);
   world_.oracle.copy_launched(copy);
   return copy;
 }

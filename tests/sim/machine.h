@@ -42,6 +42,8 @@ class Machine {
   // Starts an agent, if there is none.
   void restart();
 
+  // An agent holds a real mutex over such a command, for which no fiber must ever wait.
+  bool changing_templates = false;
   // Keeps a thread of the agent in a gap for as long as this says so.
   std::function<bool(std::string_view thread, Gap)> holds_thread = [](auto, Gap) { return false; };
 

@@ -96,6 +96,7 @@ void Oracle::delivered(const Crossing& crossing) {
   Move& move = this->move(crossing.migration);
   for (const uint32_t guest : message.leave().guests())
     move.given_leave.insert(move.members.at(guest).life);
+
   const uint32_t stamp = std::max(message.frames().stamp(), message.stale().stamp());
   if (stamp > 0 && stamp < move.newest_stamp) {
     world_.chronicle.reach(message.has_stale() ? "a stale list was overtaken"

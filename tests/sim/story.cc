@@ -142,6 +142,8 @@ class Story {
       pause(machine, dice_.pick(vms), paused).IgnoreError();
     } else if (whim == 4) {
       drop_template(machine, dice_.pick(images_).name).IgnoreError();
+    } else if (whim == 9 && dice_.chance(0.2)) {
+      fill(machine, 0);
     } else if (whim > 4 && !world_.oracle.moves().empty()) {
       Move& move = dice_.pick(world_.oracle.moves());
       (whim == 5 ? discard(move) : reclaim(move)).IgnoreError();
@@ -172,6 +174,26 @@ class Story {
     return options;
   }
 
+  static uint32_t footprint(Machine& machine) {
+    std::set<FrameId> frames;
+    for (const Copy* const copy :
+         machine.copies([](const Copy& each) { return each.is(Standing::kResident); })) {
+      for (uint32_t page = 0; page < copy->region().pages(); ++page)
+        frames.insert(copy->frame(page));
+    }
+    return frames.size();
+  }
+
+  // Chance alone seldom makes a host just full enough, for a group or for the least of loans.
+  void fill(Machine& machine, uint32_t frames_to_leave) {
+    if (!machine.agent().serving()) return;
+    const uint32_t available = machine.agent().hypervisor().store().available();
+    if (available <= frames_to_leave) return;
+    const uint64_t seed = dice_.bits();
+    create_template(machine, {fmt::format("ballast-{:x}", seed), available - frames_to_leave, seed})
+        .IgnoreError();
+  }
+
   void start_move() {
     std::vector<Machine*> sources;
     for (Machine& machine : world_.machines) {
@@ -187,6 +209,8 @@ class Story {
     const bool drain = dice_.chance(0.5);
     Names named = idle_vms(source);
     std::erase_if(named, [&](const auto&) { return dice_.chance(drain ? 0.8 : 0.25); });
+    if (dice_.chance(0.25)) fill(*destination, footprint(source) + dice_.between(0, 30));
+    if (dice_.chance(0.05)) fill(source, dice_.one_of({0U, dice_.between(128, 132)}));
     const auto is_rival = [&](const Move& move) {
       return !move.ending && move.destination == destination;
     };

@@ -147,3 +147,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The destination had no frame for a page in a Stale. That ends a migration, but a round
   was in doubt, so it only noted the reason and went on, and ran the next guest that was handed over.
 - **Fix:** A destination that has given up runs no further guest.
+
+## A lent copy's new process could sleep through the abort
+
+- **Symptom:** After an abort a guest took no step until a client called it.
+- **Found:** By the simulator, seed 18829.
+- **Cause:** Its process had been killed and was being replaced. The new one found the gate closed,
+  and the abort opened it while the agent had no handle to ring yet.
+- **Fix:** A process is rung as it is attached.

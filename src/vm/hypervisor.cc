@@ -57,6 +57,7 @@ std::shared_ptr<Vm> Hypervisor::add(GuestRegion region) {
 Status Hypervisor::launch(const std::shared_ptr<Vm>& vm) {
   ASSIGN_OR_RETURN(std::unique_ptr<GuestProcess> process, launcher_.launch(vm));
   vm->attach(std::move(process));
+  vm->ring();  // It may be running already, and nobody could ring it until now.
   if (vm->notes().standing == Standing::kGone) vm->kill();
   return ok();
 }

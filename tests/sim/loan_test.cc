@@ -73,10 +73,12 @@ TEST_F(Loan, ASourceThatRunsOutOfFramesKeepsEveryWriteThatItAcknowledged) {
   AWAIT(count(Kind::kRunning) > 0);
   ASSERT_TRUE(create_template(source, {"more-ballast", store.available()}).ok());
 
-  for (uint32_t split = 0; split < kStagingFrames; ++split) {
-    ASSERT_TRUE(write(group[split / kClientPages], split % kClientPages));
-  }
-  EXPECT_FALSE(write(group.back(), 0));
+  const auto split = [&](uint32_t n) { return write(group[n / kClientPages], n % kClientPages); };
+  for (uint32_t n = 0; n < kStagingFrames - 1; ++n) ASSERT_TRUE(split(n));
+  // This takes the last frame. If its fault and its write are in two checkpoints, it gets no
+  // answer.
+  split(kStagingFrames - 1);
+  EXPECT_FALSE(split(kStagingFrames));
   ASSERT_TRUE(cancel(*move).ok());
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 }

@@ -1,4 +1,5 @@
-// The data port's framing and decoder. The input is all that a caller sends, from its Hello on.
+// The data port's framing, decoder and decompression. The input is all that a caller sends, from
+// its Hello on.
 
 #include "link/stream.h"
 
@@ -26,13 +27,13 @@ class Wire {
 
   void carry(std::span<const uint8_t> bytes) {
     CHECK(::write(caller_.get(), bytes.data(), bytes.size()) == std::ssize(bytes));
-    size_t decoded_bytes = 0;
+    const uint64_t before = stream_->bytes_read();
     if (wire::Hello hello; stream_->read(hello).ok()) {
       while (stream_->read(parcel_.message, &parcel_.payload).ok()) {
-        decoded_bytes += Parcel::kPrefixBytes + parcel_.payload.size();
+        CHECK(parcel_.payload.size() <= Parcel::kMaxPartBytes);
+        CHECK(stream_->bytes_read() - before <= bytes.size());
       }
     }
-    CHECK(decoded_bytes <= bytes.size());
     for (std::array<char, 4096> rest; ::read(stream_->fd(), rest.data(), rest.size()) > 0;)
       continue;
   }

@@ -4,10 +4,13 @@ import dataclasses
 import signal
 from typing import Callable
 
+import harness
+
 from .network import HUB
 
 SOURCE, DESTINATION, ETCD, CLIENTS = "source", "destination", "etcd", "clients"
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")
+MODES = harness.MODES | {"each": ("--commit", "each")}
 
 
 @dataclasses.dataclass(frozen=True)

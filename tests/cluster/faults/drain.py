@@ -11,7 +11,6 @@ from harness import PAGE, Daemon, wait_until
 
 from .catalogue import DESTINATION, SOURCE
 from .guests import RESIDENT, Guests
-from .history import assert_linearizable, assert_one_place_at_a_time
 from .rig import HOSTS, FaultPoints
 
 FINAL = ("committed", "aborted", "refused")
@@ -136,11 +135,7 @@ class Drain:
                 rig.cli("migrate", *group, "--to", self.bystander.name, *self._mode_flags)
         self.look()
         self.witnesses.wait_for_service(list(vms))
-        self.witnesses.close()
-
-        for witness in self.witnesses.values():
-            assert_linearizable(witness.history())
-            assert_one_place_at_a_time(witness.history())
+        self.witnesses.assert_consistent()
         for host in {vms[name]["host"] for name in survivors}:
             self.guests.assert_like_twins([n for n in survivors if vms[n]["host"] == host])
         if lost := set(self.witnesses) - set(vms):

@@ -9,9 +9,8 @@ import os
 import random
 
 import pytest
-from harness import MODES
 
-from .catalogue import FAULTS, MOMENTS, pairs
+from .catalogue import FAULTS, MODES, MOMENTS, pairs
 from .drain import Drain
 from .trial import Trial
 

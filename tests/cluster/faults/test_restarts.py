@@ -11,7 +11,6 @@ from harness import free_address, wait_until
 from harness.daemon import process_state
 
 from .guests import RESIDENT, Guests
-from .history import assert_linearizable
 
 pytestmark = pytest.mark.sanitize
 
@@ -46,9 +45,7 @@ def assert_unharmed(cluster, guests):
     cluster.add_host("b")
     cluster.cli("migrate", *NAMES, "--to", "b")
     guests.witnesses.wait_for_service(NAMES)
-    guests.close()
-    for witness in guests.witnesses.values():
-        assert_linearizable(witness.history())
+    guests.witnesses.assert_consistent()
     guests.assert_like_twins(NAMES)
     cluster.assert_no_leaks()
 

@@ -44,7 +44,7 @@ class Trial:
         self._check_owners(status)
         self._check_service(status)
         drain.finish()
-        self.figures["requests"] = sum(len(each.history()) for each in drain.witnesses.values())
+        self.figures["requests"] = drain.witnesses.requests()
 
     def _endure(self):
         """Keeps the fault in force, unless the drain ends and every mover answers regardless."""

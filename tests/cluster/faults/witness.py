@@ -16,7 +16,7 @@ import redis
 from harness import PAGE, wait_until
 from harness.daemon import PATIENCE_S
 
-from .history import Operation
+from .history import Operation, assert_linearizable, assert_one_place_at_a_time
 
 PAGES = 8
 _CLIENTS_AN_ADDRESS = 2
@@ -127,6 +127,16 @@ class Witnesses(dict):
     def wait_for_service(self, names, within_s=PATIENCE_S):
         now = time.monotonic()
         wait_until(lambda: self.served_since(now, names), f"{names} to answer", within_s)
+
+    def assert_consistent(self):
+        """Ends the clients, and judges their record."""
+        self.close()
+        for witness in self.values():
+            assert_linearizable(witness.history())
+            assert_one_place_at_a_time(witness.history())
+
+    def requests(self):
+        return sum(len(witness.history()) for witness in self.values())
 
     def close(self):
         for witness in self.values():

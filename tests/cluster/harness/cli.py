@@ -13,6 +13,10 @@ BIN = Path(os.environ.get("CARAVAN_BIN", ROOT / "build/bin")).resolve()
 DONE, FAILED, BAD_INPUT, REFUSED, ABORTED = range(5)
 
 
+class CommandFailed(AssertionError):
+    pass
+
+
 class Cli:
     """Runs `caravan` with `variables` as its only CARAVAN_ settings, and after `prefix`."""
 
@@ -40,7 +44,7 @@ class Cli:
         said = " ".join(map(str, ("caravan", *words)))
         assert_sound(done.stderr, said)
         if expect is not None and done.returncode not in _as_tuple(expect):
-            raise AssertionError(
+            raise CommandFailed(
                 f"`{said}` exited with {done.returncode}, not {expect}:\n"
                 f"{done.stderr[-2000:]}{done.stdout[:4000].decode(errors='replace')}"
             )

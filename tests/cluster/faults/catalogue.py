@@ -18,16 +18,15 @@ class Moment:
     name: str
     role: str  # Whose agent holds still at the fault point.
     point: str
-    phase: str = None  # The one that the source is in.
     delay_s: tuple = None  # If given, the drain goes on for a random time in this range first.
 
 
 MOMENTS = {
     moment.name: moment
     for moment in (
-        *(Moment(phase, SOURCE, phase, phase) for phase in PHASES),
+        *(Moment(phase, SOURCE, phase) for phase in PHASES),
         # `committing`, step by step: with leave, with `commit` in etcd, with the arrivals there.
-        *(Moment(at, DESTINATION, at, "committing") for at in ("proposing", "won", "confirmed")),
+        *(Moment(point, DESTINATION, point) for point in ("proposing", "won", "confirmed")),
         Moment("midway", SOURCE, "copying", delay_s=(0.1, 0.7)),
     )
 }

@@ -19,9 +19,8 @@ def pytest_terminal_summary(terminalreporter):
     for phase in PHASES:
         say(f"{phase:>12}" + "".join(f"{counts[phase, outcome]:>12}" for outcome in _OUTCOMES))
     say(f"modes: {dict(collections.Counter(trial['mode'] for trial in trials))}")
-    aimed = [trial for trial in trials if trial["aim"]]
-    hits = sum(trial["phase"] == trial["aim"] for trial in aimed)
-    say(f"{hits} of the {len(aimed)} faults that were aimed at a phase struck in it")
+    exact = sum(trial["exact"] for trial in trials)
+    say(f"{exact} struck with an agent held at their fault point, the others at a random time")
     say(f"{sum(trial['requests'] for trial in trials)} clients' requests were checked")
     for key, what in (("silence_s", "silence of a guest"), ("freed_s", "time to see frames freed")):
         say(f"longest {what}: {max(trial.get(key, 0) for trial in trials):.2f} s")

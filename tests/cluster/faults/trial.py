@@ -23,10 +23,10 @@ class Trial:
     def run(self):
         """With the drain at the moment."""
         drain, fault = self._drain, self._fault
+        self.figures["phase"] = drain.points[SOURCE].passed()[-1]
         self._struck_at = time.monotonic()
         fault.inject(drain)
         self._passed = {role: points.passed() for role, points in drain.points.items()}
-        self.figures["phase"] = self._passed[SOURCE][-1]
         if fault.mutes != self._moment.role:
             drain.points[self._moment.role].release()
         self._endure()

@@ -128,7 +128,8 @@ void Outbound::attend_round() {
     Status opened;
     host_.lock.unlocked([&] { opened = host_.registry.open_migration(host_.self, record); });
     if (opened.ok()) source_->round_recorded();
-    if (!opened.ok()) source_->cancel(message_of(opened));
+    // While etcd is away the guests run on loan, and this is tried again.
+    if (!opened.ok() && opened.code() != Code::kUnavailable) source_->cancel(message_of(opened));
   }
   host_.lock.unlocked([&] { close_rounds().IgnoreError(); });
 }

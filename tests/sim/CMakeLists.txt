@@ -27,4 +27,4 @@ add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c
   [[first=$("$0" --seeds 50 --jobs 1) && test "$first" = "$("$0" --seeds 50 --jobs 2)"]]
   $<TARGET_FILE:simulate>)
 
-add_test(NAME Simulation.MutantsStillApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutants/run --check)
+add_test(NAME Simulation.MutantsStillApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutants/run.py --check)

@@ -30,6 +30,8 @@ void Oracle::copy_ran(Copy& copy, bool executed) {
   Life& life = lives_.at(copy.name());
   note_write_faults(life, copy);
   if (copy.is(Standing::kCreating)) return;
+
+  if (copy.is(Standing::kGone) && released_.insert(&copy).second) check_release(life, copy);
   if (!executed && !copy.may_execute()) {
     if (life.last_compared.first == &copy && copy.is(Standing::kLent)) life.last_compared = {};
     return;
@@ -72,6 +74,16 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   if (const std::string change = life.move->find_change_of_structure(copy.machine());
       !change.empty()) {
     world_.chronicle.violation("P7: after {}, on {}, {}", life.move->id, host, change);
+  }
+}
+
+void Oracle::check_release(const Life& life, const Copy& copy) {
+  const auto entry = world_.etcd.truth().migration(copy.notes().migration.str());
+  if (!life.promised || !entry.ok() || entry->record.status().source() != copy.machine().name())
+    return;
+  if (!entry->arrivals || std::ranges::count(*entry->arrivals, copy.name()) == 0) {
+    world_.chronicle.violation("P3: {} has freed {} before the destination confirmed it",
+                               copy.machine().name(), copy.name());
   }
 }
 

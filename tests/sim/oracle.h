@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "sim/life.h"
@@ -39,6 +40,7 @@ class Oracle final : Tap {
   // oracle.cc: guests and etcd.
   void note_write_faults(Life& life, const Copy& copy);
   void check_takeover(Life& life, const Copy& copy);
+  void check_release(const Life& life, const Copy& copy);
   void check_owner(const Life& life);
   void etcd_changed();
   void check_new_owner(const Life& life, const std::set<const Life*>& moved);
@@ -54,6 +56,7 @@ class Oracle final : Tap {
   World& world_;
   std::map<std::string, Life> lives_;
   std::deque<Move> moves_;
+  std::set<const Copy*> released_;
 };
 
 }  // namespace caravan::sim

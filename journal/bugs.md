@@ -155,3 +155,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Its process had been killed and was being replaced. The new one found the gate closed,
   and the abort opened it while the agent had no handle to ring yet.
 - **Fix:** A process is rung as it is attached.
+
+## An agent that had just restarted accused an honest source
+
+- **Symptom:** A migration was refused with "protocol error: the offer is not the migration that the
+  registry has".
+- **Found:** By the simulator, seed 103664.
+- **Cause:** The destination's new agent found the record open and aborted it, and then got the offer.
+- **Fix:** It refuses a migration that has been decided, and says so.

@@ -51,6 +51,10 @@ Destination::Ticket Inbound::fetch_ticket() {
   ticket.refusal = message_of(checking.result(deadline - host_.lock.now()).value_or(late));
   const Result<MigrationEntry> entry = reading.result(deadline - host_.lock.now()).value_or(late);
   if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
+  if (entry.ok() && entry->outcome) {
+    ticket.refusal = fmt::format(
+        "the migration has been ended, as a restart of {} does; start it again", host_.name());
+  }
 
   // Anybody else gets no further than a dry run would.
   if (!entry.ok() || entry->outcome || entry->record.status().source() != source_ ||

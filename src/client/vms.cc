@@ -72,14 +72,32 @@ std::vector<Sighting> ask_owners(const Client& client, const std::vector<records
   return sightings;
 }
 
-// A VM that its owner denies may have moved, or been deleted, since its record was read. So each of
-// those is looked up once more, and left out if it is gone.
+// Of the hosts that were silent, those that still show signs of life in the registry.
+std::set<std::string> slow_hosts(const Client& client, const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.owner == Sighting::Owner::kSilent) hosts.insert(sighting.record.host());
+  }
+  std::erase_if(hosts, [&](const std::string& name) {
+    const Result<HostEntry> host = client.registry().host(name);
+    return !host.ok() || !host->alive;
+  });
+  return hosts;
+}
+
+// A VM that its owner denies may have moved, or been deleted, since its record was read, and an
+// owner that was silent may only be busy. So each of those is looked up once more before it is
+// called lost, and left out if it is gone.
 Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records) {
   std::vector<Sighting> first_look = ask_owners(client, records);
+  const std::set<std::string> slow = slow_hosts(client, first_look);
+  const auto is_doubtful = [&](const Sighting& sighting) {
+    return sighting.owner == Sighting::Owner::kDeniesIt || slow.contains(sighting.record.host());
+  };
   std::vector<records::Vm> doubtful;
   for (const Sighting& sighting : first_look) {
-    if (sighting.owner != Sighting::Owner::kDeniesIt) continue;
+    if (!is_doubtful(sighting)) continue;
     const Result<records::Vm> record = client.registry().vm(sighting.record.name());
     if (absl::IsNotFound(record.status())) continue;
     RETURN_IF_ERROR(record.status());
@@ -90,7 +108,7 @@ Result<std::vector<Sighting>> look_for(const Client& client,
   auto second = second_look.begin();
   std::vector<Sighting> sightings;
   for (Sighting& first : first_look) {
-    if (first.owner != Sighting::Owner::kDeniesIt) {
+    if (!is_doubtful(first)) {
       sightings.push_back(std::move(first));
     } else if (second != second_look.end() && second->record.name() == first.record.name()) {
       sightings.push_back(*second++);

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import threading
 from pathlib import Path
 
 import pytest
@@ -144,6 +145,12 @@ def test_vms_that_died_with_their_host_are_lost(cluster, host, guests):
     assert cluster.cli("template", "list") == []
     cluster.cli("vm", "delete", "--force", *NAMES)
     cluster.assert_no_leaks()
+
+
+def test_vms_are_not_called_lost_because_their_agent_is_slow_once(cluster, host, guests):
+    host.freeze_agent()
+    threading.Timer(2, host.thaw).start()  # A question gets 1.5 s.
+    assert cluster.placement() == {("a", "running")}
 
 
 def test_a_host_with_no_guests_keeps_its_templates(cluster, host):

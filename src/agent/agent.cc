@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <grpcpp/server_builder.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/resource.h>
@@ -11,7 +10,10 @@
 #include <csignal>
 
 #include "agent/anchor.h"
+#include "agent/census.h"
 #include "agent/data_port.h"
+#include "agent/log.h"
+#include "agent/monitor.h"
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
 #include "agent/service.h"
@@ -37,8 +39,7 @@ Status check(const AgentOptions& options) {
 
 // Returns the signals that end the agent, which from here on only sigwait takes.
 sigset_t set_up_process(const std::string& name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f %l host=%n %v");
+  start_logging(name);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -125,18 +126,38 @@ Result<Incarnation> enrol(Registry& registry, const records::Host& record,
   return self;
 }
 
+// Null, and no thread, unless it was asked for.
+Result<std::unique_ptr<HttpServer>> serve_http(const AgentOptions& options, Monitor& monitor) {
+  if (!options.http) return nullptr;
+  auto server = std::make_unique<HttpServer>(std::vector{options.name});
+  monitor.add_routes(*server);
+  ASSIGN_OR_RETURN(const Endpoint address, server->start(*options.http));
+  spdlog::info("metrics, health and the page are at http://{}/", address.to_string());
+  return server;
+}
+
+// However often it is asked for, it takes at most 2% of a processor.
+Cached<api::Census> census_of(Host& host) {
+  return {1s, 50, [&host, census = Census(host.hypervisor)]() mutable {
+            const Locked locked(host.lock);
+            return census.take();
+          }};
+}
+
 // Other threads are using everything, so the process ends without unwinding.
 [[noreturn]] void quit(const Status& why) {
   if (!why.ok()) spdlog::error("{}", message_of(why));
   std::_Exit(why.ok() ? 0 : 1);
 }
 
-[[noreturn]] void live(Host& host, Migrations& migrations, const sigset_t& endings) {
+[[noreturn]] void live(Host& host, Migrations& migrations, Monitor& monitor,
+                       const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
-    if (const Status alive = host.registry.keep_alive(host.self); alive.code() == Code::kAborted)
-      quit(alive);
+    const Status alive = host.registry.keep_alive(host.self);
+    if (alive.code() == Code::kAborted) quit(alive);
+    monitor.note_registry(alive.ok());
   }
   spdlog::info("stopping; the guests run on");
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
@@ -168,6 +189,8 @@ Status run_agent(const AgentOptions& options) {
                  options.listen.to_string());
   const absl::Cleanup cancel_calls = [&] { server->Shutdown(std::chrono::system_clock::now()); };
   ASSIGN_OR_RETURN(const Fd data_port, listen_on(options.listen.with_port(0)));
+  Monitor monitor;
+  ASSIGN_OR_RETURN(const auto http, serve_http(options, monitor));
 
   Result<std::string> token;
   RETURN_IF_ERROR(once_etcd_answers(
@@ -203,10 +226,12 @@ Status run_agent(const AgentOptions& options) {
   if (!caught_up.ok()) quit(caught_up);
   orphans.dismiss_helpers();
   std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
-  service.open(host, templates, migrations);
+  Cached<api::Census> census = census_of(host);
+  monitor.open(host, migrations, census);
+  service.open(host, templates, migrations, census);
   spdlog::info("listening on {} with {}", record.api_address(),
                format_bytes(record.memory_cap_bytes()));
-  live(host, migrations, endings);
+  live(host, migrations, monitor, endings);
 }
 
 }  // namespace caravan

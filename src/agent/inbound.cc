@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/fault_points.h"
+#include "json/json.h"
 
 namespace caravan {
 
@@ -11,12 +12,12 @@ Inbound::Inbound(Host& host, std::string id, std::string source)
 
 void Inbound::run(std::shared_ptr<Carrier> link) {
   Destination::Ticket ticket = fetch_ticket();
-  spdlog::info("migration={} {} offers {} guests", id_, source_, ticket.guests.size());
+  spdlog::info("migration={} source={} is offered {} guests", id_, source_, ticket.guests.size());
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());
   }
-  driver_.start(*destination_);
+  driver_.start(*destination_, [this] { publish(); });
   driver_.plug_in(std::move(link));
   finish();
 }
@@ -34,7 +35,7 @@ void Inbound::recover(Group adopted) {
     destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
                          driver_.wake(), std::move(adopted));
   }
-  driver_.start(*destination_);
+  driver_.start(*destination_, [this] { publish(); });
   finish();
 }
 
@@ -70,16 +71,39 @@ Destination::Ticket Inbound::fetch_ticket() {
 void Inbound::finish() {
   driver_.run_to_end([this] { attend(); });
   std::unique_lock locked(host_.lock);
-  api::Migration status = record_ ? record_->status() : api::Migration();
-  status.set_state(destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED);
-  status.set_reason(destination_->reason());
-  for (const std::string& vm : destination_->committed_vms()) status.add_committed_vms(vm);
-  if (destination_->committed()) *status.mutable_committed_vms() = status.vms();
+  publish();
+  spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   destination_.reset();
   locked.unlock();
-  spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(status.state()),
-               status.reason());
-  if (record_) close_record(status);
+  if (const std::optional<api::Migration> last = status()) close_record(*last);
+}
+
+api::Migration::State Inbound::state() const {
+  if (destination_->finished())
+    return destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED;
+  return destination_->proposal() ? api::Migration::COMMITTING : api::Migration::COPYING;
+}
+
+void Inbound::publish() {
+  if (!record_) return;
+  const std::lock_guard lock(mutex_);
+  if (!status_) status_ = record_->status();
+  status_->set_state(state());
+  status_->set_reason(destination_->reason());
+  status_->set_in_doubt(destination_->proposal().has_value());
+  if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
+    status_->set_wire_bytes(traffic->received);
+    status_->set_reverse_wire_bytes(traffic->sent);
+  }
+  if (!destination_->finished()) return;
+  *status_->mutable_committed_vms() = record_->status().committed_vms();
+  for (const std::string& vm : destination_->committed_vms()) status_->add_committed_vms(vm);
+  if (destination_->committed()) *status_->mutable_committed_vms() = status_->vms();
+}
+
+std::optional<api::Migration> Inbound::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
 }
 
 void Inbound::attend() {

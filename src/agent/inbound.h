@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -18,11 +19,17 @@ class Inbound {
   // With the guests that an earlier agent left, which may be none.
   void recover(Group adopted);
 
+  // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
+  std::optional<api::Migration> status() const;
+
  private:
   Destination::Ticket fetch_ticket();
   void finish();
   void attend();
   void close_record(const api::Migration& status);
+  // With the lock.
+  api::Migration::State state() const;
+  void publish();
 
   Host& host_;
   const std::string id_;
@@ -30,6 +37,9 @@ class Inbound {
   std::optional<records::Migration> record_;
   Driver driver_;
   std::optional<Destination> destination_;  // Guarded by the host's lock.
+
+  mutable std::mutex mutex_;  // Taken after the host's lock.
+  std::optional<api::Migration> status_;
 };
 
 }  // namespace caravan

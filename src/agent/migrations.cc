@@ -8,6 +8,8 @@
 namespace caravan {
 namespace {
 
+constexpr size_t kRemembered = 64;
+
 Status check_options(const api::MigrationOptions& options) {
   constexpr uint64_t kLeastBandwidth = 1'000'000;
   constexpr Duration kYear = 365 * 24h;
@@ -92,16 +94,50 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
 }
 
 void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run) {
-  constexpr size_t kRemembered = 64;
   const std::string id = outbound->status().id();
   const std::lock_guard lock(mutex_);
   outbound_[id] = outbound;
-  host_.platform.spawn("outbound", [this, id, run = std::move(run)] {
+  host_.platform.spawn("outbound", [this, id, outbound, run = std::move(run)] {
     run();
     const std::lock_guard ending(mutex_);
+    if (!outbound->dry_run()) remember(outbound->status());
     ended_.push_back(id);
     for (; ended_.size() > kRemembered; ended_.pop_front()) outbound_.erase(ended_.front());
   });
+}
+
+void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run) {
+  const std::lock_guard lock(mutex_);
+  inbound_.insert(inbound);
+  host_.platform.spawn("inbound", [this, inbound, run = std::move(run)] {
+    run();
+    const std::lock_guard ending(mutex_);
+    if (const std::optional<api::Migration> status = inbound->status()) remember(*status);
+    inbound_.erase(inbound);
+  });
+}
+
+void Migrations::History::add(const api::Migration& status, const std::string& host) {
+  (status.source() == host ? outbound : inbound).add(status);
+  latest.push_back(status);
+}
+
+void Migrations::remember(const api::Migration& status) {
+  past_.add(status, host_.name());
+  if (past_.latest.size() > kRemembered) past_.latest.erase(past_.latest.begin());
+}
+
+Migrations::History Migrations::history() const {
+  const std::lock_guard lock(mutex_);
+  History history = past_;
+  for (const auto& [id, outbound] : outbound_) {
+    if (!outbound->dry_run() && std::ranges::count(ended_, id) == 0)
+      history.add(outbound->status(), host_.name());
+  }
+  for (const auto& inbound : inbound_) {
+    if (const auto status = inbound->status()) history.add(*status, host_.name());
+  }
+  return history;
 }
 
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
@@ -126,7 +162,7 @@ void Migrations::cancel_all(const std::string& reason) {
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
   const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
-  host_.platform.spawn("inbound", [inbound, link = std::move(link)] { inbound->run(link); });
+  launch(inbound, [inbound, link = std::move(link)] { inbound->run(link); });
 }
 
 }  // namespace caravan

@@ -69,7 +69,7 @@ void Migrations::take_up(const api::Migration& status) {
     launch(outbound, [outbound] { outbound->recover(); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
-    host_.platform.spawn("inbound", [inbound, group] { inbound->recover(group); });
+    launch(inbound, [inbound, group] { inbound->recover(group); });
   }
 }
 

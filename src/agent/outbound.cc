@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "agent/fault_points.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {
@@ -156,8 +157,7 @@ void Outbound::publish() {
     status_.set_wire_bytes(traffic->sent);
     status_.set_reverse_wire_bytes(traffic->received);
   }
-  if (news)
-    spdlog::info("migration={} {} {}", id_, api::Migration::State_Name(state), status_.reason());
+  if (news) spdlog::info("migration={} state={} {}", id_, enum_name(state), status_.reason());
   changed_.notify_all();
 }
 

@@ -22,6 +22,7 @@ class Outbound {
   void run(const HostEntry& destination);
   void recover();
 
+  bool dry_run() const { return options_.dry_run(); }
   api::Migration status() const;
   // Waits until the status has changed from `seen`, or for a tenth of a second.
   api::Migration next_status(const api::Migration& seen) const;

@@ -1,18 +1,20 @@
 #include "agent/service.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
+#include "agent/describe.h"
 #include "agent/vm_factory.h"
 #include "agent/vms.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
 
-void Service::open(Host& host, Templates& templates, Migrations& migrations) {
+void Service::open(Host& host, Templates& templates, Migrations& migrations,
+                   Cached<api::Census>& census) {
   host_ = &host;
   templates_ = &templates;
   migrations_ = &migrations;
+  census_ = &census;
   open_ = true;
 }
 
@@ -40,26 +42,17 @@ std::string Service::caller(const Context* context) const {
 
 grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
   return serve(context, reply, [&] {
-    const Locked locked(host_->lock);
-    // An operator who has just seen a drain end expects its frames to be gone.
-    host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
-    const FrameStore& store = host_->store();
-    api::Host host;
-    host.set_name(host_->name());
-    host.mutable_labels()->insert(host_->options.labels.begin(), host_->options.labels.end());
-    host.set_memory_cap_bytes(store.capacity() * kPageBytes);
-    host.set_frames_used(store.used());
-    host.set_frames_reserved(store.reserved());
-    host.set_frames_peak(store.peak());
-    host.set_store_path(
-        fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
-    host.set_vms(host_->hypervisor.vms().size());
-    host.set_vms_waiting_for_memory(host_->hypervisor.select(&Vm::waiting_for_memory).size());
-    const auto in_doubt = [](const Vm& vm) { return vm.notes().standing == Standing::kInDoubt; };
-    host.set_vms_in_doubt(host_->hypervisor.select(in_doubt).size());
-    host.set_pid(::getpid());
-    return host;
+    {
+      // An operator who has just seen a drain end expects its frames to be gone.
+      const Locked locked(host_->lock);
+      host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
+    }
+    return describe_host(*host_);
   });
+}
+
+grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census* reply) {
+  return serve(context, reply, [&] { return census_->get(); });
 }
 
 grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
@@ -96,63 +89,31 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::Name* request,
   return serve(context, [&] { return templates_->remove(request->name()); });
 }
 
-api::Vm Service::describe(const Vm& vm) const {
-  api::Vm description;
-  description.set_name(vm.name());
-  description.set_host(host_->name());
-  description.set_state(vm.paused() ? api::Vm::PAUSED : api::Vm::RUNNING);
-  description.set_address(vm.address().to_string());
-  description.set_pid(vm.pid());
-  description.set_steps(vm.control().steps);
-  description.set_pages(vm.memory().pages());
-  description.set_waiting_for_memory(vm.waiting_for_memory());
-  if (vm.supervisor != nullptr) {
-    description.set_state(api::Vm::MIGRATING);
-    description.set_migration(vm.notes().migration.str());
-    if (const auto outbound = migrations_->find(description.migration()); outbound.ok())
-      (*outbound)->locate(vm, description);
-  }
-  return description;
-}
-
-api::VmList Service::describe(const api::Names& names) const {
-  const Locked locked(host_->lock);
-  api::VmList list;
-  const auto add = [&](const std::string& name) {
-    if (const auto vm = host_->owned(name); vm.ok()) *list.add_vms() = describe(**vm);
-  };
-  for (const std::string& name : names.names()) add(name);
-  if (names.names().empty()) {
-    for (const auto& [name, vm] : host_->hypervisor.vms()) add(name);
-  }
-  return list;
-}
-
 grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* request,
                                 api::VmList* reply) {
   return serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(create_vms(*host_, *request));
     api::Names names;
     for (const auto& guest : request->guests()) names.add_names(guest.name());
-    return describe(names);
+    return describe_vms(*host_, *migrations_, names);
   });
 }
 
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
-  return serve(context, reply, [&] { return describe(*request); });
+  return serve(context, reply, [&] { return describe_vms(*host_, *migrations_, *request); });
 }
 
 grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
   return serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(set_paused(*host_, *request, true));
-    return describe(*request);
+    return describe_vms(*host_, *migrations_, *request);
   });
 }
 
 grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
   return serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(set_paused(*host_, *request, false));
-    return describe(*request);
+    return describe_vms(*host_, *migrations_, *request);
   });
 }
 

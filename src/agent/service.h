@@ -5,6 +5,7 @@
 
 #include "agent/migrations.h"
 #include "agent/templates.h"
+#include "base/cached.h"
 #include "proto/agent.grpc.pb.h"
 
 namespace caravan {
@@ -15,7 +16,7 @@ class Service final : public api::Agent::Service {
   explicit Service(Security security) : security_(std::move(security)) {}
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
-  void open(Host& host, Templates& templates, Migrations& migrations);
+  void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
 
  private:
   using Context = grpc::ServerContext;
@@ -23,6 +24,7 @@ class Service final : public api::Agent::Service {
   using Writer = grpc::ServerWriter<T>;
 
   grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
+  grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
@@ -46,13 +48,12 @@ class Service final : public api::Agent::Service {
   template <typename Reply, typename Call>
   grpc::Status serve(const Context* context, Reply* reply, Call call) const;
   std::string caller(const Context* context) const;
-  api::VmList describe(const api::Names& names) const;
-  api::Vm describe(const Vm& vm) const;
 
   const Security security_;
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   Migrations* migrations_ = nullptr;
+  Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;
 };
 

@@ -1,5 +1,4 @@
 caravan_library(cli USES caravan::agent caravan::bench absl::strings CLI11::CLI11)
-target_compile_definitions(caravan_cli PRIVATE CARAVAN_VERSION="${PROJECT_VERSION}")
 
 add_executable(caravan main.cc)
 target_link_libraries(caravan PRIVATE caravan::cli)

@@ -52,7 +52,8 @@ void add_agent_command(Program& program) {
       ->type_name("DIR")
       ->required();
   add_labels(command, options.labels);
-  add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse, "Where to serve HTTP");
+  add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse,
+             "Serve metrics, health and the host's page there, to anyone");
   command
       .add_option("--store-file", options.store_file, "Keep the frames in a file, not in memory")
       ->type_name("FILE");

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "bench/subprocess.h"
-#include "cli/json.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {

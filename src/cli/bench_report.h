@@ -6,8 +6,8 @@
 
 #include "bench/options.h"
 #include "bench/result.h"
-#include "cli/json.h"
 #include "cli/scenario_commands.h"
+#include "json/json.h"
 
 namespace caravan {
 

@@ -12,8 +12,8 @@
 #include <variant>
 
 #include "base/status.h"
-#include "cli/json.h"
 #include "client/client.h"
+#include "json/json.h"
 
 namespace caravan {
 

@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "cli/json.h"
 #include "cli/table.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "cli/json.h"
 #include "cli/migration_views.h"
 #include "client/migrations.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {

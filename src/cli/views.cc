@@ -5,9 +5,9 @@
 #include <map>
 
 #include "base/units.h"
-#include "cli/json.h"
 #include "cli/table.h"
 #include "client/hosts.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {

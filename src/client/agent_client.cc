@@ -113,6 +113,8 @@ Status AgentClient::sample_migration(
   return heard ? ok() : ending;
 }
 
+Result<api::Census> AgentClient::get_census() const { return work(&Stub::GetCensus, {}); }
+
 Result<api::HostCheck> AgentClient::check_host() const { return work(&Stub::CheckHost, {}); }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,

@@ -45,6 +45,7 @@ class AgentClient {
                           const std::function<bool(const api::Migration&)>& on_status) const;
 
   // Work.
+  Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,

@@ -20,6 +20,8 @@ namespace caravan {
 struct FrameIdentity {
   FrameId frame = kZeroFrame;
   uint32_t generation = 0;
+
+  auto operator<=>(const FrameIdentity&) const = default;
 };
 
 // A host's frames: who uses them, and the cap.

@@ -55,6 +55,8 @@ class Planner {
   std::optional<double> ration() const;
 
   Mode mode() const { return mode_; }
+  // The guests whose wave has not begun.
+  const std::vector<GuestIndex>& waiting() const { return waiting_; }
   std::string strategy() const;
   Duration time_left() const;
 

@@ -94,6 +94,7 @@ class Source final : public Party {
 
   struct Guest {
     Stage stage = Stage::kHome;
+    uint32_t private_pages = 0;  // As surveyed.
     std::unique_ptr<Vm::Stop> stop;
     wire::Ready::Guest there;
     std::optional<std::vector<uint64_t>> digests;  // The destination's.
@@ -140,6 +141,7 @@ class Source final : public Party {
   void finish();
 
   // source_status.cc
+  void describe_guests(api::Migration& status) const;
   double link_pages_per_s() const;
   void note_capacity(const wire::Capacity& capacity);
   void note_tally(const wire::Tally& tally);

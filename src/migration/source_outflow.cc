@@ -30,6 +30,8 @@ void Source::send_offer() {
   phase_ = Phase::kOffering;
   wire::Offer& offer = *send().mutable_offer();
   sender_.describe(offer);
+  for (const GuestIndex guest : group_.indexes())
+    guests_[guest].private_pages = sender_.backlog(guest).size();
   for (const auto& vm : group_) {
     vm->sample(now());  // It may have begun to run since the host last looked.
     offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());

@@ -76,6 +76,8 @@ api::Migration Source::status() const {
     status.set_vms_lent(lender_.checkpoint_pages() > 0 ? count_away() : 0);
     status.set_vms_throttled(throttle_.guests_slowed() + slowed_there_);
   }
+  if (phase_ >= Phase::kMapping && phase_ <= Phase::kReleasing && (admitted_ || keeping()))
+    describe_guests(status);
 
   std::vector<Duration> stalls;
   for (const Guest& guest : guests_) {
@@ -86,6 +88,26 @@ api::Migration Source::status() const {
       stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
   status.mutable_stall_ms()->set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));
   return status;
+}
+
+void Source::describe_guests(api::Migration& status) const {
+  using Shown = api::Migration::Guest;
+  const auto phase_at = [](Stage stage) {
+    if (stage <= Stage::kStopping) return Shown::COPYING;
+    if (stage == Stage::kHandedOver) return Shown::HANDED_OVER;
+    if (stage <= Stage::kInRound) return Shown::VERIFIED;
+    return stage == Stage::kKept ? Shown::KEPT : Shown::SETTLED;
+  };
+  for (const GuestIndex guest : group_.indexes()) {
+    Shown& shown = *status.add_guests();
+    shown.set_phase(phase_at(guests_[guest].stage));
+    shown.set_private_bytes(guests_[guest].private_pages * kPageBytes);
+    if (admitted_) shown.set_remaining_bytes(sender_.backlog(guest).size() * kPageBytes);
+  }
+  for (const GuestIndex guest : planner_.waiting()) {
+    if (guests_[guest].stage == Stage::kHome)
+      status.mutable_guests(static_cast<int>(raw(guest)))->set_phase(Shown::WAITING);
+  }
 }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {

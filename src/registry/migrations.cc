@@ -133,7 +133,9 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
                     {KeyRange::only(keys::moving(id))}};
   ASSIGN_OR_RETURN(const auto decided, store_->transact(decision));
 
-  Transaction closing{.writes = {{keys::final_status(id), status.SerializeAsString()}}};
+  api::Migration lasting = status;
+  lasting.clear_guests();
+  Transaction closing{.writes = {{keys::final_status(id), lasting.SerializeAsString()}}};
   if (!overwrite) closing.conditions = {Condition::absent(KeyRange::only(keys::final_status(id)))};
   if (decided.find(keys::migration_record(id)) != nullptr) {
     ASSIGN_OR_RETURN(const auto record,

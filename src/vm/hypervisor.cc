@@ -130,6 +130,12 @@ std::vector<std::shared_ptr<Vm>> Hypervisor::select(
   return selected;
 }
 
+std::vector<std::shared_ptr<Vm>> Hypervisor::copies() const {
+  std::vector<std::shared_ptr<Vm>> all = select([](const Vm&) { return true; });
+  all.insert(all.end(), gone_.begin(), gone_.end());
+  return all;
+}
+
 bool Hypervisor::tidy_some() {
   const auto next = std::ranges::find_if(gone_, &Vm::inert);
   if (next == gone_.end()) return store_->free_list().trim_some();
@@ -150,8 +156,7 @@ Hypervisor::Recount Hypervisor::recount() const {
       if (mapping.writable && store_->references(mapping.frame) != 1) ++result.wrong;
     }
   };
-  for (const auto& [name, vm] : vms_) count_table(vm->memory());
-  for (const auto& vm : gone_) count_table(vm->memory());
+  for (const auto& vm : copies()) count_table(vm->memory());
   for (const auto& [slot, entry] : store_->templates().entries()) {
     if (!store_->templates().held(slot)) continue;
     for (const FrameId frame : entry.frames) ++counts[frame];

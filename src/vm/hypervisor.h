@@ -53,6 +53,8 @@ class Hypervisor {
   const std::map<std::string, std::shared_ptr<Vm>, std::less<>>& vms() const { return vms_; }
   std::shared_ptr<Vm> find(std::string_view name) const;
   std::vector<std::shared_ptr<Vm>> select(const std::function<bool(const Vm&)>& wanted) const;
+  // Every copy that holds frames, which includes those that are gone and not yet dismantled.
+  std::vector<std::shared_ptr<Vm>> copies() const;
 
   // A VM with no process yet, and every page on the zero frame.
   Result<std::shared_ptr<Vm>> create(const Birth& birth);

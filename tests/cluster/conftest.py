@@ -7,7 +7,8 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import MODES, Cluster, apply_herd  # noqa: E402 (only now are its asserts rewritten)
+# Only now are its asserts rewritten.
+from harness import MODES, Cluster, apply_herd, free_address  # noqa: E402
 
 pytest_plugins = ["faults.tally"]
 
@@ -45,3 +46,13 @@ def mode(request):
 def way(request):
     """Like `mode`, with `--commit each` too: for tests in which no drain stops partway."""
     return MODES.get(request.param, ("--commit", "each"))
+
+
+@pytest.fixture
+def http(cluster):
+    """Hosts `a` and `b` with a herd, as the --http address of each."""
+    addresses = {name: free_address() for name in "ab"}
+    for name, address in addresses.items():
+        cluster.add_host(name, flags=("--http", address))
+    apply_herd(cluster)
+    return addresses

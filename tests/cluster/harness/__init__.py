@@ -6,6 +6,7 @@ from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, REFUSED, ROOT, Cli
 from .clients import GuestClient, Writers
 from .cluster import Cluster, Etcd, Host, free_address
 from .daemon import Daemon, assert_sound, wait_until
+from .http import fetch, metrics
 from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
 from .scenarios import SCENARIOS, apply_herd, write_scenario
 from .twins import Twins, family

@@ -1,4 +1,4 @@
-#include "cli/json.h"
+#include "json/json.h"
 
 #include <absl/strings/ascii.h>
 
@@ -70,6 +70,10 @@ Json as_json(const Message& message) {
 
 std::string to_text(const Json& json) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string to_line(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 std::string enum_name(const google::protobuf::EnumDescriptor& type, int number) {

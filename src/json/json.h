@@ -24,6 +24,8 @@ Json as_json(const std::vector<Message>& messages) {
 
 // Ends in a newline. Bytes that are not UTF-8, as an error may quote, are replaced.
 std::string to_text(const Json& json);
+// The same with no spaces and no newline.
+std::string to_line(const Json& json);
 
 // "ready" for READY.
 std::string enum_name(const google::protobuf::EnumDescriptor& type, int number);

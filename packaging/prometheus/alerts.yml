@@ -1,0 +1,56 @@
+# Alerts on the metrics of Caravan's agents. docs/monitoring.md says what to do about each.
+groups:
+  - name: caravan
+    rules:
+      - alert: CaravanAgentDown
+        expr: up{job="caravan"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} does not answer."
+
+      # Either nothing is being sent, or the guests write as fast as the link carries.
+      - alert: CaravanDrainStuck
+        expr: |
+          min_over_time(caravan_migration_remaining_bytes[5m])
+            >= min_over_time(caravan_migration_remaining_bytes[5m] offset 5m)
+          and caravan_migration_elapsed_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "Migration {{ $labels.migration }} has come no nearer its end in five minutes."
+
+      - alert: CaravanMigrationInDoubt
+        expr: caravan_migrations_in_doubt > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped guests until etcd says whose they are."
+
+      - alert: CaravanCopiesKept
+        expr: caravan_kept_copies > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps {{ $value }} stopped VMs that may run nowhere."
+
+      - alert: CaravanFramesLeaked
+        expr: caravan_frames_leaked > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} frames that nothing maps."
+
+      # Reserved frames are left out: an inbound drain gives them up when a resident needs them.
+      - alert: CaravanMemoryNearCap
+        expr: caravan_frames_used * 4096 / caravan_memory_cap_bytes > 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its cap."
+
+      - alert: CaravanGuestsWaitForMemory
+        expr: caravan_vms_waiting_for_memory > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is full, and {{ $value }} guests cannot write."

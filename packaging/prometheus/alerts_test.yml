@@ -1,0 +1,76 @@
+# For `promtool test rules`. Host a has each trouble in turn, and host b only looks as if it might.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a drain that stands still or goes round in circles is stuck, and a slow one is not
+    interval: 1m
+    input_series:
+      - series: caravan_migration_remaining_bytes{migration="still"}
+        values: 900 800 700+0x13
+      - series: caravan_migration_remaining_bytes{migration="circling"}
+        values: 900 500 300 400 300 400 300 400 300 400 300 400 300 400 300 400
+      - series: caravan_migration_remaining_bytes{migration="slow"}
+        values: 0 900-1x14
+      - series: caravan_migration_elapsed_seconds{migration="still"}
+        values: 0+60x15
+      - series: caravan_migration_elapsed_seconds{migration="circling"}
+        values: 0+60x15
+      - series: caravan_migration_elapsed_seconds{migration="slow"}
+        values: 0+60x15
+    alert_rule_test:
+      - {eval_time: 7m, alertname: CaravanDrainStuck}
+      - eval_time: 11m
+        alertname: CaravanDrainStuck
+        exp_alerts:
+          - exp_labels: {severity: warning, migration: still}
+            exp_annotations: {summary: Migration still has come no nearer its end in five minutes.}
+          - exp_labels: {severity: warning, migration: circling}
+            exp_annotations:
+              summary: Migration circling has come no nearer its end in five minutes.
+
+  - name: a trouble that lasts raises its alert, and a passing one does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="caravan", instance="a"}', values: 0x10}
+      - {series: 'caravan_migrations_in_doubt{instance="a"}', values: 1x10}
+      - {series: 'caravan_migrations_in_doubt{instance="b"}', values: 0x9 1}
+      - {series: 'caravan_kept_copies{instance="a"}', values: 8x10}
+      - {series: 'caravan_kept_copies{instance="b"}', values: 0x9 8}
+      - {series: 'caravan_frames_leaked{instance="a"}', values: 3x10}
+      - {series: 'caravan_frames_leaked{instance="b"}', values: 0x10}
+      - {series: 'caravan_frames_used{instance="a"}', values: 97x10}
+      - {series: 'caravan_frames_used{instance="b"}', values: 94x10}
+      - {series: 'caravan_memory_cap_bytes{instance="a"}', values: 409600x10}
+      - {series: 'caravan_memory_cap_bytes{instance="b"}', values: 409600x10}
+      - {series: 'caravan_vms_waiting_for_memory{instance="a"}', values: 2x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CaravanAgentDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: caravan, instance: a}
+            exp_annotations: {summary: The agent at a does not answer.}
+      - eval_time: 10m
+        alertname: CaravanMigrationInDoubt
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: a has stopped guests until etcd says whose they are.}
+      - eval_time: 10m
+        alertname: CaravanCopiesKept
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: a keeps 8 stopped VMs that may run nowhere.}
+      - eval_time: 10m
+        alertname: CaravanFramesLeaked
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a has 3 frames that nothing maps.}
+      - eval_time: 10m
+        alertname: CaravanMemoryNearCap
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a uses 97% of its cap.}
+      - eval_time: 10m
+        alertname: CaravanGuestsWaitForMemory
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a is full, and 2 guests cannot write."}

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "proto/model.pb.h"
+#include "vm/hypervisor.h"
+
+namespace caravan {
+
+// Finds who shares what on a host, and what has leaked, while the host carries on.
+//
+// Its walks yield, so they see no single instant: a frame may be mapped behind their back, and look
+// unmapped. That cannot last, so a frame counts as leaked only when two censuses in a row find it
+// unmapped in the same life. Hypervisor::recount is exact, at the price of holding the lock.
+class Census {
+ public:
+  explicit Census(Hypervisor& host) : host_(host) {}
+
+  // With the lock, and one at a time.
+  api::Census take();
+
+ private:
+  Hypervisor& host_;
+  std::vector<FrameIdentity> suspects_;  // In order of their frames.
+};
+
+}  // namespace caravan

@@ -1,0 +1,63 @@
+#include "agent/describe.h"
+
+#include <unistd.h>
+
+namespace caravan {
+namespace {
+
+api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
+  api::Vm description;
+  description.set_name(vm.name());
+  description.set_host(host.name());
+  description.set_state(vm.paused() ? api::Vm::PAUSED : api::Vm::RUNNING);
+  description.set_address(vm.address().to_string());
+  description.set_pid(vm.pid());
+  description.set_steps(vm.control().steps);
+  description.set_pages(vm.memory().pages());
+  description.set_waiting_for_memory(vm.waiting_for_memory());
+  if (vm.supervisor != nullptr) {
+    description.set_state(api::Vm::MIGRATING);
+    description.set_migration(vm.notes().migration.str());
+    if (const auto outbound = migrations.find(description.migration()); outbound.ok())
+      (*outbound)->locate(vm, description);
+  }
+  return description;
+}
+
+}  // namespace
+
+api::Host describe_host(const Host& host) {
+  const Locked locked(host.lock);
+  const FrameStore& store = host.store();
+  api::Host description;
+  description.set_name(host.name());
+  description.mutable_labels()->insert(host.options.labels.begin(), host.options.labels.end());
+  description.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  description.set_frames_used(store.used());
+  description.set_frames_reserved(store.reserved());
+  description.set_frames_peak(store.peak());
+  description.set_store_path(
+      fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
+  description.set_vms(host.hypervisor.vms().size());
+  description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
+  const auto in_doubt = [](const Vm& vm) { return vm.notes().standing == Standing::kInDoubt; };
+  description.set_vms_in_doubt(host.hypervisor.select(in_doubt).size());
+  description.set_pid(::getpid());
+  return description;
+}
+
+api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
+  const Locked locked(host.lock);
+  api::VmList list;
+  const auto add = [&](const std::string& name) {
+    if (const auto vm = host.owned(name); vm.ok())
+      *list.add_vms() = describe(host, migrations, **vm);
+  };
+  for (const std::string& name : names.names()) add(name);
+  if (names.names().empty()) {
+    for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
+  }
+  return list;
+}
+
+}  // namespace caravan

@@ -1,0 +1,121 @@
+"""Metrics, health and logs, against docs/monitoring.md and a real Prometheus."""
+
+import contextlib
+import json
+import re
+import subprocess
+from urllib.parse import quote
+
+import pytest
+from harness import FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch, free_address, metrics
+from harness import wait_until
+
+RULES = ROOT / "packaging/prometheus"
+FIRING = 'ALERTS{alertstate="firing"}'
+
+
+class Prometheus(Daemon):
+    def __init__(self, directory, targets):
+        self.address = free_address()
+        flags = ["--config.file=config.yml", f"--web.listen-address={self.address}"]
+        super().__init__(["prometheus", "--storage.tsdb.path=data", *flags], directory)
+        job = {"job_name": "caravan", "static_configs": [{"targets": targets}]}
+        config = {
+            "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
+            "rule_files": [str(RULES / "alerts.yml")],
+            "scrape_configs": [job],
+        }
+        (directory / "config.yml").write_text(json.dumps(config))
+
+    def query(self, expression):
+        status, text = fetch(self.address, f"/api/v1/query?query={quote(expression)}")
+        return json.loads(text)["data"]["result"] if status == 200 else []
+
+    def wait_for(self, expression):
+        return wait_until(lambda: self.query(expression), expression)
+
+
+def names_in(text):
+    return set(re.findall(r"caravan_\w+", text))
+
+
+def test_the_alert_rules():
+    subprocess.run(["promtool", "test", "rules", RULES / "alerts_test.yml"], check=True)
+
+
+def test_prometheus_follows_a_drain(cluster, http, tmp_path):
+    with contextlib.closing(Prometheus(tmp_path / "prometheus", [*http.values()])) as prometheus:
+        prometheus.start()
+        id = cluster.begin_slow_drain()
+        remaining = f'caravan_migration_remaining_bytes{{migration="{id}",destination="b"}}'
+        prometheus.wait_for(f"delta({remaining}[1m]) < 0")
+        prometheus.wait_for(f'caravan_frames_reserved{{instance="{http["b"]}"}} > 0')
+        prometheus.wait_for("sum(caravan_migrations_running) == 2")
+
+        cluster.cli("migration", "cancel", id)
+        cluster.outcome(id)
+        cluster.cli("drain", "a", "--to", "b")
+        for outcome in ("aborted", "committed"):
+            prometheus.wait_for(f'sum(caravan_migrations_total{{outcome="{outcome}"}}) == 2')
+        prometheus.wait_for(f'caravan_vms{{state="running",instance="{http["b"]}"}} == 8')
+        assert not prometheus.query(remaining) and not prometheus.query(FIRING)
+        assert not prometheus.query("resets(caravan_wire_bytes_total[1h]) > 0")
+
+
+def test_every_metric_is_well_formed_and_documented(cluster, http):
+    cluster.begin_slow_drain()
+    _, text = fetch(http["a"], "/metrics", Host="a.example")
+    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+    served = set(re.findall(r"# TYPE (\w+)", text))
+    assert served == names_in((ROOT / "docs/monitoring.md").read_text())
+    assert served >= names_in((RULES / "alerts.yml").read_text())
+
+
+@pytest.mark.sanitize
+def test_metrics_agree_with_the_command_line(cluster, http):
+    cluster.cli("vm", "pause", *cluster.vms())
+    cluster.cli("drain", "a", "--to", "b", "--dry-run")
+    cluster.cli("host", "cordon", "b")
+    cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
+    cluster.cli("host", "uncordon", "b")
+    drain = cluster.cli("drain", "a", "--to", "b")
+
+    source = metrics(http["a"])
+    for outcome, count in {"committed": 1, "refused": 1, "aborted": 0}.items():
+        assert source[f'migrations_total{{role="source",outcome="{outcome}"}}'] == count
+    sent = source['wire_bytes_total{role="source",direction="forward"}']
+    assert drain["wire_bytes"] <= sent < drain["wire_bytes"] + MIB
+    assert source['migrated_vms_total{role="source"}'] == 8
+
+    destination = metrics(http["b"])
+    used = cluster.hosts["b"].show()["frames_used"]
+    assert destination["frames_used"] == used and destination["frames_leaked"] == 0
+    assert destination['vms{state="paused"}'] == 8
+    (template,) = (each for each in cluster.cli("template", "list") if each["host"] == "b")
+    assert destination['memory_bytes{use="shared"}'] == template["frames"] * PAGE
+    assert destination['memory_bytes{use="free"}'] == 256 * MIB - used * PAGE
+
+
+@pytest.mark.sanitize
+def test_an_agent_without_etcd_is_healthy_but_not_ready(cluster):
+    address = free_address()
+    a = cluster.add_host("a", flags=("--http", address))
+    assert fetch(address, "/readyz") == fetch(address, "/healthz") == (200, "ok\n")
+
+    cluster.etcd.kill()
+    wait_until(lambda: fetch(address, "/readyz")[0] == 503, "the agent to miss etcd")
+    assert fetch(address, "/healthz")[0] == 200 and metrics(address)["etcd_up"] == 0
+
+    a.kill_agent()
+    Daemon.start(a)
+    wait_until(lambda: fetch(address, "/healthz")[0] == 200, "the next agent")
+    assert "is starting" in fetch(address, "/readyz")[1]
+    cluster.etcd.start()
+    wait_until(lambda: fetch(address, "/readyz")[0] == 200, "the agent to catch up")
+
+
+def test_two_agents_cannot_share_an_http_address(cluster, http, tmp_path):
+    cluster.cli("certs", "issue", cluster.certs, "--host", "c")
+    agent = ("agent", "--name", "c", "--memory", "4MiB", "--state-dir", tmp_path / "c")
+    said = cluster.cli.error(*agent, "--listen", free_address(), "--http", http["a"], expect=FAILED)
+    assert f"cannot serve HTTP on {http['a']}" in said

@@ -1,7 +1,5 @@
 #include "agent/migrations.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <set>
 
@@ -52,8 +50,6 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
     return drain_nothing(std::move(status), request.options().dry_run());
   }
   for (const auto& vm : group) status.add_vms(vm->name());
-  spdlog::info("migration={} {} moves {} guests to {}", status.id(), operator_name, group.size(),
-               request.destination());
   const auto outbound = std::make_shared<Outbound>(
       host_, Source::Order{status, request.options(), host_.platform.fresh_seed()},
       std::move(group), request.drain());

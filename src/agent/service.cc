@@ -1,5 +1,6 @@
 #include "agent/service.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include "agent/describe.h"
@@ -8,6 +9,18 @@
 #include "security/grpc_security.h"
 
 namespace caravan {
+namespace {
+
+std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
+  return "VMs " + absl::StrJoin(vms, ",");
+}
+
+std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
+  return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
+                     request.options().dry_run() ? ", as a dry run" : "");
+}
+
+}  // namespace
 
 void Service::open(Host& host, Templates& templates, Migrations& migrations,
                    Cached<api::Census>& census) {
@@ -19,8 +32,6 @@ void Service::open(Host& host, Templates& templates, Migrations& migrations,
 }
 
 grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
-  if (const Status allowed = calling_operator(security_, *context).status(); !allowed.ok())
-    return to_grpc(allowed);
   while (!open_) {
     if (context->IsCancelled()) return grpc::Status::CANCELLED;
     std::this_thread::sleep_for(2ms);
@@ -37,7 +48,15 @@ grpc::Status Service::serve(const Context* context, Reply* reply, Call call) con
 }
 
 std::string Service::caller(const Context* context) const {
-  return *calling_operator(security_, *context);
+  return calling_operator(security_, *context);
+}
+
+grpc::Status Service::record(const Context* context, const Deed& deed, grpc::Status outcome) const {
+  const bool named = check_name("migration", deed.migration).ok();
+  spdlog::info("operator={} action={} result={} {}{}{}{}", caller(context), deed.action,
+               outcome.ok() ? "ok" : "failed", named ? "migration=" + deed.migration + " " : "",
+               deed.object, outcome.ok() ? "" : ": ", outcome.error_message());
+  return outcome;
 }
 
 grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
@@ -76,9 +95,10 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
 grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {
-  return serve(context, reply, [&] {
+  const grpc::Status outcome = serve(context, reply, [&] {
     return templates_->create([&](api::TemplatePiece& piece) { return reader->Read(&piece); });
   });
+  return record(context, {"create-template", "template " + reply->name()}, outcome);
 }
 
 grpc::Status Service::ListTemplates(Context* context, const api::Empty*, api::TemplateList* reply) {
@@ -86,17 +106,19 @@ grpc::Status Service::ListTemplates(Context* context, const api::Empty*, api::Te
 }
 
 grpc::Status Service::DeleteTemplate(Context* context, const api::Name* request, api::Empty*) {
-  return serve(context, [&] { return templates_->remove(request->name()); });
+  const grpc::Status outcome = serve(context, [&] { return templates_->remove(request->name()); });
+  return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
 
 grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* request,
                                 api::VmList* reply) {
-  return serve(context, reply, [&]() -> Result<api::VmList> {
+  api::Names names;
+  for (const auto& guest : request->guests()) names.add_names(guest.name());
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(create_vms(*host_, *request));
-    api::Names names;
-    for (const auto& guest : request->guests()) names.add_names(guest.name());
     return describe_vms(*host_, *migrations_, names);
   });
+  return record(context, {"create", listed(names.names())}, outcome);
 }
 
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
@@ -104,29 +126,33 @@ grpc::Status Service::ListVms(Context* context, const api::Names* request, api::
 }
 
 grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
-  return serve(context, reply, [&]() -> Result<api::VmList> {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(set_paused(*host_, *request, true));
     return describe_vms(*host_, *migrations_, *request);
   });
+  return record(context, {"pause", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
-  return serve(context, reply, [&]() -> Result<api::VmList> {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(set_paused(*host_, *request, false));
     return describe_vms(*host_, *migrations_, *request);
   });
+  return record(context, {"resume", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
-  return serve(context, [&] { return delete_vms(*host_, *request); });
+  const grpc::Status outcome = serve(context, [&] { return delete_vms(*host_, *request); });
+  return record(context, {"delete", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::DumpVm(Context* context, const api::Name* request,
                              Writer<api::Chunk>* writer) {
-  return serve(context, [&] {
+  const grpc::Status outcome = serve(context, [&] {
     return dump_vm(*host_, request->name(),
                    [&](const api::Chunk& chunk) { return writer->Write(chunk); });
   });
+  return record(context, {"dump", "VM " + request->name()}, outcome);
 }
 
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
@@ -139,7 +165,11 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
 
 grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
                                      api::Migration* reply) {
-  return serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
+  const grpc::Status outcome =
+      serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
+  return record(context,
+                {request->drain() ? "drain" : "migrate", summary(*request, *reply), reply->id()},
+                outcome);
 }
 
 grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
@@ -154,29 +184,30 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
 
 grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
                                       api::Migration* reply) {
-  return serve(context, reply, [&]() -> Result<api::Migration> {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Migration> {
     ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
     outbound->cancel(fmt::format("cancelled by {}", caller(context)));
     return outbound->status();
   });
+  return record(context, {"cancel", "the migration", request->name()}, outcome);
 }
 
 grpc::Status Service::ReclaimMigration(Context* context, const api::Name* request,
                                        api::Names* reply) {
-  return serve(context, reply, [&]() -> Result<api::Names> {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Names> {
     ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    spdlog::info("migration={} {} reclaims the kept copies", request->name(), caller(context));
     return outbound->reclaim();
   });
+  return record(context, {"reclaim", "the kept copies", request->name()}, outcome);
 }
 
 grpc::Status Service::DiscardMigration(Context* context, const api::Name* request,
                                        api::Names* reply) {
-  return serve(context, reply, [&]() -> Result<api::Names> {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Names> {
     ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    spdlog::info("migration={} {} discards the kept copies", request->name(), caller(context));
     return outbound->discard();
   });
+  return record(context, {"discard", "the kept copies", request->name()}, outcome);
 }
 
 }  // namespace caravan

@@ -10,7 +10,7 @@
 
 namespace caravan {
 
-// The gRPC face of an agent: it checks who is calling, and passes the call on.
+// The gRPC face of an agent: it passes calls on, and logs who changed what.
 class Service final : public api::Agent::Service {
  public:
   explicit Service(Security security) : security_(std::move(security)) {}
@@ -22,6 +22,14 @@ class Service final : public api::Agent::Service {
   using Context = grpc::ServerContext;
   template <typename T>
   using Writer = grpc::ServerWriter<T>;
+
+  // What an operator asked for.
+  struct Deed {
+    const char* action;
+    std::string
+        object;  // Begins with words of ours, so that a caller cannot add fields to the log.
+    std::string migration;
+  };
 
   grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
@@ -48,6 +56,7 @@ class Service final : public api::Agent::Service {
   template <typename Reply, typename Call>
   grpc::Status serve(const Context* context, Reply* reply, Call call) const;
   std::string caller(const Context* context) const;
+  grpc::Status record(const Context* context, const Deed& deed, grpc::Status outcome) const;
 
   const Security security_;
   Host* host_ = nullptr;

@@ -9,6 +9,7 @@ namespace {
 struct IssueFlags {
   std::string directory;
   std::string host;
+  std::string operator_name;
   std::vector<std::string> etcd_addresses;
 };
 
@@ -20,10 +21,20 @@ Result<Report> init(const std::string& directory) {
                             directory)};
 }
 
+Result<Report> issue_for_operator(const IssueFlags& flags) {
+  RETURN_IF_ERROR(issue_operator_certificate(flags.directory, flags.operator_name));
+  const std::string folder = folder_of_operator(flags.directory, flags.operator_name);
+  return Report{Json{{"certs", folder}, {"files", {"ca.crt", "operator.crt", "operator.key"}}},
+                fmt::format("Made the folder {}, which is all that {} needs for --certs.\n", folder,
+                            flags.operator_name)};
+}
+
 Result<Report> issue(const IssueFlags& flags) {
+  if (!flags.operator_name.empty()) return issue_for_operator(flags);
   const bool for_host = !flags.host.empty();
   if (!for_host && flags.etcd_addresses.empty()) {
-    return invalid("say whom it is for, with --host NAME or --etcd-address ADDRESS");
+    return invalid(
+        "say whom it is for, with --host NAME, --operator NAME or --etcd-address ADDRESS");
   }
   RETURN_IF_ERROR(for_host ? issue_host_certificate(flags.directory, flags.host)
                            : issue_etcd_certificate(flags.directory, flags.etcd_addresses));
@@ -42,16 +53,21 @@ void add_certs_commands(Program& program) {
                                 "caravan certs init ./certs");
   first.add_option("dir", program.on<std::string>(first, init), "The folder for them")->required();
 
-  CLI::App& more = add_command(group, "issue", "Make or renew the identity of a host, or of etcd",
-                               "caravan certs issue ./certs --host h1\n"
-                               "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
+  CLI::App& more =
+      add_command(group, "issue", "Make or renew the identity of a host, an operator or etcd",
+                  "caravan certs issue ./certs --host h1\n"
+                  "caravan certs issue ./certs --operator ada\n"
+                  "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
   IssueFlags& flags = program.on<IssueFlags>(more, issue);
   more.add_option("dir", flags.directory, "The folder that `certs init` made")->required();
   CLI::Option* const host = add_name(more, "--host", "host", flags.host, "For this host's agent");
+  CLI::Option* const person = add_name(more, "--operator", "operator", flags.operator_name,
+                                       "For this operator, by the name that logs will show")
+                                  ->excludes(host);
   more.add_option("--etcd-address", flags.etcd_addresses, "For etcd, reached at these addresses")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->excludes(host);
+      ->excludes(host, person);
 }
 
 }  // namespace caravan

@@ -14,13 +14,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
+Result<Identity> read_authority(const fs::path& directory) {
+  Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
+  if (authority.ok()) return authority;
+  return invalid("{}; certificates are issued in the folder that `caravan certs init` made",
+                 message_of(authority.status()));
+}
+
 Status issue(const fs::path& directory, const Profile& profile, const IdentityFiles& files) {
-  const Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
-  if (!authority.ok()) {
-    return invalid("{}; certificates are issued in the folder that `caravan certs init` made",
-                   message_of(authority.status()));
-  }
-  return write_identity(make_identity(profile, &*authority), files);
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  return write_identity(make_identity(profile, &authority), files);
 }
 
 }  // namespace
@@ -51,6 +54,25 @@ Status issue_host_certificate(const fs::path& directory, std::string_view host) 
   RETURN_IF_ERROR(check_name("host", host));
   return issue(directory, {kHostUnit, std::string(host), fmt::format("DNS:{}", host)},
                IdentityFiles::of_host(directory, host));
+}
+
+fs::path folder_of_operator(const fs::path& directory, std::string_view name) {
+  return directory / fmt::format("operator-{}", name);
+}
+
+Status issue_operator_certificate(const fs::path& directory, std::string_view name) {
+  RETURN_IF_ERROR(check_name("operator", name));
+  RETURN_IF_ERROR(read_authority(directory).status());
+  const fs::path folder = folder_of_operator(directory, name);
+  std::error_code failure;
+  fs::create_directory(folder, failure);
+  if (!failure) {
+    fs::copy_file(IdentityFiles::of_authority(directory).certificate,
+                  IdentityFiles::of_authority(folder).certificate,
+                  fs::copy_options::overwrite_existing, failure);
+  }
+  if (failure) return invalid("cannot create {}: {}", folder.string(), failure.message());
+  return issue(directory, {kOperatorUnit, std::string(name)}, IdentityFiles::of_operator(folder));
 }
 
 Status issue_etcd_certificate(const fs::path& directory, std::span<const std::string> addresses) {

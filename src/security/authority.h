@@ -4,6 +4,7 @@
 //
 //   ca.crt  ca.key                 the authority
 //   operator.crt  operator.key     for the command line
+//   operator-NAME/                 a folder for one operator, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for etcd's members, if they are to speak TLS
 //
@@ -22,9 +23,13 @@ namespace caravan {
 // overwrite any of them.
 Status init_authority(const std::filesystem::path& directory);
 
+std::filesystem::path folder_of_operator(const std::filesystem::path& directory,
+                                         std::string_view name);
+
 // These replace an earlier pair, which is how one is renewed. `addresses` are the IP addresses and
 // DNS names that appear in etcd's URLs.
 Status issue_host_certificate(const std::filesystem::path& directory, std::string_view host);
+Status issue_operator_certificate(const std::filesystem::path& directory, std::string_view name);
 Status issue_etcd_certificate(const std::filesystem::path& directory,
                               std::span<const std::string> addresses);
 

@@ -70,6 +70,28 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
   Principal expected_;
 };
 
+Result<std::string> operator_of(const grpc::AuthContext& peer) {
+  const auto pems = peer.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  if (pems.size() != 1) return error(Code::kPermissionDenied, "the caller has no certificate");
+  ASSIGN_OR_RETURN(const Principal caller, principal_of({pems[0].data(), pems[0].size()}));
+  if (caller.role != Principal::Role::kOperator) {
+    return error(Code::kPermissionDenied,
+                 "this needs an operator's certificate, and the one shown belongs to {}",
+                 describe(caller));
+  }
+  return caller.name;
+}
+
+// Runs before every call, so it also covers services that are not ours, such as reflection.
+class OperatorsOnly final : public grpc::AuthMetadataProcessor {
+ public:
+  bool IsBlocking() const override { return false; }
+  grpc::Status Process(const InputMetadata&, grpc::AuthContext* peer, OutputMetadata*,
+                       OutputMetadata*) override {
+    return to_grpc(operator_of(*peer).status());
+  }
+};
+
 std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& security,
                                                                const std::string& host) {
   if (!security) return grpc::InsecureChannelCredentials();
@@ -93,7 +115,9 @@ std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security
       GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
   options.pem_root_certs = security->authority;
   options.pem_key_cert_pairs.push_back({security->key, security->certificate});
-  return grpc::SslServerCredentials(options);
+  auto credentials = grpc::SslServerCredentials(options);
+  credentials->SetAuthMetadataProcessor(std::make_shared<OperatorsOnly>());
+  return credentials;
 }
 
 void configure_agent_server(grpc::ServerBuilder& builder) {
@@ -136,19 +160,11 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
                                    arguments);
 }
 
-Result<std::string> calling_operator(const Security& security, const grpc::ServerContext& context) {
+std::string calling_operator(const Security& security, const grpc::ServerContext& context) {
   if (!security) return "anonymous";
-  const auto peer = context.auth_context();
-  const auto pems = peer ? peer->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)
-                         : std::vector<grpc::string_ref>();
-  if (pems.size() != 1) return error(Code::kPermissionDenied, "the caller has no certificate");
-  ASSIGN_OR_RETURN(const Principal caller, principal_of({pems[0].data(), pems[0].size()}));
-  if (caller.role != Principal::Role::kOperator) {
-    return error(Code::kPermissionDenied,
-                 "this needs an operator's certificate, and the one shown belongs to {}",
-                 describe(caller));
-  }
-  return caller.name;
+  const Result<std::string> name = operator_of(*context.auth_context());
+  CHECK(name.ok());
+  return *name;
 }
 
 // Abseil and gRPC number their codes alike.

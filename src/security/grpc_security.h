@@ -18,6 +18,7 @@ namespace caravan {
 
 inline constexpr int kMaxApiMessageBytes = 256 << 20;
 
+// With these, any call that is not an operator's fails with PERMISSION_DENIED.
 std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security);
 
 // Every agent's server needs this: it permits the pings and the message sizes of channel_to_agent,
@@ -33,8 +34,8 @@ grpc::ChannelArguments direct_channel_arguments(Duration ping_interval);
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
                                                 const std::string& address);
 
-// The name of the operator who made a call, or PERMISSION_DENIED for anyone else.
-Result<std::string> calling_operator(const Security& security, const grpc::ServerContext& context);
+// The name of the operator who made a call to a server with those credentials.
+std::string calling_operator(const Security& security, const grpc::ServerContext& context);
 
 grpc::Status to_grpc(const Status& status);
 Status from_grpc(const grpc::Status& status);

@@ -33,9 +33,8 @@ class TestAgent final : public api::Agent::Service {
   const std::string& address() const { return address_; }
 
   grpc::Status GetHost(grpc::ServerContext* context, const api::Empty*, api::Host* reply) override {
-    const Result<std::string> caller = calling_operator(security_, *context);
-    reply->set_name(caller.value_or(""));
-    return to_grpc(caller.status());
+    reply->set_name(calling_operator(security_, *context));
+    return {};
   }
 
   grpc::Status DumpVm(grpc::ServerContext*, const api::Name*,

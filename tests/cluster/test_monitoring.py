@@ -3,12 +3,13 @@
 import contextlib
 import json
 import re
+import shlex
 import subprocess
 from urllib.parse import quote
 
 import pytest
-from harness import FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch, free_address, metrics
-from harness import wait_until
+from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch
+from harness import free_address, metrics, wait_until
 
 RULES = ROOT / "packaging/prometheus"
 FIRING = 'ALERTS{alertstate="firing"}'
@@ -37,6 +38,12 @@ class Prometheus(Daemon):
 
 def names_in(text):
     return set(re.findall(r"caravan_\w+", text))
+
+
+def events(host):
+    """Its log, which must be logfmt."""
+    lines = host.log().splitlines()
+    return [dict(field.split("=", 1) for field in shlex.split(line)) for line in lines]
 
 
 def test_the_alert_rules():
@@ -119,3 +126,26 @@ def test_two_agents_cannot_share_an_http_address(cluster, http, tmp_path):
     agent = ("agent", "--name", "c", "--memory", "4MiB", "--state-dir", tmp_path / "c")
     said = cluster.cli.error(*agent, "--listen", free_address(), "--http", http["a"], expect=FAILED)
     assert f"cannot serve HTTP on {http['a']}" in said
+
+
+def test_the_logs_say_who_did_what_to_which_migration(cluster, herd):
+    ada, bob = (
+        ("--certs", cluster.cli("certs", "issue", cluster.certs, "--operator", name)["certs"])
+        for name in ("ada", "bob")
+    )
+    id = cluster.begin_slow_drain(*ada)
+    cluster.cli("template", "delete", "absent", "--host", "a", *bob, expect=BAD_INPUT)
+    cluster.cli("migration", "cancel", id, *bob)
+    ending = cluster.outcome(id)
+    assert (ending["started_by"], ending["reason"]) == ("ada", "cancelled by bob")
+
+    a, b = cluster.hosts.values()
+    deeds = [event for event in events(a) if event.get("operator") in ("ada", "bob")]
+    assert [(d["operator"], d["action"], d["result"], d.get("migration")) for d in deeds] == [
+        ("ada", "drain", "ok", id),
+        ("bob", "delete-template", "failed", None),
+        ("bob", "cancel", "ok", id),
+    ]
+    told = {"migration": id, "state": "aborted", "msg": "cancelled by bob"}.items()
+    for host in (a, b):
+        wait_until(lambda: any(told <= event.items() for event in events(host)), "the last line")

@@ -8,6 +8,8 @@ import ssl
 import struct
 import subprocess
 
+import grpc
+
 from .cli import ROOT
 from .daemon import PATIENCE_S
 
@@ -33,6 +35,13 @@ def etcdctl(cluster, identity, *words):
     flags += [f"--cert={stem}.crt", f"--key={stem}.key"]
     environment = os.environ | {"ETCDCTL_API": "3"}
     return subprocess.run(["etcdctl", *flags, *words], env=environment, capture_output=True)
+
+
+def api_channel(cluster, host, identity):
+    files = ("ca.crt", f"{identity}.key", f"{identity}.crt")
+    credentials = grpc.ssl_channel_credentials(*((cluster.certs / f).read_bytes() for f in files))
+    options = [("grpc.ssl_target_name_override", host), ("grpc.enable_http_proxy", 0)]
+    return grpc.secure_channel(cluster.hosts[host].address, credentials, options)
 
 
 def data_address(cluster, host):

@@ -1,0 +1,51 @@
+"""The gRPC API, as another program uses it."""
+
+import re
+import subprocess
+
+import grpc
+import pytest
+from harness import ROOT
+from harness.intruder import api_channel
+
+
+def run_example(cluster, destination):
+    flags = ("--certs", cluster.certs, "--address", cluster.hosts["a"].address)
+    command = [ROOT / "examples/drain.py", *flags, "a", destination]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def reflect(cluster, identity, symbol):
+    """The descriptors of the file that holds `symbol`, undecoded."""
+    request = bytes([4 << 3 | 2, len(symbol)]) + symbol  # Field 4, file_containing_symbol.
+    with api_channel(cluster, "a", identity) as channel:
+        method = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
+        return next(channel.stream_stream(method)(iter([request]), timeout=30))
+
+
+def test_the_example_drains_a_host(cluster, herd):
+    assert "NOT_FOUND" in run_example(cluster, "nowhere").stderr
+    cluster.cli("host", "cordon", "b")
+    refused = run_example(cluster, "b")
+    assert refused.returncode == 1 and "refused host b is cordoned" in refused.stdout
+
+    cluster.cli("host", "uncordon", "b")
+    for vms in (8, 0):
+        done = run_example(cluster, "b")
+        assert done.returncode == 0 and f"{vms} VMs from a to b" in done.stdout, done.stderr
+    assert cluster.placement() == {("b", "running")}
+
+
+@pytest.mark.sanitize
+def test_reflection_is_for_operators_only(cluster):
+    cluster.add_host("a")
+    assert b"StartMigration" in reflect(cluster, "operator", b"caravan.api.Agent")
+    with pytest.raises(grpc.RpcError) as refusal:
+        reflect(cluster, "host-a", b"caravan.api.Agent")
+    assert refusal.value.code() == grpc.StatusCode.PERMISSION_DENIED
+
+
+def test_every_call_is_documented():
+    calls = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
+    table = re.findall(r"^\| (`.*?) \|", (ROOT / "docs/api.md").read_text(), re.MULTILINE)
+    assert set(re.findall(r"`([A-Z][a-z]\w+)`", " ".join(table))) == set(calls)

@@ -24,7 +24,8 @@ class NativeWakeup final : public Platform::Wakeup {
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
 void NativeLock::lock() {
-  constexpr Duration kSpin = 40us;
+  // With few processors, spinning would only keep the holder from running.
+  static const Duration kSpin = std::thread::hardware_concurrency() >= 8 ? 500us : 5us;
   if (!mutex_.try_lock()) {
     ++waiting_;
     const Instant give_up = Clock::now() + kSpin;

@@ -15,7 +15,10 @@ constexpr Duration kReadersInterval = 100ms;
 
 void Borrower::assume_rate(double pages_per_s) {
   if (credit_pages_ > 0) return;
-  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(tolerable_delay()));
+  // A lost packet costs all that is behind it a second round trip.
+  const Duration under_way = round_trip_ * 5 / 2 + max_stall_ / 4;
+  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(under_way));
+  least_credit_pages_ = std::max(kLeastCredit, credit_pages_ / 10);
 }
 
 void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
@@ -112,6 +115,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   state.dirtied_at_checkpoint = control.pages_dirtied;
   state.steps_at_checkpoint = control.steps;
   state.checkpointed_at = host_.environment().now();
+  adapt(state.checkpointed_at - *state.due_at);
   state.sent.push_back({checkpoint.number(), state.dirtied_at_checkpoint,
                         *std::exchange(state.due_at, std::nullopt), holds_reply});
   return ok();
@@ -134,19 +138,19 @@ Status Borrower::acknowledge(const wire::Applied& applied) {
       group_[guest]->ring();
       state.longest_hold = std::max(state.longest_hold, now - checkpoint.due_at);
     }
-    adapt(now - checkpoint.due_at);
   }
   share_credit();
   return ok();
 }
 
-// The way back may be slower than the way here, or busy, so the credit follows the delay.
-void Borrower::adapt(Duration latency) {
+// The way back may be slower than the way here, or busy. Then checkpoints have to wait in line for
+// it, and the credit shrinks. Delay anywhere else is no reason to slow the guests.
+void Borrower::adapt(Duration wait_in_line) {
   const Instant now = host_.environment().now();
-  if (now - adapted_at_ < latency + 1ms) return;
+  if (now - adapted_at_ < wait_in_line + round_trip_ + 5ms) return;
   adapted_at_ = now;
-  if (latency > tolerable_delay()) {
-    credit_pages_ = std::max(kLeastCredit, credit_pages_ * 0.9);
+  if (wait_in_line > round_trip_ + max_stall_ / 5) {
+    credit_pages_ = std::max(least_credit_pages_, credit_pages_ * 0.9);
   } else if (slowed_ > 0) {
     credit_pages_ *= 1.05;
   }

@@ -66,9 +66,7 @@ class Borrower {
 
   bool needs_checkpoint(GuestIndex guest) const;
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
-  // A lost packet costs all that is behind it a second round trip, and that is not congestion.
-  Duration tolerable_delay() const { return round_trip_ * 5 / 2 + max_stall_ / 4; }
-  void adapt(Duration latency);
+  void adapt(Duration wait_in_line);
   void share_credit();
 
   Hypervisor& host_;
@@ -82,6 +80,7 @@ class Borrower {
   Duration round_trip_{};
   uint32_t checkpoint_pages_ = 0;
   double credit_pages_ = 0;
+  double least_credit_pages_ = 0;
   uint32_t slowed_ = 0;
   Instant adapted_at_{};
 };

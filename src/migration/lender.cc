@@ -19,50 +19,64 @@ void Lender::end() {
 
 Status Lender::apply(const wire::Checkpoints& checkpoints, const Payload& payload,
                      wire::Applied& applied) {
-  size_t next_page = 0;
+  // As many as there are frames for are staged together, so that the lock is released only once.
+  std::vector<Staged> staged;
+  size_t first_page = 0;
+  size_t pages = 0;
   for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
-    const size_t pages = checkpoint.written().pages_size();
-    if (pages > checkpoint_pages_ || (next_page + pages) * kPageBytes > payload.size()) {
-      return protocol_error("a checkpoint of {} pages does not fit", pages);
+    const size_t more = checkpoint.written().pages_size();
+    if (more > checkpoint_pages_ || (first_page + pages + more) * kPageBytes > payload.size()) {
+      return protocol_error("a checkpoint of {} pages does not fit", more);
     }
-    ASSIGN_OR_RETURN(const bool done, apply_one(checkpoint, payload.pages(next_page, pages)));
-    next_page += pages;
-    if (!done) continue;
-    wire::Applied::Checkpoint& receipt = *applied.add_checkpoints();
-    receipt.set_guest(checkpoint.written().guest());
-    receipt.set_number(checkpoint.number());
-    ++applied_;
+    if (pages + more > staging_.frames()) {
+      apply_together(std::exchange(staged, {}), payload.pages(first_page, pages), applied);
+      first_page += std::exchange(pages, 0);
+    }
+    ASSIGN_OR_RETURN(staged.emplace_back(), check(checkpoint));
+    pages += more;
   }
+  apply_together(std::move(staged), payload.pages(first_page, pages), applied);
   return ok();
 }
 
-Result<bool> Lender::apply_one(const wire::Checkpoints::Checkpoint& checkpoint,
-                               std::span<const std::byte> bytes) {
+Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkpoint) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
   ASSIGN_OR_RETURN(const CpuState cpu, from_wire(checkpoint.cpu()));
   Guest& state = guests_[guest];
   if (!state.lent || checkpoint.number() != ++state.last_checkpoint) {
     return protocol_error("checkpoint {} is out of turn", checkpoint.number());
   }
-  if (state.ended) return false;
+  Staged staged{guest, checkpoint.number(), cpu};
+  for (const uint32_t page : checkpoint.written().pages())
+    staged.pages.push_back({PageNumber{page}, kZeroFrame});
+  return staged;
+}
 
-  Pins staged(host_.store());
-  std::vector<Notes::Redo::Page> pages;
-  for (const uint32_t page : checkpoint.written().pages()) {
-    const std::optional<FrameId> frame = staged.add_new(staging_);
-    state.ended = !frame;
-    if (state.ended) return false;
-    pages.push_back({PageNumber{page}, *frame});
+void Lender::apply_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes,
+                            wire::Applied& applied) {
+  Pins frames(host_.store());
+  for (Staged& checkpoint : checkpoints) {
+    bool& ended = guests_[checkpoint.guest].ended;
+    for (auto& [page, frame] : checkpoint.pages) {
+      if (!ended) frame = frames.add_new(staging_).value_or(kZeroFrame);
+      ended = frame == kZeroFrame;
+      if (ended) frames.add(kZeroFrame);  // Its bytes are passed over.
+    }
   }
-  if (!pages.empty()) {
-    host_.environment().unlocked([&] { copy_in(host_.store().arena(), staged.frames(), bytes); });
+  if (frames.size() > 0) {
+    host_.environment().unlocked([&] { copy_in(host_.store().arena(), frames.frames(), bytes); });
   }
-  if (state.ended) return false;
 
-  for (const auto& [page, frame] : pages) audit_.capture(guest, page);
-  group_[guest]->apply_checkpoint(cpu, pages);
-  staging_.grow_to(checkpoint_pages_);
-  return true;
+  for (const Staged& checkpoint : checkpoints) {
+    if (guests_[checkpoint.guest].ended) continue;
+    for (const auto& [page, frame] : checkpoint.pages) audit_.capture(checkpoint.guest, page);
+    group_[checkpoint.guest]->apply_checkpoint(checkpoint.cpu, checkpoint.pages);
+    staging_.grow_to(checkpoint_pages_);
+    wire::Applied::Checkpoint& receipt = *applied.add_checkpoints();
+    receipt.set_guest(raw(checkpoint.guest));
+    receipt.set_number(checkpoint.number);
+    ++applied_;
+  }
 }
 
 }  // namespace caravan

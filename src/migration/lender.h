@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "transfer/audit.h"
 #include "transfer/group.h"
@@ -40,8 +41,16 @@ class Lender {
     uint64_t last_checkpoint = 0;
   };
 
-  Result<bool> apply_one(const wire::Checkpoints::Checkpoint& checkpoint,
-                         std::span<const std::byte> bytes);
+  struct Staged {
+    GuestIndex guest;
+    uint64_t number;
+    CpuState cpu;
+    std::vector<Notes::Redo::Page> pages;
+  };
+
+  Result<Staged> check(const wire::Checkpoints::Checkpoint& checkpoint);
+  void apply_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes,
+                      wire::Applied& applied);
 
   Hypervisor& host_;
   const Group& group_;

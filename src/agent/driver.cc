@@ -62,9 +62,14 @@ void Driver::start(Party& party, std::function<void()> on_tick) {
   work_wanted_->signal();
 }
 
+Locked Driver::lock_for(bool background) const {
+  background ? host_.lock.lock_in_background() : host_.lock.lock();
+  return {host_.lock, std::adopt_lock};
+}
+
 void Driver::work() {
   while (work_wanted_->wait(1s)) {
-    const Locked locked(host_.lock);
+    const auto locked = lock_for(/*background=*/true);
     while (party_->work()) host_.lock.yield();
   }
 }
@@ -77,13 +82,13 @@ void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>&
   link_->start({
       .produce =
           [this, on_parcel](Lane lane, Parcel& parcel) {
-            const Locked locked(host_.lock);
+            const auto locked = lock_for(lane == Lane::kBulk && party_->sends_memory());
             on_parcel();
             return party_->produce(lane, parcel);
           },
       .consume =
           [this, on_parcel](Lane lane, const Parcel& parcel) {
-            const Locked locked(host_.lock);
+            const auto locked = lock_for(lane == Lane::kBulk && !party_->sends_memory());
             party_->consume(lane, parcel);
             on_parcel();
           },

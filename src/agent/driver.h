@@ -40,6 +40,7 @@ class Driver {
   Status insist(const std::function<Status()>& attempt) const;
 
  private:
+  Locked lock_for(bool background) const;
   void work();
   void settle_proposal();
 

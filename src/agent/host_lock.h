@@ -12,6 +12,8 @@ namespace caravan {
 class HostLock : public Environment {
  public:
   virtual void lock() = 0;
+  // For work that no guest is waiting on. It lets others go first, also after each `unlocked`.
+  virtual void lock_in_background() { lock(); }
   virtual void unlock() = 0;
 
   // For an operator's command that has to wait for a guest. False if `limit` passed first.

@@ -23,22 +23,33 @@ class NativeWakeup final : public Platform::Wakeup {
 
 // The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
 // would hold up the next by that long, and the lock would pass only some 20,000 times a second.
-void NativeLock::lock() {
+void NativeLock::acquire(bool background) {
   // With few processors, spinning would only keep the holder from running.
-  static const Duration kSpin = std::thread::hardware_concurrency() >= 8 ? 500us : 5us;
-  if (!mutex_.try_lock()) {
-    ++waiting_;
+  static const Duration kSpin = std::thread::hardware_concurrency() >= 8 ? 300us : 5us;
+  const auto try_lock = [&] {
+    return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
+  };
+  if (!try_lock()) {
+    ++waiters_;
+    if (!background) ++urgent_waiters_;
     const Instant give_up = Clock::now() + kSpin;
-    while (held_ || !mutex_.try_lock()) {
+    while (!try_lock()) {
       if (Clock::now() < give_up) continue;
       mutex_.lock();
       break;
     }
-    --waiting_;
+    if (!background) --urgent_waiters_;
+    --waiters_;
   }
   held_ = true;
-  ++turns_;
+  held_in_background_ = background;
   held_since_ = Clock::now();
+  ++turns_;
+}
+
+void NativeLock::lock_in_background() {
+  const std::lock_guard first_in_line(background_line_);
+  acquire(/*background=*/true);
 }
 
 void NativeLock::unlock() {
@@ -47,15 +58,16 @@ void NativeLock::unlock() {
 }
 
 void NativeLock::unlocked(absl::FunctionRef<void()> work) {
+  const bool background = held_in_background_;
   unlock();
   work();
-  lock();
+  background ? lock_in_background() : lock();
 }
 
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
 void NativeLock::yield() {
   constexpr Duration kFairTurn = 50us;
-  if (waiting_ == 0 || Clock::now() - held_since_ < kFairTurn) return;
+  if (waiters_ == 0 || Clock::now() - held_since_ < kFairTurn) return;
   const uint64_t turn = turns_;
   unlocked([&] {
     while (turns_ == turn) std::this_thread::yield();

@@ -14,7 +14,8 @@ namespace caravan {
 
 class NativeLock final : public HostLock {
  public:
-  void lock() override;
+  void lock() override { acquire(/*background=*/false); }
+  void lock_in_background() override;
   void unlock() override;
   Instant now() const override { return Clock::now(); }
   void unlocked(absl::FunctionRef<void()> work) override;
@@ -23,10 +24,16 @@ class NativeLock final : public HostLock {
  private:
   void nap(Duration duration) override;
 
+  void acquire(bool background);
+
   std::mutex mutex_;
-  Instant held_since_;
+  // Background threads wait their turn here, so that only one at a time competes for `mutex_`.
+  std::mutex background_line_;
+  Instant held_since_;  // Guarded by `mutex_`, as is the next.
+  bool held_in_background_ = false;
   std::atomic<bool> held_ = false;
-  std::atomic<uint32_t> waiting_ = 0;
+  std::atomic<uint32_t> waiters_ = 0;
+  std::atomic<uint32_t> urgent_waiters_ = 0;
   std::atomic<uint64_t> turns_ = 0;
 };
 

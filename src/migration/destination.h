@@ -50,6 +50,7 @@ class Destination final : public Party, public Tenant {
   std::optional<Outcome> proposal() const override;
   void decided(Outcome outcome) override;
   bool finished() const override;
+  bool sends_memory() const override { return false; }
 
   // After a commit, the driver tells the registry which guests are alive to be taken over, and
   // reports the list that stands there. The loan lasts until then, so an operator can safely give

@@ -60,6 +60,8 @@ class Party : public Supervisor {
   virtual void decided(Outcome outcome) = 0;
 
   virtual bool finished() const = 0;
+  // Whether its bulk is the background copy. If not, it is checkpoints, which replies wait for.
+  virtual bool sends_memory() const = 0;
 
  protected:
   Party(Hypervisor& host, Wake wake, Group group = {})

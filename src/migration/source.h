@@ -49,6 +49,8 @@ class Source final : public Party {
   void decided(Outcome outcome) override;
   bool finished() const override { return phase_ == Phase::kDone; }
 
+  bool sends_memory() const override { return true; }
+
   void cancel(const std::string& reason) { give_up(reason); }
   // Turns it down, before anything has been sent.
   void refuse(const std::string& reason);

@@ -18,6 +18,7 @@
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
 #include "agent/service.h"
+#include "agent/struck_vms.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "registry/etcd_store.h"
@@ -155,10 +156,12 @@ Cached<api::Census> census_of(Host& host) {
                        const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
+  StruckVms struck(host);
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
     const Status alive = host.registry.keep_alive(host.self);
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
+    if (alive.ok()) struck.attend();
   }
   spdlog::info("stopping; the guests run on");
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));

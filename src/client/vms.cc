@@ -210,7 +210,7 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
     RETURN_IF_ERROR(deleted);
   }
-  return struck.empty() ? ok() : client.registry().remove_vms(struck);
+  return struck.empty() ? ok() : client.registry().strike_vms(struck);
 }
 
 }  // namespace caravan

@@ -6,6 +6,8 @@
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "yes" or "no"
+//   hosts/HOST/struck/UID     the name of a VM that was deleted behind the agent's back, until the
+//                             agent has ended it
 //   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //
@@ -38,6 +40,7 @@ inline std::string host_record(Name name) { return host(name) + "record"; }
 inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
+inline std::string struck(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string removals(Name host) { return "/caravan/removals/" + host; }
 
 inline std::string template_holder(Name name, Name host = "") {

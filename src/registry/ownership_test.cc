@@ -186,6 +186,23 @@ TEST_P(OwnershipTest, OnlyTheTrueOwnersRemovalCounts) {
   EXPECT_EQ(place_of("vm0") + place_of("vm1"), "nowherec@2");
 }
 
+TEST_P(OwnershipTest, StrikingLeavesWordOfExactlyTheVmsThatItRemoved) {
+  commit(a_, to_b_, b_);
+  must(registry_.strike_vms(vms_));  // All but the last have moved away.
+  const VmId stayer{vms_.back().uid()};
+  EXPECT_EQ(must(registry_.vms_struck_from("a")), std::vector{stayer});
+
+  std::vector<records::Vm> many = group_on(a_, Registry::kMaxGroup, "many");
+  for (uint64_t uid = 100; records::Vm & vm : many) vm.set_uid(++uid);
+  must(registry_.add_vms(a_, many));
+  must(registry_.strike_vms(many));
+  EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(0));
+  const std::vector<VmId> struck = must(registry_.vms_struck_from("a"));
+  EXPECT_THAT(struck, SizeIs(many.size() + 1));
+  must(registry_.forget_struck_vms("a", struck));
+  EXPECT_THAT(must(registry_.vms_struck_from("a")), SizeIs(0));
+}
+
 TEST_P(OwnershipTest, ANamesakeDoesNotMove) {
   must(registry_.open_migration(a_, to_b_));
   must(registry_.remove_vms(vms_));

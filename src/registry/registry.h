@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/outcome.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
@@ -73,6 +74,11 @@ class Registry {
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
+  // The same without the owner's help, so it leaves word for the owner. A uid is never used again,
+  // so that word is true however late or stale it is read.
+  Status strike_vms(std::span<const records::Vm> vms);
+  Result<std::vector<VmId>> vms_struck_from(const std::string& host);
+  Status forget_struck_vms(const std::string& host, std::span<const VmId> ids);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);

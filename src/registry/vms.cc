@@ -1,5 +1,7 @@
 // Adding, removing and finding VMs. ownership.h explains who owns one.
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <set>
 
@@ -54,7 +56,8 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
   return addition;
 }
 
-Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms) {
+Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
+                         bool leave_word) {
   std::set<std::string> hosts;
   std::vector<std::string> absent_keys;
   std::vector<Transaction> parts;
@@ -68,6 +71,10 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
       parts.push_back(
           {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
            .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
+      if (leave_word) {
+        parts.back().writes.push_back(
+            {keys::struck(vm.host(), std::to_string(vm.uid())), vm.name()});
+      }
     }
   }
   for (const std::string& host : hosts) parts.push_back({.writes = {{keys::removals(host), ""}}});
@@ -82,6 +89,18 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
   return removal;
 }
 
+Status remove_in_groups(Store& store, std::span<const records::Vm> vms, bool leave_word) {
+  for (size_t start = 0; start < vms.size(); start += Registry::kMaxGroup) {
+    const auto group = vms.subspan(start, std::min(Registry::kMaxGroup, vms.size() - start));
+    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
+      RETURN_IF_ERROR(ownership.settle(store, group));
+      return try_write(store, plan_removal(ownership, group, leave_word));
+    }));
+  }
+  return ok();
+}
+
 }  // namespace
 
 Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> vms) {
@@ -91,13 +110,30 @@ Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> v
 }
 
 Status Registry::remove_vms(std::span<const records::Vm> vms) {
-  for (size_t start = 0; start < vms.size(); start += kMaxGroup) {
-    const auto group = vms.subspan(start, std::min(kMaxGroup, vms.size() - start));
-    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-      ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
-      RETURN_IF_ERROR(ownership.settle(*store_, group));
-      return try_write(*store_, plan_removal(ownership, group));
-    }));
+  return remove_in_groups(*store_, vms, /*leave_word=*/false);
+}
+
+Status Registry::strike_vms(std::span<const records::Vm> vms) {
+  return remove_in_groups(*store_, vms, /*leave_word=*/true);
+}
+
+Result<std::vector<VmId>> Registry::vms_struck_from(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::struck(host))}));
+  std::vector<VmId> ids;
+  for (const std::string& text : names_under(snapshot, keys::struck(host))) {
+    if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.push_back(VmId{uid});
+  }
+  return ids;
+}
+
+Status Registry::forget_struck_vms(const std::string& host, std::span<const VmId> ids) {
+  for (size_t start = 0; start < ids.size(); start += Transaction::kMaxOperations) {
+    Transaction erasure;
+    for (const VmId id :
+         ids.subspan(start, std::min(Transaction::kMaxOperations, ids.size() - start))) {
+      erasure.writes.push_back(Write::erase(keys::struck(host, std::to_string(raw(id)))));
+    }
+    RETURN_IF_ERROR(store_->transact(erasure).status());
   }
   return ok();
 }

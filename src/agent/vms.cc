@@ -5,14 +5,19 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
 #include <set>
 #include <vector>
+
+#include "base/units.h"
 
 namespace caravan {
 namespace {
 
 // A guest leaves its gate within microseconds, unless its process has been frozen there.
 constexpr Duration kStopLimit = 5s;
+// How long a running guest stays stopped for a reader that takes nothing, such as a pager.
+constexpr Duration kReaderPatience = 3s;
 
 Status wait_until_stopped(Host& host, const Vm& vm) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
@@ -20,15 +25,20 @@ Status wait_until_stopped(Host& host, const Vm& vm) {
                vm.name());
 }
 
+Status check_written(bool written) {
+  return written ? ok() : error(Code::kCancelled, "the reader went away");
+}
+
 // Writes `bytes_per_page` for each page, from the frames that it maps.
-Status stream_pages(Host& host, const Vm& vm, size_t bytes_per_page, const ChunkWriter& write,
+Status stream_pages(Host& host, const Vm& vm, size_t bytes_per_page,
+                    absl::FunctionRef<Status(api::Chunk)> write,
                     absl::FunctionRef<void(FrameId, char*)> fill) {
   constexpr size_t kChunkBytes = 1 << 20;
-  bool written = true;
+  Status written;
   // Entries are atomic, and a caller that reads the frames has stopped the VM.
   host.lock.unlocked([&] {
-    api::Chunk chunk;
-    for (uint32_t page = 0; page < vm.memory().pages() && written;) {
+    for (uint32_t page = 0; page < vm.memory().pages() && written.ok();) {
+      api::Chunk chunk;
       const size_t count =
           std::min<size_t>(kChunkBytes / bytes_per_page, vm.memory().pages() - page);
       chunk.mutable_data()->resize(count * bytes_per_page);
@@ -36,10 +46,10 @@ Status stream_pages(Host& host, const Vm& vm, size_t bytes_per_page, const Chunk
         fill(vm.memory().at(PageNumber{page++}).frame,
              chunk.mutable_data()->data() + i * bytes_per_page);
       }
-      written = write(chunk);
+      written = write(std::move(chunk));
     }
   });
-  return written ? ok() : error(Code::kCancelled, "the reader went away");
+  return written;
 }
 
 }  // namespace
@@ -118,10 +128,22 @@ Status delete_vms(Host& host, const api::Names& names) {
 }
 
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
+  // A write cannot be timed out. One that is given up is waited for here, after the guest has gone
+  // on.
+  std::future<bool> writing;
   const Locked locked(host.lock);
   const Arena& arena = host.store().arena();
   return with_vm_stopped(host, name, "being dumped", [&](const Vm& vm) {
-    return stream_pages(host, vm, kPageBytes, write, [&](FrameId frame, char* to) {
+    const auto send = [&](api::Chunk chunk) {
+      writing = std::async(std::launch::async, write, std::move(chunk));
+      if (vm.paused() || writing.wait_for(kReaderPatience) == std::future_status::ready)
+        return check_written(writing.get());
+      return error(Code::kAborted,
+                   "the dump is incomplete: its reader took nothing for {0}, so VM {1} runs again; "
+                   "dump it to a file, or run `caravan vm pause {1}` first",
+                   format_duration(kReaderPatience), name);
+    };
+    return stream_pages(host, vm, kPageBytes, send, [&](FrameId frame, char* to) {
       std::memcpy(to, arena.read(frame).data(), kPageBytes);
     });
   });
@@ -132,7 +154,8 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
   if (vm->supervisor != nullptr) return host.idle(name).status();
-  return stream_pages(host, *vm, sizeof(uint64_t), write, [](FrameId frame, char* to) {
+  const auto send = [&](const api::Chunk& chunk) { return check_written(write(chunk)); };
+  return stream_pages(host, *vm, sizeof(uint64_t), send, [](FrameId frame, char* to) {
     const uint64_t number = htole64(raw(frame));
     std::memcpy(to, &number, sizeof number);
   });

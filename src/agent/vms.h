@@ -16,6 +16,7 @@ Status delete_vms(Host& host, const api::Names& names);
 
 // `write` returns false if the reader has gone.
 using ChunkWriter = std::function<bool(const api::Chunk&)>;
+// Stops the guest meanwhile, so it gives up on a reader that dawdles, unless the guest is paused.
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
 

@@ -1,0 +1,88 @@
+"""Commands on VMs whose host, or whose reader, does not keep up."""
+
+import subprocess
+import time
+
+import pytest
+from harness import DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
+from harness.daemon import process_state
+from harness.intruder import etcdctl
+
+READER_PATIENCE_S = 3
+
+
+def wait_for_exit(vm):
+    wait_until(lambda: process_state(vm["pid"]) in (None, "Z"), f"{vm['name']} to be ended", 20)
+
+
+def delete_behind_its_back(cluster, host, name):
+    host.freeze()
+    assert "--force" in cluster.cli.error("vm", "delete", name, expect=FAILED)
+    cluster.cli("vm", "delete", name, "--force")
+
+
+@pytest.mark.sanitize
+def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(cluster, herd):
+    a, before = cluster.hosts["a"], cluster.vms()
+    delete_behind_its_back(cluster, a, "web-0")
+    cluster.cli("template", "create", "other", "--host", "b", "--size", "1MiB")
+    namesake = cluster.cli("vm", "create", "web-0", "--host", "b", "--template", "other")
+    for key in ("vms/web-1", "vms-on/a/web-1"):  # As if etcd came from an old backup.
+        assert etcdctl(cluster, "operator", "del", f"/caravan/{key}").stdout == b"1\n"
+    a.thaw()
+
+    wait_for_exit(before.pop("web-0"))
+    assert a.show()["vms"] == len(before)
+    for vm in (*before.values(), namesake):
+        assert GuestClient(vm["address"])("PING")
+    cluster.cli("host", "check", "a")
+
+
+def test_a_vm_deleted_by_force_in_a_migration_is_ended_after_it(cluster, herd, mode):
+    a, doomed = cluster.hosts["a"], cluster.vms()["web-0"]
+    id = cluster.begin_slow_drain(*mode)
+    delete_behind_its_back(cluster, a, "web-0")
+    a.thaw()
+
+    assert cluster.outcome(id)["state"] == "aborted"
+    wait_for_exit(doomed)
+    assert list(cluster.vms()) == herd[1:] and cluster.placement() == {("a", "running")}
+    cluster.assert_no_leaks()
+
+
+@pytest.fixture
+def begin_dump(cluster):
+    """Starts to dump a guest that is too large for the buffers on the way, and reads one byte."""
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, size="128MiB", count=1, private_fraction=0)
+
+    def begin():
+        dump = subprocess.Popen(
+            cluster.cli.command("vm", "dump", "web-0"),
+            env=cluster.cli.environment,
+            bufsize=0,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
+        assert dump.stdout.read(1)
+        return dump
+
+    return begin
+
+
+@pytest.mark.sanitize
+def test_a_dump_that_nobody_reads_lets_its_guest_go_and_says_so(cluster, begin_dump):
+    with begin_dump() as dump:
+        cluster.wait_for_steps(cluster.vms()["web-0"]["steps"] + 10)
+        cluster.cli("vm", "pause", "web-0")  # It is no longer busy either.
+        _, errors = dump.communicate()
+    assert dump.returncode == FAILED
+    assert b"incomplete" in errors and b"caravan vm pause web-0" in errors
+
+
+def test_the_dump_of_a_paused_guest_waits_for_its_reader(cluster, begin_dump):
+    cluster.cli("vm", "pause", "web-0")
+    with begin_dump() as dump:
+        time.sleep(2 * READER_PATIENCE_S)
+        rest, _ = dump.communicate()
+    assert (dump.returncode, 1 + len(rest)) == (DONE, 128 * MIB)

@@ -2,6 +2,7 @@
 
 #include "agent/agent.h"
 #include "cli/command.h"
+#include "cli/config_file.h"
 
 namespace caravan {
 namespace {
@@ -37,10 +38,12 @@ void add_labels(CLI::App& command, std::map<std::string, std::string>& labels) {
 void add_agent_command(Program& program) {
   CLI::App& command = add_command(
       program.root(), "agent", "Run a host's agent, in the foreground",
+      "caravan agent --config /etc/caravan/agent.toml\n"
       "caravan agent --name h1 --memory 128GiB --listen 192.0.2.1:7400 --label site=oslo \\\n"
       "  --state-dir /var/lib/caravan --etcd https://192.0.2.9:2379 --certs /etc/caravan/certs");
   AgentOptions& options = program.on<AgentOptions>(
       command, [&](const AgentOptions& given) { return serve(given, program); });
+  add_config_file(command);
   add_name(command, "--name", "host", options.name, "The host's name")->required();
   add_parsed(command, "--memory", "SIZE", options.memory_bytes, parse_memory_size,
              "The hard cap on frames")

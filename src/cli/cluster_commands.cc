@@ -73,7 +73,9 @@ void add_cluster_commands(Program& program) {
   add_parsed(command, "--memory", "SIZE[,SIZE]", flags.memory_bytes, parse_memory_sizes,
              "Every host's cap on frames, or each one's in turn (default: 8GiB)");
 
-  program.on(add_command(program.root(), "down", "End the local cluster, with its VMs"), down);
+  program.on(
+      add_command(program.root(), "down", "End the local cluster, with its VMs", "caravan down"),
+      down);
 }
 
 }  // namespace caravan

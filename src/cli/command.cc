@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <grpc/support/log.h>
 
 #include <charconv>
@@ -12,6 +13,8 @@
 
 namespace caravan {
 namespace {
+
+constexpr const char* kExamples = "Examples:";
 
 // Looked for by hand, because the answer is needed for errors in parsing too.
 bool wants_json(int argc, const char* const* argv) {
@@ -56,7 +59,9 @@ Program::Program()
   root_.fallthrough()->require_subcommand(1);
   root_.get_formatter()->column_width(32);
   root_.set_version_flag("--version", "caravan " CARAVAN_VERSION);
-  root_.add_option("--etcd", settings_.etcd_urls, "The cluster; by default, that of `caravan up`")
+  root_
+      .add_option("--etcd", settings_.etcd_urls,
+                  "Default: that of `caravan up`, or of operator.toml")
       ->envname("CARAVAN_ETCD")
       ->type_name("URL[,URL]")
       ->take_last();
@@ -80,7 +85,7 @@ Exit codes: 0 done, 1 failed, 2 bad usage or input, 3 migration refused, 4 migra
 }
 
 Result<Settings> Program::settings() const {
-  return complete_settings(settings_, local_cluster_directory());
+  return complete_settings(settings_, local_cluster_directory(), operator_file());
 }
 
 Result<Client> Program::connect() const {
@@ -121,22 +126,39 @@ int Program::run(int argc, const char* const* argv) {
 }
 
 CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& summary) {
-  return *add_command(parent, name, summary).require_subcommand(1);
+  CLI::App& group = *parent.add_subcommand(name, summary)->require_subcommand(1)->footer("");
+  return *group.footer([&group] {
+    std::string examples = kExamples;
+    for (const CLI::App* const command : group.get_subcommands({})) {
+      const std::vector<std::string> lines = absl::StrSplit(command->get_footer(), '\n');
+      if (lines.size() > 1) examples += "\n" + lines[1];
+    }
+    return examples;
+  });
 }
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::string& examples) {
   const std::string indented = absl::StrReplaceAll("\n" + examples, {{"\n", "\n  "}});
   return *parent.add_subcommand(name, summary)
-              ->footer(examples.empty() ? "" : "Examples:" + indented);
+              ->footer(examples.empty() ? "" : kExamples + indented);
 }
 
 void reject_unless_ok(const std::string& flag, const Status& status) {
   if (!status.ok()) throw CLI::ValidationError(flag, message_of(status));
 }
 
+Status give(CLI::Option& option, const std::vector<std::string>& values) {
+  try {
+    option.add_result(values)->run_callback();
+    return ok();
+  } catch (const CLI::ParseError& failure) {
+    return invalid("{}", failure.what());
+  }
+}
+
 CLI::Validator valid_name(const std::string& kind) {
-  return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, ""};
+  return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, "", kind};
 }
 
 Result<uint64_t> parse_memory_size(std::string_view text) {

@@ -75,7 +75,7 @@ class Program {
   Action chosen_;
 };
 
-// A command that only holds others, such as `host`.
+// A command that only holds others, such as `host`. Its help has the first example of each.
 CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& summary);
 // `examples` are command lines, one a line, for the end of --help.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
@@ -83,6 +83,9 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 
 // Makes a flag's error out of a failure, from inside one of CLI11's callbacks.
 void reject_unless_ok(const std::string& flag, const Status& status);
+
+// Sets an option as if these values had been on the command line.
+Status give(CLI::Option& option, const std::vector<std::string>& values);
 
 // An option whose text goes through `parse`, which gives a Result, into `target`.
 template <typename Target, typename Parse>
@@ -117,6 +120,7 @@ void add_agent_command(Program& program);
 void add_bench_command(Program& program);
 void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
+void add_complete_command(Program& program);
 void add_host_commands(Program& program);
 void add_migration_commands(Program& program);
 void add_scenario_commands(Program& program);

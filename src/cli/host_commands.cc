@@ -39,7 +39,8 @@ Result<Report> set_cordon(const Client& client, const std::string& name) {
 
 void add_host_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "host", "See, check and cordon hosts");
-  program.on(add_command(group, "list", "List the hosts and their memory"), list);
+  program.on(add_command(group, "list", "List the hosts and their memory", "caravan host list"),
+             list);
   const auto add = [&](const char* name, auto action, const char* summary) {
     CLI::App& command = add_command(group, name, summary, fmt::format("caravan host {} h1", name));
     add_name(command, "host", "host", program.on<std::string>(command, action), "The host")

@@ -11,5 +11,6 @@ int main(int argc, char** argv) {
   add_scenario_commands(program);
   add_migration_commands(program);
   add_bench_command(program);
+  add_complete_command(program);
   return program.run(argc, argv);
 }

@@ -189,9 +189,11 @@ void add_migration_commands(Program& program) {
   add_migrate(program);
 
   CLI::App& group = add_group(program.root(), "migration", "Follow or cancel migrations");
-  program.on(add_command(group, "list", "List migrations, oldest first"), list);
+  program.on(add_command(group, "list", "List migrations, oldest first", "caravan migration list"),
+             list);
   const auto add = [&](const char* name, auto action, const char* summary) {
-    CLI::App& command = add_command(group, name, summary);
+    CLI::App& command =
+        add_command(group, name, summary, fmt::format("caravan migration {} m-5c01d2e3f4a5", name));
     add_name(command, "id", "migration", program.on<std::string>(command, action), "Its id")
         ->required();
   };

@@ -76,7 +76,8 @@ void add_template_commands(Program& program) {
   CLI::App& group =
       add_group(program.root(), "template", "The read-only images that VMs are made from");
   add_create(program, group);
-  program.on(add_command(group, "list", "List the templates on each host"), list);
+  program.on(add_command(group, "list", "List the templates on each host", "caravan template list"),
+             list);
   CLI::App& command =
       add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
                   "caravan template delete web --host h1");

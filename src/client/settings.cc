@@ -4,6 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "scenario/table_reader.h"
+
 namespace caravan {
 namespace {
 
@@ -16,20 +18,40 @@ fs::path path_from_environment(const char* variable) {
   return value != nullptr ? value : "";
 }
 
-fs::path caravan_home() {
-  if (fs::path home = path_from_environment("CARAVAN_HOME"); !home.empty()) return home;
-  const fs::path state = path_from_environment("XDG_STATE_HOME");
-  return (state.empty() ? path_from_environment("HOME") / ".local/state" : state) / "caravan";
+fs::path users_folder(const char* variable, const char* under_home) {
+  const fs::path base = path_from_environment(variable);
+  return (base.empty() ? path_from_environment("HOME") / under_home : base) / "caravan";
 }
 
-Result<Settings> load_settings(const fs::path& cluster_directory) {
-  const fs::path path = cluster_directory / kSettingsFile;
-  std::ifstream file(path);
-  if (!file) {
+fs::path caravan_home() {
+  const fs::path home = path_from_environment("CARAVAN_HOME");
+  return home.empty() ? users_folder("XDG_STATE_HOME", ".local/state") : home;
+}
+
+bool is_there(const fs::path& path) {
+  std::error_code unknown;
+  return fs::exists(path, unknown);
+}
+
+Result<Settings> load_operator_file(const fs::path& path) {
+  Settings settings;
+  const auto read = [&](TableReader& file) {
+    settings = {file.text("etcd"), file.text("certs"), file.boolean("insecure", false)};
+  };
+  if (is_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
+  if (settings.etcd_urls.empty()) {
     return invalid(
         "there is no cluster to talk to: start a local one with `caravan up`, or name one with "
-        "--etcd URL and --certs DIR");
+        "--etcd URL and --certs DIR, or in ~/.config/caravan/operator.toml");
   }
+  if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
+  return settings;
+}
+
+Result<Settings> load_settings(const fs::path& cluster_directory, const fs::path& operator_file) {
+  const fs::path path = cluster_directory / kSettingsFile;
+  std::ifstream file(path);
+  if (!file) return load_operator_file(operator_file);
   try {
     const auto json = nlohmann::json::parse(file);
     return Settings{json.at("etcd"), json.at("certs"), json.at("insecure")};
@@ -42,6 +64,11 @@ Result<Settings> load_settings(const fs::path& cluster_directory) {
 
 fs::path local_cluster_directory() { return fs::absolute(caravan_home() / "cluster"); }
 
+fs::path operator_file() {
+  const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / "operator.toml";
+  return is_there(own) ? own : "/etc/caravan/operator.toml";
+}
+
 Status save_settings(const Settings& settings, const fs::path& cluster_directory) {
   const nlohmann::json json = {
       {"etcd", settings.etcd_urls}, {"certs", settings.certs}, {"insecure", settings.insecure}};
@@ -51,14 +78,14 @@ Status save_settings(const Settings& settings, const fs::path& cluster_directory
   return file ? ok() : os_error("cannot write {}", path.string());
 }
 
-Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory) {
+Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,
+                                   const fs::path& operator_file) {
   if (given.etcd_urls.empty()) {
-    ASSIGN_OR_RETURN(const Settings local, load_settings(cluster_directory));
-    if (given.insecure && !local.insecure) {
-      return invalid("the local cluster speaks only TLS: leave out --insecure");
+    ASSIGN_OR_RETURN(const Settings usual, load_settings(cluster_directory, operator_file));
+    if (given.insecure && !usual.insecure) {
+      return invalid("the cluster at {} speaks only TLS: leave out --insecure", usual.etcd_urls);
     }
-    if (given.certs.empty()) return local;
-    given.etcd_urls = local.etcd_urls;
+    given = given.certs.empty() ? usual : Settings{usual.etcd_urls, given.certs, given.insecure};
   }
   if (given.certs.empty() && !given.insecure) {
     return invalid(

@@ -19,11 +19,17 @@ struct Settings {
 // ~/.local/state/caravan.
 std::filesystem::path local_cluster_directory();
 
+// caravan/operator.toml in $XDG_CONFIG_HOME or ~/.config if it is there, and otherwise in /etc.
+std::filesystem::path operator_file();
+
 // Records a cluster's settings in its directory, for `complete_settings` to find.
 Status save_settings(const Settings& settings, const std::filesystem::path& cluster_directory);
 
 // Fills in what the operator left out. With no etcd named, the cluster is the one in
-// `cluster_directory`. Plain text is never a fallback: it has to have been asked for.
-Result<Settings> complete_settings(Settings given, const std::filesystem::path& cluster_directory);
+// `cluster_directory`, or failing that the one in `operator_file`: in that order, so that whoever
+// tries things out after `caravan up` does not drain a real host. Plain text is never a fallback:
+// it has to have been asked for.
+Result<Settings> complete_settings(Settings given, const std::filesystem::path& cluster_directory,
+                                   const std::filesystem::path& operator_file = {});
 
 }  // namespace caravan

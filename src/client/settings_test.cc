@@ -1,5 +1,7 @@
 #include "client/settings.h"
 
+#include <fstream>
+
 #include "security/testing.h"
 
 namespace caravan {
@@ -15,6 +17,21 @@ TEST(Settings, DefaultToTheLocalCluster) {
   const Settings own_certs = must(complete_settings({.certs = "/mine"}, folder.path()));
   EXPECT_EQ(own_certs.etcd_urls, "https://local");
   EXPECT_EQ(own_certs.certs, "/mine");
+}
+
+TEST(Settings, ComeFromTheOperatorsFileOnlyWithoutALocalCluster) {
+  const ScratchFolder folder;
+  const auto file = folder.path() / "operator.toml";
+  std::ofstream(file) << "etcd = 'https://fleet'\ncerts = 'mine'\n";
+  const Settings fleet = must(complete_settings({}, folder.path(), file));
+  EXPECT_EQ(fleet.etcd_urls, "https://fleet");
+  EXPECT_EQ(fleet.certs, folder.path() / "mine");
+
+  std::ofstream(file, std::ios::app) << "cert = 'mine'\n";
+  EXPECT_THAT(complete_settings({}, folder.path(), file),
+              FailsWith(Code::kInvalidArgument, "line 3: 'cert' is not a key"));
+  must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  EXPECT_EQ(must(complete_settings({}, folder.path(), file)).etcd_urls, "https://local");
 }
 
 TEST(Settings, NeverFallBackToPlainText) {

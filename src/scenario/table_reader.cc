@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
 #include <sstream>
 
@@ -66,6 +67,14 @@ std::string TableReader::text(std::string_view key) {
   return node != nullptr ? node->as_string()->get() : "";
 }
 
+std::map<std::string, std::string> TableReader::texts(std::string_view key) {
+  TableReader inner = table(key);
+  std::map<std::string, std::string> values;
+  for (const auto& [name, value] : inner.table_) values.emplace(name.str(), inner.text(name.str()));
+  mistake_.Update(inner.finish());
+  return values;
+}
+
 size_t TableReader::choice(std::string_view key, std::initializer_list<std::string_view> choices) {
   const auto index_of = [&](const toml::node& node) -> size_t {
     return std::find(choices.begin(), choices.end(), node.value_or(std::string_view())) -
@@ -117,6 +126,23 @@ Status TableReader::finish() const {
     }
   }
   return mistake_;
+}
+
+Status read_settings_file(const std::filesystem::path& path,
+                          const std::function<void(TableReader&)>& read) {
+  std::ifstream file(path);
+  if (file.peek(); !file.is_open() || file.bad())
+    return invalid("{}", message_of(os_error("cannot read {}", path.string())));
+  Status status;
+  try {
+    const toml::table table = toml::parse(std::string(std::istreambuf_iterator(file), {}));
+    TableReader reader(table, "this file");
+    read(reader);
+    status = reader.finish();
+  } catch (const toml::parse_error& failure) {
+    status = error_at(failure.source(), failure.description());
+  }
+  return status.ok() ? ok() : invalid("{}: {}", path.string(), message_of(status));
 }
 
 }  // namespace caravan

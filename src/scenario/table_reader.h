@@ -3,7 +3,10 @@
 #include <toml++/toml.h>
 
 #include <cstdint>
+#include <filesystem>
+#include <functional>
 #include <initializer_list>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,6 +35,8 @@ class TableReader {
   int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most);
   bool boolean(std::string_view key, bool fallback);
   std::string text(std::string_view key);
+  // A table of strings, with any keys.
+  std::map<std::string, std::string> texts(std::string_view key);
   // The index of the value among `choices`. The first is the default.
   size_t choice(std::string_view key, std::initializer_list<std::string_view> choices);
   std::optional<uint64_t> bytes(std::string_view key);
@@ -55,5 +60,9 @@ class TableReader {
 
 // An error about one place in a TOML file.
 Status error_at(const toml::source_region& place, std::string_view message);
+
+// Has `read` take what it knows from a file of settings, and reports the first mistake.
+Status read_settings_file(const std::filesystem::path& path,
+                          const std::function<void(TableReader&)>& read);
 
 }  // namespace caravan

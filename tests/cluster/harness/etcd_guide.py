@@ -1,18 +1,17 @@
 """etcd as docs/etcd.md sets it up, by the very commands that are written there."""
 
 import os
-import re
 import shutil
 import subprocess
 
-from .cli import BIN, ROOT
+from .cli import BIN
 from .cluster import free_address
 from .daemon import PATIENCE_S, Daemon, wait_until
+from .documents import commands_by_heading
 
 
 def commands_under(heading):
-    section = (ROOT / "docs/etcd.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
-    return re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
+    return commands_by_heading("docs/etcd.md")[heading]
 
 
 class DocumentedEtcd:

@@ -1,0 +1,56 @@
+#include "cli/config_file.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <map>
+
+#include "cli/command.h"
+#include "scenario/table_reader.h"
+
+namespace caravan {
+namespace {
+
+using Values = std::vector<std::string>;
+
+std::map<std::string, CLI::Option*> options_by_key(CLI::App& command) {
+  std::map<std::string, CLI::Option*> options;
+  for (CLI::App* const owner : {command.get_parent(), &command}) {
+    for (CLI::Option* const option : owner->get_options()) {
+      for (const std::string& flag : option->get_lnames())
+        options[absl::StrReplaceAll(flag, {{"-", "_"}})] = option;
+    }
+  }
+  for (const char* const key : {"config", "help", "output", "version"}) options.erase(key);
+  return options;
+}
+
+Values read_values(TableReader& file, const std::string& key, const CLI::Option& option) {
+  if (option.get_items_expected_max() == 0) return {file.boolean(key, false) ? "true" : "false"};
+  if (option.get_items_expected_max() == 1) return {file.text(key)};
+  Values pairs;
+  for (const auto& [name, value] : file.texts(key))
+    pairs.push_back(fmt::format("{}={}", name, value));
+  return pairs;
+}
+
+}  // namespace
+
+void add_config_file(CLI::App& command) {
+  const auto apply = [&command](const std::string& path) {
+    const auto options = options_by_key(command);
+    const auto read = [&](TableReader& file) {
+      for (const auto& [key, option] : options) {
+        const Values values = read_values(file, key, *option);
+        if (file.has(key) && option->empty() && !values.empty())
+          file.check(key, give(*option, values));
+      }
+    };
+    reject_unless_ok("--config", read_settings_file(path, read));
+  };
+  command
+      .add_option_function<std::string>("--config", apply,
+                                        "Take the flags that are not given from this TOML file")
+      ->type_name("FILE");
+}
+
+}  // namespace caravan

@@ -1,0 +1,85 @@
+"""Help, completion, and the files that stand in for flags."""
+
+import os
+import pty
+import re
+import subprocess
+
+import pytest
+from harness import BIN, ROOT, Cli
+from harness.documents import assert_understood, command_tree
+
+
+def test_every_commands_help_has_examples_that_it_understands():
+    commands = list(command_tree())
+    assert "caravan migration reclaim" in commands
+    for command in commands:
+        help = Cli()(*command.split()[1:], "--help")["help"].replace("\\\n", "")
+        examples = re.findall(r"^  (.*caravan .*)", help.partition("Examples:")[2], re.M)
+        assert any(command in example for example in examples), command
+        for example in examples:
+            assert_understood(example)
+
+
+def press_tab(lines, environment, folder):
+    """What each line becomes in an interactive bash."""
+    keys = f"source {ROOT}/packaging/caravan.bash\n"
+    keys += "".join(f"{line}\t\x01echo >>lines \n" for line in lines) + "exit\n"  # Ctrl-A is Home.
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, keys.encode())
+    environment = environment | {"PATH": f"{BIN}:{os.environ['PATH']}", "HOME": str(folder)}
+    shell = ["bash", "--norc", "-i"]
+    subprocess.run(shell, stdin=terminal, env=environment, cwd=folder, start_new_session=True)
+    os.close(keyboard)
+    os.close(terminal)
+    return (folder / "lines").read_text().splitlines()
+
+
+def test_bash_completes_commands_flags_choices_files_and_names(cluster, tmp_path):
+    cluster.add_hosts("alpha", "beta")
+    cluster.cli("template", "create", "web", "--host", "alpha", "--size", "1MiB")
+    cluster.cli("vm", "create", "web-0", "--host", "alpha", "--template", "web")
+    id = cluster.cli("drain", "alpha")["id"]
+    (tmp_path / "plan.toml").touch()
+    caravan = f"caravan --certs {cluster.certs} --etcd={cluster.etcd.url}"
+    endings = {
+        "caravan dr": "ain",
+        "caravan -o json vm pau": "se",
+        "caravan template create web --si": "ze",
+        "caravan drain alpha --dry-run --mode r": "elay",
+        "caravan drain alpha --commit=e": "ach",
+        "caravan scenario apply pl": "an.toml",
+        "caravan drain al": "",  # It has no cluster to ask.
+        f"{caravan} drain --dry-run al": "pha",
+        f"{caravan} drain alpha --to b": "eta",
+        f"{caravan} drain alpha --except db-0,w": "eb-0",
+        f"{caravan} vm pause db-0 w": "eb-0",
+        f"{caravan} migration show ": id,
+    }
+    environment = Cli(CARAVAN_HOME=tmp_path).environment
+    assert press_tab(endings, environment, tmp_path) == ["".join(pair) for pair in endings.items()]
+
+
+def test_an_agents_flags_win_over_its_file(cluster, tmp_path):
+    config = tmp_path / "agent.toml"
+    config.write_text('memory = "1GiB"\netcd = "http://127.0.0.1:1"\nlabel.site = "oslo"\n')
+    host = cluster.add_host("a", "16MiB", flags=("--config", config)).show()
+    assert (host["memory_cap_bytes"], host["labels"]) == (16 << 20, {"site": "oslo"})
+
+
+@pytest.mark.parametrize(
+    "line, complaint",
+    [
+        ('state-dir = "x"', "'state-dir' is not a key"),
+        ('memory = "5000"', "try 8KiB"),
+        ("memory = 4096", "a string in quotes"),
+        ("label.rack = 7", "a string in quotes"),
+        ('insecure = "yes"', "true or false"),
+        ("listen = ", "expected value"),
+    ],
+)
+def test_a_mistake_in_an_agents_file_is_named_with_its_line(tmp_path, line, complaint):
+    config = tmp_path / "agent.toml"
+    config.write_text(f'name = "a"\n{line}\n')
+    error = Cli().error("agent", "--config", config)
+    assert f"{config}: line 2" in error and complaint in error

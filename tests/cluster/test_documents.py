@@ -1,0 +1,43 @@
+"""What the documents say to type works, and what they quote is what the program says.
+
+test_etcd.py runs docs/etcd.md, and test_package.py the installation in docs/operating.md.
+"""
+
+import os
+import re
+
+from harness import BIN, ROOT, SCENARIOS, Cli
+from harness.documents import commands_by_heading
+from harness.package import output_of
+
+
+def follow(script, folder):
+    """Runs commands in what looks like the source folder, with a local cluster of their own."""
+    (folder / "build").mkdir()
+    (folder / "build/bin").symlink_to(BIN)
+    (folder / "scenarios").symlink_to(SCENARIOS)
+    cli = Cli(CARAVAN_HOME=folder / "home", PATH=f"{BIN}:{os.environ['PATH']}")
+    try:
+        return output_of("bash", "-exo", "pipefail", "-c", script, env=cli.environment, cwd=folder)
+    finally:
+        cli("down")
+
+
+def test_the_guides_drains(tmp_path):
+    guide = commands_by_heading("docs/operating.md")
+    headings = list(guide)[list(guide).index("A drain") :]
+    output = follow("".join(guide[heading] for heading in headings), tmp_path)
+    assert "It fits" in output and "cancelled by" in output
+    assert output.count("Committed: 40 VMs") == 2
+
+
+def test_the_guide_quotes_the_programs_own_words():
+    sources = (
+        path for path in ROOT.glob("src/*/*") if re.search(r"(?<!_test)\.(cc|h)$", path.name)
+    )
+    words = re.sub(r'"\s+"', "", "".join(path.read_text() for path in sources))
+    troubles = (ROOT / "docs/operating.md").read_text().partition("\n## Refusals\n")[2]
+    quotes = re.findall(r"`([^`]*)`", "".join(re.findall(r"^\|[^|]*", troubles, re.M)))
+    assert len(quotes) > 30
+    patterns = {quote: '[^"]*'.join(map(re.escape, quote.split("…"))) for quote in quotes}
+    assert [quote for quote, pattern in patterns.items() if not re.search(pattern, words)] == []

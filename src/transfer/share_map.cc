@@ -2,17 +2,10 @@
 
 namespace caravan {
 
-std::optional<ShareId> ShareMap::enrol(Mapping mapping) {
-  if (mapping.writable) return std::nullopt;
-  if (const std::optional<ShareId> known = find(mapping.frame)) return known;
-  // A template's frame is a share even with one user: the destination may have it, or want it for
-  // a later group.
-  if (store_.references(mapping.frame) == 1 && !store_.templates().origin(mapping.frame)) {
-    return std::nullopt;
-  }
-  const ShareId share = number(mapping.frame);
-  shares_[raw(share)] = store_.identity(mapping.frame);
-  numbers_[mapping.frame] = share;
+ShareId ShareMap::add(FrameId frame) {
+  const ShareId share = number(frame);
+  shares_[raw(share)] = store_.identity(frame);
+  numbers_[frame] = share;
   ++count_;
   return share;
 }
@@ -42,18 +35,6 @@ wire::Offer::Template& ShareMap::range_of(TemplateSlot slot) {
   range.set_mapped(make_bits(identity.pages));
   shares_.resize(shares_.size() + identity.pages);
   return range;
-}
-
-std::optional<ShareId> ShareMap::find(FrameId frame) const {
-  const ShareId share = numbers_[frame];
-  if (raw(share) < numbers() && this->frame(share) == frame) return share;
-  return std::nullopt;
-}
-
-std::optional<FrameId> ShareMap::frame(ShareId share) const {
-  const FrameIdentity identity = shares_[raw(share)];
-  if (identity.frame == kZeroFrame || !store_.current(identity)) return std::nullopt;
-  return identity.frame;
 }
 
 }  // namespace caravan

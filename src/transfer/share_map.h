@@ -21,16 +21,35 @@ class ShareMap {
   explicit ShareMap(FrameStore& store) : store_(store), numbers_(store.capacity() + 1UL) {}
 
   // The share that a page with this mapping belongs to, which may be new. Empty for a private page.
-  std::optional<ShareId> enrol(Mapping mapping);
-  std::optional<ShareId> find(FrameId frame) const;
+  std::optional<ShareId> enrol(Mapping mapping) {
+    if (mapping.writable) return std::nullopt;
+    if (const std::optional<ShareId> known = find(mapping.frame)) return known;
+    // A template's frame is a share even with one user: the destination may have it, or want it for
+    // a later group.
+    if (store_.references(mapping.frame) == 1 && !store_.templates().origin(mapping.frame))
+      return std::nullopt;
+    return add(mapping.frame);
+  }
+
+  std::optional<ShareId> find(FrameId frame) const {
+    const ShareId share = numbers_[frame];
+    if (raw(share) < numbers() && this->frame(share) == frame) return share;
+    return std::nullopt;
+  }
+
   // Empty if the share is dead, or if no page maps that number.
-  std::optional<FrameId> frame(ShareId share) const;
+  std::optional<FrameId> frame(ShareId share) const {
+    const FrameIdentity identity = shares_[raw(share)];
+    if (identity.frame == kZeroFrame || !store_.current(identity)) return std::nullopt;
+    return identity.frame;
+  }
 
   uint32_t numbers() const { return static_cast<uint32_t>(shares_.size()); }
   uint32_t count() const { return count_; }
   const std::vector<wire::Offer::Template>& templates() const { return templates_; }
 
  private:
+  ShareId add(FrameId frame);
   ShareId number(FrameId frame);
   wire::Offer::Template& range_of(TemplateSlot slot);
 

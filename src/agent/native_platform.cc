@@ -61,7 +61,7 @@ void NativeLock::unlocked(absl::FunctionRef<void()> work) {
   const bool background = held_in_background_;
   unlock();
   work();
-  background ? lock_in_background() : lock();
+  acquire(background);  // It has waited its turn in the line once already.
 }
 
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.

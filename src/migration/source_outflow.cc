@@ -155,7 +155,7 @@ bool Source::produce_more(Lane lane, Parcel& parcel) {
 
 // About a millisecond's worth, so that a choice is never far from the wire.
 size_t Source::batch_pages() const {
-  return std::clamp<size_t>(static_cast<size_t>(link_pages_per_s() / 1000), 4, 256);
+  return std::clamp<size_t>(static_cast<size_t>(link_pages_per_s() / 1000), 4, 512);
 }
 
 bool Source::pack_bulk(Parcel& parcel) {

@@ -36,7 +36,7 @@ std::optional<GuestIndex> Audit::next_guest() {
 }
 
 std::optional<Audit::Sweep> Audit::sweep_some() {
-  constexpr size_t kFramesPerSweep = 256;
+  constexpr size_t kFramesPerSweep = 512;
   const std::optional<GuestIndex> guest = next_guest();
   if (!guest) return std::nullopt;
   const AddressSpace& memory = group_[*guest]->memory();

@@ -163,3 +163,42 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By the simulator, seed 103664.
 - **Cause:** The destination's new agent found the record open and aborted it, and then got the offer.
 - **Fix:** It refuses a migration that has been decided, and says so.
+
+## A command sometimes failed to connect, with "No such file or directory"
+
+- **Symptom:** about one command in ten thousand said that a healthy host did not answer.
+- **Found by** the fault suite, which runs that many.
+- **Cause:** gRPC 1.51 takes a lock between `connect` and its look at `errno`. The first time that
+  any lock is contended, Abseil tries to read a file in `/sys` that few machines have.
+- **Fix:** that first look is made before any channel exists.
+
+## A host in doubt did not always say so
+
+- **Symptom:** `migration show` said `aborted` while the source, cut off, still kept its guests
+  stopped. Nothing at all showed why a destination that was cut off kept its frames.
+- **Found by** `test_a_source_in_doubt_waits_and_says_so`.
+- **Cause:** the source was not asked about a record that the destination had closed.
+- **Fix:** `migration show` always asks the source, and `host show` has `vms_in_doubt`.
+
+## With `--commit each`, a short absence of etcd aborted the drain
+
+- **Symptom:** cutting the source from etcd for a few seconds ended it, though no other mode minds.
+- **Found by** the trial `midway-cut-source-and-etcd-each`.
+- **Cause:** any failure to record a round was taken as final.
+- **Fix:** the write is safe to repeat, so it is repeated while the guests run on loan.
+
+## Running VMs were shown as `lost` on a loaded machine
+
+- **Symptom:** `vm list` gave a healthy host's VMs as `lost`, and `vm delete` advised `--force`.
+- **Found by** two trials of a soak, with four times as many busy processes as cores.
+- **Cause:** one question that went unanswered for 1.5 s, handshake included, was enough.
+- **Fix:** a host that still shows signs of life in etcd is asked again.
+
+## Three things did not survive a restart, or a second fault
+
+- **Symptom:** a host with no guests forgot its templates when its agent restarted. Killing a
+  restarted agent's group left its guests running. A VM whose stopped process was killed while it was
+  lent was lost if the migration then aborted.
+- **Found by** reading the promises against the code; `test_restarts.py` and `test_endings.py` hold them now.
+- **Cause:** only processes keep shared memory in existence, and none can join another session's group.
+- **Fix:** the anchor, the tether, and a new process for the lent copy (`docs/promises.md`).

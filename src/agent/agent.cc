@@ -8,8 +8,6 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 
-#include <csignal>
-
 #include "agent/anchor.h"
 #include "agent/census.h"
 #include "agent/data_port.h"
@@ -20,6 +18,7 @@
 #include "agent/service.h"
 #include "agent/struck_vms.h"
 #include "base/random.h"
+#include "base/signals.h"
 #include "base/units.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
@@ -46,14 +45,7 @@ sigset_t set_up_process(const std::string& name) {
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
-
-  std::signal(SIGPIPE, SIG_IGN);
-  sigset_t endings;
-  ::sigemptyset(&endings);
-  ::sigaddset(&endings, SIGTERM);
-  ::sigaddset(&endings, SIGINT);
-  ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
-  return endings;
+  return hold_endings();
 }
 
 // Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
@@ -134,7 +126,7 @@ Result<std::unique_ptr<HttpServer>> serve_http(const AgentOptions& options, Moni
   auto server = std::make_unique<HttpServer>(std::vector{options.name});
   monitor.add_routes(*server);
   ASSIGN_OR_RETURN(const Endpoint address, server->start(*options.http));
-  spdlog::info("metrics, health and the page are at http://{}/", address.to_string());
+  spdlog::info("metrics, health and the page are at {}", url_of(address));
   return server;
 }
 

@@ -40,8 +40,12 @@ api::Host describe_host(const Host& host) {
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms(host.hypervisor.vms().size());
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
-  const auto in_doubt = [](const Vm& vm) { return vm.notes().standing == Standing::kInDoubt; };
-  description.set_vms_in_doubt(host.hypervisor.select(in_doubt).size());
+  const auto count = [&](Standing standing) {
+    return host.hypervisor.select([&](const Vm& vm) { return vm.notes().standing == standing; })
+        .size();
+  };
+  description.set_vms_in_doubt(count(Standing::kInDoubt));
+  description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
   description.set_pid(::getpid());
   return description;
 }

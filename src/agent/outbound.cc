@@ -39,7 +39,10 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
   record_.set_source_incarnation(host.self.number);
   source_.emplace(host.hypervisor, std::move(order), std::move(group), driver_.wake());
-  status_ = *record_.mutable_status() = source_->status();
+  status_ = source_->status();
+  status_
+      .clear_seconds();  // So an account that is made from the record shows that it has no figures.
+  *record_.mutable_status() = status_;
   if (drain_) host_.drain = id_;
 }
 

@@ -8,6 +8,7 @@
 #include "cli/views.h"
 #include "client/hosts.h"
 #include "cluster/cluster.h"
+#include "web/http_server.h"
 
 namespace caravan {
 namespace {
@@ -37,16 +38,19 @@ Result<Report> up(const UpFlags& flags, bool insecure) {
   ASSIGN_OR_RETURN(const auto cluster, Cluster::start({directory, insecure}));
   RETURN_IF_ERROR(cluster->add_hosts(specs));
   ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(cluster->client()));
+  ASSIGN_OR_RETURN(const Endpoint page, cluster->serve_page());
 
   const Settings& settings = cluster->settings();
   Report report{Json{{"etcd", settings.etcd_urls},
                      {"etcd_pid", cluster->etcd().pid()},
+                     {"page", url_of(page)},
                      {"certs", settings.certs.string()},
                      {"insecure", insecure},
                      {"directory", directory.string()},
                      {"hosts", as_json(hosts)}},
                 format_list(hosts) + "\n" +
-                    format_table({{"etcd", settings.etcd_urls},
+                    format_table({{"page", url_of(page)},
+                                  {"etcd", settings.etcd_urls},
                                   {"certificates", insecure ? "none" : settings.certs.string()},
                                   {"logs", (directory / "*" / "log").string()}})};
   RETURN_IF_ERROR(cluster->detach());
@@ -63,7 +67,7 @@ Result<Report> down(std::monostate /*no flags*/) {
 
 void add_cluster_commands(Program& program) {
   CLI::App& command =
-      add_command(program.root(), "up", "Start a local cluster: etcd, agents and certificates",
+      add_command(program.root(), "up", "Start a local cluster: etcd, agents and a web page",
                   "caravan up\n"
                   "CARAVAN_HOME=/tmp/second caravan up --hosts 2 --memory 1GiB");
   UpFlags& flags = program.on<UpFlags>(

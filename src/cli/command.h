@@ -126,5 +126,6 @@ void add_migration_commands(Program& program);
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);
+void add_web_command(Program& program);
 
 }  // namespace caravan

@@ -6,7 +6,6 @@
 #include <functional>
 #include <thread>
 
-#include "base/socket.h"
 #include "base/units.h"
 #include "client/hosts.h"
 #include "security/authority.h"
@@ -146,22 +145,41 @@ Status Cluster::start_agent(const HostSpec& host) {
   if (agents_.contains(host.name)) {
     return error(Code::kAlreadyExists, "the cluster has a host {} already", host.name);
   }
-  std::vector<std::string> command = host.launch.command_prefix;
+  if (!settings_.insecure) RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
   const fs::path directory = directory_ / ("host-" + host.name);
-  command.insert(command.end(),
-                 {fs::read_symlink("/proc/self/exe"), "agent", "--name", host.name, "--memory",
-                  std::to_string(host.memory_bytes), "--listen", host.launch.ip + ":0",
-                  "--state-dir", directory / "state", "--etcd", settings_.etcd_urls});
-  if (settings_.insecure) {
-    command.emplace_back("--insecure");
-  } else {
-    RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
-    command.insert(command.end(), {"--certs", settings_.certs});
-  }
+  std::vector<std::string> command =
+      own_command({"agent", "--name", host.name, "--memory", std::to_string(host.memory_bytes),
+                   "--listen", host.launch.ip + ":0", "--state-dir", directory / "state"});
+  const std::vector<std::string>& prefix = host.launch.command_prefix;
+  command.insert(command.begin(), prefix.begin(), prefix.end());
   command.insert(command.end(), host.flags.begin(), host.flags.end());
   ASSIGN_OR_RETURN(Daemon daemon, Daemon::spawn(command, directory));
   agents_.emplace(host.name, std::move(daemon));
   return ok();
+}
+
+Result<Endpoint> Cluster::serve_page() {
+  const Result<Endpoint> address = start_page();
+  return absl::IsAborted(address.status()) ? start_page() : address;  // As for etcd's port.
+}
+
+Result<Endpoint> Cluster::start_page() {
+  ASSIGN_OR_RETURN(const Endpoint address, free_endpoint("127.0.0.1"));
+  ASSIGN_OR_RETURN(Daemon page, Daemon::spawn(own_command({"web", "--listen", address.to_string()}),
+                                              directory_ / "web"));
+  page_.emplace(std::move(page));
+  RETURN_IF_ERROR(
+      wait_until_ready("the page", *page_, [&] { return connect_to(address, 1s).status(); }));
+  return address;
+}
+
+// This very program, pointed at the cluster.
+std::vector<std::string> Cluster::own_command(std::initializer_list<std::string> words) const {
+  std::vector<std::string> command = {fs::read_symlink("/proc/self/exe")};
+  command.insert(command.end(), words);
+  command.push_back("--etcd=" + settings_.etcd_urls);
+  command.push_back(settings_.insecure ? "--insecure" : "--certs=" + settings_.certs.string());
+  return command;
 }
 
 Status Cluster::check_ready(const std::string& host) const {
@@ -174,11 +192,13 @@ Status Cluster::detach() {
   RETURN_IF_ERROR(save_settings(settings_, directory_));
   etcd_->detach();
   for (auto& [name, agent] : agents_) agent.detach();
+  if (page_) page_->detach();
   detached_ = true;
   return ok();
 }
 
 Cluster::~Cluster() {
+  page_.reset();
   agents_.clear();
   etcd_.reset();
   if (!detached_) remove_tree(directory_).IgnoreError();

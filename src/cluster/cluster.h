@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/socket.h"
 #include "base/status.h"
 #include "client/client.h"
 #include "cluster/daemon.h"
@@ -50,6 +51,8 @@ class Cluster {
 
   // Runs this very program as each host's agent, and returns once all of them answer.
   Status add_hosts(const std::vector<HostSpec>& hosts);
+  // Runs it as `caravan web` too, on a free port of loopback.
+  Result<Endpoint> serve_page();
   // Leaves it all running, for later commands to find by its directory.
   Status detach();
 
@@ -64,6 +67,8 @@ class Cluster {
 
   Status start_etcd(const std::string& ip);
   Status start_agent(const HostSpec& host);
+  Result<Endpoint> start_page();
+  std::vector<std::string> own_command(std::initializer_list<std::string> words) const;
   Status check_ready(const std::string& host) const;
 
   std::filesystem::path directory_;
@@ -72,6 +77,7 @@ class Cluster {
   std::optional<Client> client_;
   std::optional<Daemon> etcd_;
   std::map<std::string, Daemon> agents_;
+  std::optional<Daemon> page_;
   bool detached_ = false;
 };
 

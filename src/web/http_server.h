@@ -22,6 +22,8 @@ struct Reply {
   std::string content_type = "text/plain; charset=utf-8";
 };
 
+inline std::string url_of(Endpoint address) { return "http://" + address.to_string() + "/"; }
+
 // HTTP for things that are only read: it answers GET and HEAD, and never reads a body.
 class HttpServer {
  public:

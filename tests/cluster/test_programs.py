@@ -8,7 +8,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from harness import BAD_INPUT, BIN, ROOT, SCENARIOS, Cli
+from harness import BAD_INPUT, BIN, ROOT, SCENARIOS, Cli, fetch
 
 NOBODY = 65534
 ENDINGS = {
@@ -75,7 +75,9 @@ def test_the_customers_drain_does_not_fit_without_sharing():
 @pytest.mark.sanitize
 def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
     cli, _ = ordinary
-    hosts = cli("up", "--hosts", 2, "--memory", "64MiB")["hosts"]
+    up = cli("up", "--hosts", 2, "--memory", "64MiB")
+    hosts, page = up["hosts"], up["page"].split("/")[2]
+    assert page.startswith("127.0.0.1:") and '"h2"' in fetch(page, "/api/overview")[1]
     assert [(host["state"], host["memory_cap_bytes"]) for host in hosts] == [
         ("ready", 64 << 20)
     ] * 2
@@ -89,6 +91,7 @@ def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
     for pid in processes:
         assert not Path(f"/proc/{pid}/exe").exists()
     assert "caravan up" in cli.error("host", "list")
+    assert fetch(page, "/")[0] is None
 
 
 def test_the_demo():

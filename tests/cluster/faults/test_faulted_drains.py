@@ -48,4 +48,6 @@ def test_faulted_drain(rig, moment, fault, mode, lap, record_property):
             pytest.skip(f"this drain was never {moment.name}")
         trial = Trial(drain, moment, fault, commits_each="each" in MODES[mode])
         trial.run()
-        record_property("trial", trial.figures | {"exact": not moment.delay_s, "mode": mode, "seed": SEED})
+        record_property(
+            "trial", trial.figures | {"exact": not moment.delay_s, "mode": mode, "seed": SEED}
+        )

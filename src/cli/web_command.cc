@@ -1,0 +1,82 @@
+// caravan web.
+
+#include "base/cached.h"
+#include "base/signals.h"
+#include "cli/command.h"
+#include "client/hosts.h"
+#include "client/migrations.h"
+#include "web/page.h"
+
+namespace caravan {
+namespace {
+
+struct WebFlags {
+  Endpoint listen = *Endpoint::parse("127.0.0.1:7480");
+  std::vector<std::string> server_names;
+};
+
+// The fleet as an operator's commands see it.
+class FleetOutlook final : public Outlook {
+ public:
+  explicit FleetOutlook(Client client) : client_(std::move(client)) {}
+
+  Result<Overview> overview() override { return overview_.get(); }
+
+  Result<HostDetail> host(const std::string& name) override {
+    HostDetail detail;
+    ASSIGN_OR_RETURN(detail.host, show_host(client_, name));
+    if (detail.host.state() == api::Host::UNREACHABLE) return detail;
+    ASSIGN_OR_RETURN(const AgentClient agent, client_.agent(name));
+    ASSIGN_OR_RETURN(detail.vms, agent.list_vms());
+    ASSIGN_OR_RETURN(detail.census, agent.get_census());
+    return detail;
+  }
+
+  Result<api::Migration> migration(const std::string& id) override {
+    return show_migration(client_, id);
+  }
+
+ private:
+  Result<Overview> read_overview() const {
+    Overview overview;
+    ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
+    ASSIGN_OR_RETURN(overview.migrations, list_migrations(client_));
+    return overview;
+  }
+
+  const Client client_;
+  // Many browsers cost the fleet no more than one.
+  Cached<Result<Overview>> overview_{400ms, 2, [this] { return read_overview(); }};
+};
+
+Result<Report> serve(const WebFlags& flags, const Program& program) {
+  const sigset_t endings = hold_endings();
+  ASSIGN_OR_RETURN(Client client, program.connect());
+  FleetOutlook outlook(std::move(client));
+  HttpServer server(flags.server_names);
+  add_page(server, outlook);
+  ASSIGN_OR_RETURN(const Endpoint address, server.start(flags.listen));
+  const std::string url = url_of(address);
+  tell(fmt::format("The page is at {}\n", url));
+  while (::sigwaitinfo(&endings, nullptr) < 0) continue;
+  return Report{Json{{"page", url}}};
+}
+
+}  // namespace
+
+void add_web_command(Program& program) {
+  CLI::App& command =
+      add_command(program.root(), "web", "Serve a read-only page of the fleet, in the foreground",
+                  "caravan web\n"
+                  "caravan web --listen 192.0.2.9:80 --server-name caravan.example.org");
+  WebFlags& flags =
+      program.on<WebFlags>(command, [&](const WebFlags& given) { return serve(given, program); });
+  add_parsed(command, "--listen", "IP:PORT", flags.listen, Endpoint::parse,
+             "Anyone who reaches this sees the page (default: 127.0.0.1:7480)");
+  command
+      .add_option("--server-name", flags.server_names,
+                  "A DNS name that browsers may use for it, besides localhost")
+      ->type_name("NAME");
+}
+
+}  // namespace caravan

@@ -1,0 +1,150 @@
+"""The web page, in a real browser."""
+
+import contextlib
+import json
+import socket
+
+import pytest
+from harness import REFUSED, SCENARIOS, Daemon, fetch, free_address, wait_until
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+MARKUP = "<img/src=x/onerror=alert(1)>"
+
+
+class Browser:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def open(self, address, view=""):
+        self.driver.get(f"http://{address}/#/{view}")
+
+    def texts(self, selector):
+        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)"
+        return self.driver.execute_script(script, selector)
+
+    def wait_for(self, selector, text=""):
+        """Waits until an element has the text, and returns those of all that match `selector`."""
+
+        def found():
+            texts = self.texts(selector)
+            return any(text in each for each in texts) and texts
+
+        return wait_until(found, f"{selector} to say '{text}'")
+
+    def find(self, selector):
+        self.wait_for(selector)
+        return self.driver.find_element("css selector", selector)
+
+
+@pytest.fixture
+def browser(tmp_path):
+    """Fails the test if the page throws, or tries to load anything from elsewhere."""
+    options = webdriver.ChromeOptions()
+    for flag in ("headless", "no-sandbox", "no-proxy-server", "disable-dev-shm-usage"):
+        options.add_argument(f"--{flag}")
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
+    options.add_argument(f"--user-data-dir={tmp_path / 'browser'}")
+    with webdriver.Chrome(service=Service("chromedriver"), options=options) as driver:
+        driver.set_window_size(1280, 900)
+        yield Browser(driver)
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+@pytest.fixture
+def web(cluster):
+    """`caravan web`, with its `address`."""
+    address = free_address()
+    command = cluster.cli.command("web", "--listen", address, "--server-name", "ops.example")
+    server = Daemon(command, cluster.directory / "web", cluster.cli.environment)
+    server.address = address
+    with contextlib.closing(server):
+        server.start()
+        wait_until(lambda: fetch(address, "/")[0] == 200, "the page")
+        yield server
+
+
+def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, herd, web, browser):
+    id = cluster.begin_slow_drain("--mode", "relay", bandwidth="8mbit")
+    browser.open(web.address)
+    browser.wait_for(".host", "0 VMs + 8")
+    assert browser.texts(".stats dt + dd")[:2] == ["2", "8"]
+    browser.find(".moves a").click()
+    browser.wait_for("h1", "a → b")
+    assert browser.wait_for(".guest") == herd
+    for phase in ("waiting", "copying", "verified"):
+        browser.wait_for(f".guest.{phase}")
+    browser.wait_for(".chart text", "Mbit/s")
+
+    cluster.cli("migration", "cancel", id)
+    browser.wait_for(".notice.aborted", "cancelled by operator")
+    assert browser.texts(".guest.stayed") == herd
+    cluster.cli("host", "cordon", "b")
+    cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
+    browser.find("nav a[href='#/migrations']").click()
+    assert browser.wait_for(".reason", "b is cordoned")[1:] == ["cancelled by operator"]
+
+
+def test_a_host_shows_who_shares_what(cluster, web, browser):
+    cluster.add_host("a", flags=("--label", f"note={MARKUP}"))
+    cluster.add_host("b")
+    cluster.apply(SCENARIOS / "lineage.toml", "--scale", "1/1024", "--paused")
+    browser.open(web.address)
+    browser.wait_for(".host", MARKUP)
+    browser.find(".host").click()
+    pools = browser.wait_for(".pool .name")
+    assert set(pools) == {"template web", "template db", "family of db-0", "family of web-0"}
+    browser.wait_for(".pool", "4 MiB once, for 18 guests")
+    assert len(browser.texts(".guest-row")) == len(browser.texts("tbody tr")) == 38
+    uses = [text.split()[-1] for text in browser.texts(".bar + .legend li")]
+    assert uses == ["shared", "private", "reserved", "free"]
+    assert MARKUP in browser.texts(".heading p")[0] and not browser.texts("main img")
+
+    cluster.hosts["a"].kill()
+    browser.wait_for(".notice", "does not answer")
+    web.kill()
+    browser.wait_for("#trouble", "The server does not answer")
+
+
+def test_a_thousand_hosts_are_tiles_that_can_be_searched(cluster, web, browser):
+    cluster.add_host("a")
+    overview = json.loads(fetch(web.address, "/api/overview")[1])
+    (real,) = overview["hosts"]
+    hosts = [real | {"name": f"h{i}", "labels": {"site": f"s{i // 20}"}} for i in range(1000)]
+    hosts[321]["state"] = "unreachable"
+    browser.open(web.address)
+    script = "const text = arguments[0]; window.fetch = async () => new Response(text)"
+    browser.driver.execute_script(script, json.dumps(overview | {"hosts": hosts}))
+
+    assert len(browser.wait_for(".tile")) == 1000 and len(browser.texts(".sites h3")) == 50
+    browser.find("#search").send_keys("site=s16 unreach")
+    assert browser.texts(".host b") == ["h321"]
+
+
+@pytest.mark.sanitize
+def test_an_agent_shows_its_own_host_alone(cluster, http, browser):
+    id = cluster.begin_slow_drain()
+    for name, says in {"a": "Time left", "b": "Only the source"}.items():
+        browser.open(http[name])
+        assert browser.wait_for(".host b") == [name]
+        browser.open(http[name], f"migrations/{id}")
+        browser.wait_for("main", says)
+    assert fetch(http["a"], "/api/hosts/b")[0] == 404
+
+
+@pytest.mark.sanitize
+def test_the_server_is_read_only_and_knows_its_names(cluster, web):
+    cluster.add_host("a")
+    names = {"localhost:1": 200, "OPS.example": 200, "evil.example": 403, "127.0.0.1.evil": 403}
+    for name, status in names.items():
+        assert fetch(web.address, "/api/hosts/a", Host=name)[0] == status, name
+    assert fetch(web.address, "/api/overview", "POST")[0] == 405
+    for path in ("/../CMakeLists.txt", "/api/hosts/nobody", "/api/migrations/m-0"):
+        assert fetch(web.address, path)[0] == 404, path
+    assert fetch(web.address, "/api/hosts/%00")[0] == 400
+
+    whole = fetch(web.address, "/")
+    assert fetch(web.address, "/", Range="bytes=0-1,999999-") == whole
+    with socket.create_connection(web.address.split(":")) as stranger:
+        stranger.sendall(b"GET /\xff")
+        assert fetch(web.address, "/") == whole

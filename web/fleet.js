@@ -1,0 +1,114 @@
+// The whole fleet: what is moving, and every host.
+
+import { h } from "./dom.js";
+import { byName, bytes, count, duration, frames, labelsOf } from "./format.js";
+import { number, percent, sum } from "./format.js";
+import { migrationTable } from "./history.js";
+import { isRunning, progressBar, record, shownState } from "./migration.js";
+import { bar, card, heading, hostHref, legend, memoryUses, migrationHref } from "./parts.js";
+import { pill, stats } from "./parts.js";
+import { rollCard } from "./roll.js";
+
+const MOST_CARDS = 24; // More hosts than this become small tiles.
+
+export async function load(get) {
+  const overview = await get("overview");
+  overview.migrations.filter(isRunning).forEach(record);
+  return overview;
+}
+
+export function draw({ hosts, migrations, roll, only_host }) {
+  const running = migrations.filter(isRunning);
+  const ended = migrations.filter((status) => !isRunning(status)).slice(0, 5);
+  const hint = [`This is ${only_host} alone. For every host, run `, h("code", "caravan web")];
+  // An empty div holds each place, so that the search box is never replaced under its user.
+  return [
+    heading("Fleet", null, only_host && hint),
+    summary(hosts, running),
+    h("div", running.length > 0 && card("Under way", null, h("div.moves", running.map(move)))),
+    h("div", roll && rollCard(roll)),
+    hostsCard(hosts, running),
+    ended.length > 0 &&
+      card("Recent migrations", h("a", { href: "#/migrations" }, "All"), migrationTable(ended)),
+  ];
+}
+
+const residents = (host) => host.vms - host.vms_arriving;
+
+function summary(hosts, running) {
+  const states = Object.entries(Object.groupBy(hosts, (host) => host.state));
+  const cap = sum(hosts, (host) => host.memory_cap_bytes);
+  const moving = sum(running, (status) => status.vm_count);
+  return stats(
+    ["Hosts", number(hosts.length), states.map(([s, all]) => `${all.length} ${s}`).join(", ")],
+    ["VMs", number(sum(hosts, residents)), `${number(moving)} on the move`],
+    ["Memory in use", frames(sum(hosts, (host) => host.frames_used)), `of ${bytes(cap)}`],
+    ["Migrations", number(running.length), "under way"],
+  );
+}
+
+const move = (status) =>
+  h(
+    "a",
+    { href: migrationHref(status.id) },
+    h("b", `${status.source} → ${status.destination}`),
+    h("span.quiet", count(status.vm_count, "VM")),
+    progressBar(status),
+    h("span.quiet", status.seconds_left > 0 && `${duration(status.seconds_left)} left`),
+    pill(shownState(status)),
+  );
+
+function hostsCard(hosts, running) {
+  const busy = new Set(running.flatMap((status) => [status.source, status.destination]));
+  const stateOf = (host) =>
+    busy.has(host.name) && host.state !== "unreachable" ? "migrating" : host.state;
+  const terms = document.querySelector("#search")?.value.split(" ") ?? [];
+  const matches = (host) => {
+    const text = [host.name, host.state, stateOf(host), ...labelsOf(host)].join(" ");
+    return terms.every((term) => text.includes(term));
+  };
+  const shown = hosts.filter(matches).sort((a, b) => byName(a.name, b.name));
+  const hint = "Name, label or state";
+  return card(
+    "Hosts",
+    h("input", { id: "search", type: "search", placeholder: hint, "aria-label": hint }),
+    shown.length === 0 && h("p.quiet", "No host matches."),
+    shown.length > MOST_CARDS
+      ? tiles(shown, stateOf)
+      : h("div.hosts", ...shown.map((host) => hostCard(host, stateOf(host)))),
+  );
+}
+
+function usage(host) {
+  const vms = count(residents(host), "VM") + (host.vms_arriving ? ` + ${host.vms_arriving}` : "");
+  return `${vms} · ${frames(host.frames_used)} of ${bytes(host.memory_cap_bytes)}`;
+}
+
+const hostCard = (host, state) =>
+  h(
+    "a.host",
+    { href: hostHref(host.name) },
+    h("div.card-top", h("b", host.name), pill(state)),
+    bar(memoryUses(host), host.memory_cap_bytes),
+    h("p.quiet", state === "unreachable" ? "Its agent does not answer." : usage(host)),
+    h("p.quiet", labelsOf(host).join(" ")),
+  );
+
+// Each is filled as far as its host's memory is.
+function tiles(hosts, stateOf) {
+  const tile = (host) => {
+    const free = Object.fromEntries(memoryUses(host)).free;
+    const title = `${host.name}: ${stateOf(host)} · ${usage(host)}`;
+    const style = `--free:${percent(free, host.memory_cap_bytes)}`;
+    return h(`a.tile.${stateOf(host)}`, { href: hostHref(host.name), title, style });
+  };
+  const sites = [...Map.groupBy(hosts, (host) => host.labels.site ?? "")];
+  sites.sort(([a], [b]) => byName(a, b));
+  return [
+    h(
+      "div.sites",
+      sites.map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
+    ),
+    legend(["ready", "migrating", "cordoned", "unreachable"].map((state) => [state, state])),
+  ];
+}

@@ -1,0 +1,52 @@
+// One host: its memory, who shares it, and its VMs.
+
+import { h } from "./dom.js";
+import { byName, bytes, count, frames, labelsOf, number, sum } from "./format.js";
+import { card, heading, memory, migrationHref, pill, stats, table } from "./parts.js";
+import { sharingPicture } from "./sharing.js";
+
+export const load = (get, name) => get(`hosts/${name}`);
+
+export function draw({ host, vms, census }) {
+  const top = heading(host.name, host.state, [host.address, ...labelsOf(host)].join("  "));
+  if (host.state === "unreachable") return [top, h("p.notice.bad", "Its agent does not answer.")];
+
+  const warn = (amount, text) => amount > 0 && h("p.notice.bad", text);
+  const waiting = host.vms_waiting_for_memory;
+  return [
+    top,
+    warn(waiting, `The host is full: ${count(waiting, "VM")} cannot write.`),
+    warn(host.vms_in_doubt, `${count(host.vms_in_doubt, "VM")} in doubt until etcd answers.`),
+    warn(census.frames_leaked, `${count(census.frames_leaked, "frame")} leaked.`),
+    summary(host, census),
+    card("Memory", h("span.quiet", bytes(host.memory_cap_bytes)), memory({ host, census })),
+    census.pools.length > 0 && card("Who shares what", null, sharingPicture(census)),
+    vms.length > 0 && card("VMs", null, vmTable(vms)),
+  ];
+}
+
+function summary(host, census) {
+  const pages = sum(census.guests, (guest) => guest.pages);
+  const saved = Math.max(0, pages - host.frames_used);
+  const share = Math.round((100 * saved) / (pages || 1));
+  return stats(
+    ["VMs", number(host.vms), `with ${frames(pages)} of guest memory`],
+    ["In use", frames(host.frames_used), `of ${bytes(host.memory_cap_bytes)}`],
+    ["Saved by sharing", frames(saved), `${share}% of guest memory`],
+    ["Peak", frames(host.frames_peak), "used and reserved"],
+  );
+}
+
+const vmTable = (vms) =>
+  table(
+    ["VM", "State", "Address", ">Memory", ">Steps"],
+    vms
+      .toSorted((a, b) => byName(a.name, b.name))
+      .map((vm) => [
+        vm.name,
+        h("a", vm.migration && { href: migrationHref(vm.migration) }, pill(vm.state)),
+        h("code", vm.address),
+        frames(vm.pages),
+        number(vm.steps),
+      ]),
+  );

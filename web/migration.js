@@ -1,0 +1,148 @@
+// One migration, live or ended.
+
+import { throughputChart } from "./chart.js";
+import { h } from "./dom.js";
+import { byName, bytes, count, duration, number, rate, time, words } from "./format.js";
+import { bar, card, heading, hostLink, legend, memory, stats, table } from "./parts.js";
+
+const PHASES = ["admitting", "copying", "lent", "auditing", "committing", "releasing"];
+const GUEST_PHASES = ["waiting", "copying", "handed_over", "verified", "kept", "settled"];
+const MOST_SAMPLES = 1200;
+const samplesById = new Map();
+
+export const isRunning = (status) => PHASES.includes(status.state);
+export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
+
+// The agents keep no history, so the chart is of what this page has seen.
+export function record({ id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied }) {
+  let samples = samplesById.get(id) ?? [];
+  if (state === "admitting" || seconds <= (samples.at(-1)?.seconds ?? 0)) return;
+  samples.push({ seconds, sent, dirtied });
+  if (samples.length > MOST_SAMPLES) samples = samples.filter((_, i) => i % 2 === 0);
+  samplesById.set(id, samples);
+}
+
+export async function load(get, id) {
+  const status = await get(`migrations/${id}`);
+  if (!isRunning(status)) return { status, ends: [] };
+  record(status);
+  // Either may be down, and an agent's own page knows only one of them.
+  const ask = (name) => get(`hosts/${name}`).catch(() => null);
+  const ends = await Promise.all([status.source, status.destination].map(ask));
+  return { status, ends: ends.filter((end) => end && end.host.state !== "unreachable") };
+}
+
+export function draw({ status, ends }) {
+  const route = [hostLink(status.source), " → ", hostLink(status.destination)];
+  const origin = `started by ${status.started_by}, ${time(status.started_unix_ms)}`;
+  const about = [h("code", status.id), ` · ${count(status.vms.length, "VM")} · ${origin}`];
+  const samples = samplesById.get(status.id) ?? [];
+  const hostCard = (end) => card(["Memory of ", hostLink(end.host.name)], null, memory(end));
+  const top = [
+    heading(route, shownState(status), about),
+    status.reason && h(`p.notice.${shownState(status)}`, status.reason),
+  ];
+  // The destination's account, and etcd's first record, have no figures.
+  if (status.seconds === 0)
+    return [top, h("p.notice", `Only the source, ${status.source}, keeps a migration's figures.`)];
+  return [
+    top,
+    summary(status),
+    isRunning(status) && card("Progress", steps(status), progress(status)),
+    h(
+      "div.columns",
+      samples.length > 0 ? throughput(status, samples) : account(status),
+      card("Guests", null, guests(status)),
+      ends.map(hostCard),
+      samples.length > 0 && !isRunning(status) && account(status),
+    ),
+  ];
+}
+
+function summary(status) {
+  const { seconds, seconds_left: left, stall_ms: stall } = status;
+  const clock = isRunning(status)
+    ? ["Time left", left > 0 ? duration(left) : "–", `after ${duration(seconds)}`]
+    : ["Took", duration(seconds), `in ${status.mode} mode`];
+  const stalled =
+    stall.max > 0
+      ? [duration(stall.max / 1000), `${duration(stall.median / 1000)} at the median`]
+      : ["–", "no guest has been handed over"];
+  return stats(
+    clock,
+    ["Footprint", bytes(status.footprint_bytes), `${bytes(status.unshared_bytes)} without sharing`],
+    ["Sent", bytes(status.wire_bytes), `${bytes(status.reverse_wire_bytes)} came back`],
+    ["Worst stall", ...stalled],
+  );
+}
+
+const steps = ({ state }) =>
+  h(
+    "ol.steps",
+    PHASES.map((phase) => h("li", { "aria-current": phase === state }, phase)),
+  );
+
+export function progressBar({ state, footprint_bytes: whole, remaining_bytes: left }) {
+  return bar([["shared", state === "admitting" ? 0 : Math.max(0, whole - left)]], whole);
+}
+
+const progress = (status) => [
+  progressBar(status),
+  h(
+    "div.caption",
+    h("span", status.strategy),
+    h("span", status.vms_throttled > 0 && `${count(status.vms_throttled, "guest")} slowed`),
+    h("span", `${bytes(status.remaining_bytes)} to go`),
+  ),
+];
+
+const throughput = (status, samples) =>
+  card(
+    "Throughput",
+    null,
+    throughputChart(samples),
+    legend([
+      ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
+      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " dirtied on the source"]],
+    ]),
+  );
+
+const account = (status) =>
+  card(
+    "Account",
+    null,
+    table(
+      ["What", ">How many"],
+      Object.entries({
+        "Shared frames sent": status.shared_frames_sent,
+        "Shared frames sent twice": status.shared_frames_resent,
+        "Private pages sent": status.private_pages_sent,
+        "Faults on the destination": status.faults,
+        "Requests that those merged into": status.fault_requests,
+        "Pages verified": status.pages_verified,
+      }).map(([what, amount]) => [what, number(amount)]),
+    ),
+  );
+
+// Only a live source tells each guest's phase. Afterwards, a guest has either moved or stayed.
+function guests(status) {
+  const moved = new Set(status.committed_vms);
+  const otherwise = (name) => {
+    if (moved.has(name)) return "moved";
+    return isRunning(status) ? "waiting" : "stayed";
+  };
+  const all = status.vms.map((name, i) => ({ name, phase: otherwise(name), ...status.guests[i] }));
+  all.sort((a, b) => byName(a.name, b.name));
+  const phases = Object.entries(Object.groupBy(all, ({ phase }) => phase));
+  phases.sort(([a], [b]) => GUEST_PHASES.indexOf(a) - GUEST_PHASES.indexOf(b));
+  return [
+    h(all.length > 80 ? "div.guests.crowd" : "div.guests", all.map(guest)),
+    legend(phases.map(([phase, some]) => [phase, [h("b", some.length), ` ${words(phase)}`]])),
+  ];
+}
+
+function guest({ name, phase, private_bytes: whole = 0, remaining_bytes: left = 0 }) {
+  const title = `${name}: ${words(phase)}${left > 0 ? `, ${bytes(left)} to go` : ""}`;
+  const done = whole > 0 ? Math.max(0, 1 - left / whole) : 1;
+  return h(`div.guest.${phase}`, { title }, h("span", name), bar([[phase, done]], 1));
+}

@@ -1,0 +1,25 @@
+// Rolling maintenance: how far it has come, and the hosts that it is at or stuck on.
+
+import { h } from "./dom.js";
+import { count, time } from "./format.js";
+import { bar, card, hostLink, legend, pill, table } from "./parts.js";
+
+const STEPS = ["done", "returning", "servicing", "draining", "failed", "interrupted", "pending"];
+
+export function rollCard({ state, reason, hosts, runner_alive, started_unix_ms }) {
+  const at = Object.groupBy(hosts, (host) => host.step);
+  const counts = STEPS.map((step) => [step, at[step]?.length ?? 0]);
+  const notable = hosts.filter(({ step }) => step !== "done" && step !== "pending");
+  const row = (host) => [hostLink(host.name), pill(host.step), h("p.reason", host.reason)];
+  const about = `${count(hosts.length, "host")}, since ${time(started_unix_ms)}`;
+  const orphaned = state === "running" && !runner_alive;
+  return card(
+    ["Roll ", pill(state)],
+    h("span.quiet", about),
+    reason && h(`p.notice.${state}`, reason),
+    orphaned && h("p.notice", "Nothing is running it. See ", h("code", "caravan fleet resume")),
+    bar(counts, hosts.length),
+    legend(counts.filter(([, n]) => n > 0).map(([step, n]) => [step, [h("b", n), ` ${step}`]])),
+    notable.length > 0 && table(["Host", "Step", "Reason"], notable.map(row)),
+  );
+}

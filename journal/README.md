@@ -1,0 +1,21 @@
+# Journal
+
+One file for each decision: the problem, what was tried, what it measured, and what went wrong.
+Figures here are single runs, taken while deciding, unless they say otherwise. The repeated,
+side-by-side figures are in [bench/README.md](../bench/README.md).
+
+| entry | decides |
+| --- | --- |
+| [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
+| [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
+| [gate.md](gate.md) | How an agent stops, slows and finds its guests |
+| [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
+| [audit.md](audit.md) | How every page is checked without stopping anybody |
+| [relay.md](relay.md) | The order of pages and guests: pre-copy, post-copy, relay, auto |
+| [credit.md](credit.md) | How lent guests are slowed when checkpoints fall behind |
+| [queues.md](queues.md) | How a link is kept full and its queue empty |
+| [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
+| [compression.md](compression.md) | Going below the floor on real memory |
+| [commit-each.md](commit-each.md) | Committing VMs as they arrive |
+| [simulation.md](simulation.md), [fuzzing.md](fuzzing.md) | How bugs are hunted |
+| [bugs.md](bugs.md) | Each bug that was found |

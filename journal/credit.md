@@ -1,0 +1,25 @@
+# Slowing lent guests
+
+## The problem
+
+A reply waits for every page ahead of its checkpoint. heavy.toml writes 28 times what the link
+carries, so something must bound the *debt*: pages written and not yet acknowledged.
+
+## The choice
+
+One credit line for all guests, worth the stall budget at the link's rate. Each guest may owe half of
+what is left, or an equal share if that is more. That is how a switch shares its buffer among ports.
+Equal fixed shares would give each of 40 guests about 7 pages, and slow a guest that writes 2,500 a
+second on an idle link.
+
+The credit adapts, since the way back may be slower than the way there. What to adapt to was wrong
+three times.
+
+| the credit shrinks when | result |
+| --- | --- |
+| a checkpoint takes long from **being taken** to its acknowledgement | Checkpoints are taken only when the socket has room, so that time is always short. The credit grew without limit: stalls of 616 ms (uniform) and 645 ms (heavy). |
+| it takes over a round trip plus 17 ms from **falling due** (b0cf144) | 7 ms and 38 ms. But at 0.1% loss most checkpoints wait a second round trip for a lost packet, so the credit collapsed: work kept 73%. |
+| the same, allowing 2.5 round trips (3d04afc) | 98% there. But at 25 Gbit/s the delay came from the agent's lock; less credit did not shorten it, and it fell from 7,195 pages to 132: work kept 53 to 69%. |
+| **it waits in line for the link** (f06ed38) | 99.9% at 25 Gbit/s, together with [fast-links.md](fast-links.md). |
+
+The lesson: react only to the delay that the thing being rationed can cause.

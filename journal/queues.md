@@ -1,0 +1,44 @@
+# A full link with an empty queue
+
+## The problem
+
+Faults, handovers and acknowledgements have their own connection, but they share the link's queue
+with bulk. With BBR and nothing else, a fault in post-copy took 4.1 ms at the median.
+
+## The options
+
+- **Pace just under the link's rate,** as the design suggested. It needs the rate, which changes, and
+  gives up 1.5% of a 5% budget. Not built.
+- **A delay-based rate controller.** Every signal that user space has includes either the other
+  direction's queue or its own scheduling, and a false reading spirals down. Not built.
+- **Clamp the receiver's window** to what the path holds plus 0.7 ms (030074c). The kernel's
+  acknowledgements then clock the sender at exactly the link's rate.
+
+With the clamp the shaper's backlog is 93 KB, the link carries 943 to 949 of 954 Mbit/s over a whole
+drain, and a fault beside bulk takes 0.66 ms at the median. Lumenfield at 1/32 took 1.034 with 0.7 ms,
+1.031 with 2 ms, and 1.039 with BBR and no clamp, so the short queue costs little or nothing.
+
+Two things had to be added. The forward queue delays the acknowledgements of checkpoints, so a window
+sized from their own rate could never grow; it is sized from the faster direction. And behind somebody
+else's standing queue a small window would starve, so the clamp is lifted while the round trip stays
+long. That last rule has not been measured against real cross traffic.
+
+## Long paths
+
+Above 4 ms the queue matters less than loss, which CUBIC cannot bear: at 30 ms and 0.1% one stream
+gets some 15 Mbit/s by the usual formula. So those use BBR. Then the median guest's worst stall was
+268 ms, which is BBR's habit of all but stopping for 200 ms every 10 s to measure the round trip.
+Starting BBR afresh every 9 s, held to the rate that it had found, avoids that (61d399a). With the credit
+fix of the same time, the worst stall went from 298 to 155 ms, and the link from 364 to 378 of
+382 Mbit/s.
+
+## Gathering checkpoints
+
+Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small parcel
+took the source from 0.40 to 0.27 cores and the destination from 0.79 to 0.66 (uniform), and the p99
+reply from 1.9 to 3.8 ms.
+
+The destination still misses its goal of half a core. A third of a core is the kernel's first touch
+of fresh memory, which on a virtual machine is a fault into the hypervisor for each page. `pwrite`
+touches twice as fast on one thread (2.0 against 1.1 GB/s), but does not scale (1.6 GB/s on 8 threads,
+against 5.1) and pays the same hypervisor faults, so we kept the mapping.

@@ -1,0 +1,52 @@
+# The order of pages and guests
+
+## The problem
+
+Pre-copy sends a page again if it is written between its copy and the handover. With 40 guests that
+is 20,000 writes a second against a link of 29,100 pages.
+
+## What was built
+
+All modes are one planner over *waves* (b0cf144). Lumenfield at 1/32, 1 Gbit/s, TLS:
+
+| design | over floor | worst stall | least work kept |
+| --- | --- | --- | --- |
+| pre-copy, coldest first | 1.18 | 15 ms | 100% |
+| post-copy | 1.016 | 16 ms | 67% |
+| **relay** | 1.03 | 7 ms | 100% |
+| relay with `--commit each` (lineage at 1/64; plain relay at 1/16 took 1.04) | 1.05 | 7 ms | 99.9% |
+
+Post-copy is at the floor but its guests crawl. Relay it is, unless the guests write less than 2% of
+the link: then pre-copy costs next to nothing and spares clients the held replies.
+
+Heat is the number of 10 ms harvests that found a page dirty. The model hoped for 1.07 from a perfect
+coldest-first order; measured heat gave 1.18, as the model's plain pre-copy does. With a Zipf skew of
+0.99 about half of the writes fall on pages that have never been seen written, and no order helps
+with those.
+
+## Where relay's 3% goes
+
+- **Splits, 1.3 to 1.7%.** A frame that a guest splits while it waits is one more to send. So the
+  next guest is the one that splits most for its size.
+- **Resends within a wave, up to 0.9%.** A wave that is wasting more than 0.8% of the link is handed
+  over before it has converged, and the rest is pushed hottest first. A guest may run so for 3.5% of
+  the drain, which bounds what it can lose. With five large bursty guests that took 1.10 to 1.09 and
+  their least work from 99.7% to 98.6%. That case stays above 1.05: each guest is a third of the
+  drain, and neither resends nor crawling are small.
+- **Headers 0.3%,** and about 0.15 s to start and to end.
+
+## Guests that the way back cannot carry
+
+They go in a last wave: cold pages first, then one by one on loan, slowed, until the commit. Choosing
+them took three tries.
+
+| rule | heavy, least work | 400 Mbit/s, 30 ms, 0.1% loss |
+| --- | --- | --- |
+| Lend the lightest, up to 85% of the link, by their rates at home | 74% | not run |
+| The same, but up to 60% unless all fit | 93% | 1.22, work 73% |
+| Up to 88% by the **measured** way back; no guest over four times its fair part (3d04afc) | 93% | 1.09, work 98% |
+
+The first lent two heavy guests for the whole drain, for almost no gain. The second fixed that and was
+far too timid on a long link, where writes merge over a longer checkpoint and clients, who wait for
+each reply, write less. Rates at home predict neither. (The last row also has the fixes of
+[credit.md](credit.md) and [queues.md](queues.md).)

@@ -1,6 +1,7 @@
 """etcd over TLS, down, and with a member replaced, all as docs/etcd.md describes it."""
 
 import contextlib
+import json
 
 import pytest
 from harness import FAILED, REFUSED, Daemon, GuestClient, Writers
@@ -17,11 +18,16 @@ def cluster(make_cluster):
 
 
 def wait_for_hosts(cluster):
-    def ready():
-        hosts = cluster.cli("host", "list", expect=None)
-        return isinstance(hosts, list) and all(host["state"] != "unreachable" for host in hosts)
+    """A listing would not do: it can show a sign of life that etcd is about to revoke."""
 
-    wait_until(ready, "every host to be in touch with etcd")
+    def ask(*words):
+        return json.loads(etcdctl(cluster, "operator", *words, "-w", "json").stdout or "{}")
+
+    def has_time_left(host):
+        keys = ask("get", f"/caravan/hosts/{host}/alive").get("kvs")
+        return keys and ask("lease", "timetolive", f"{keys[0]['lease']:x}").get("ttl", 0) >= 2
+
+    wait_until(lambda: all(map(has_time_left, cluster.hosts)), "every host to be back in touch")
 
 
 @pytest.mark.parametrize("fault, repair", [("kill", "start"), ("freeze", "thaw")])

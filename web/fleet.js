@@ -18,7 +18,7 @@ export async function load(get) {
 }
 
 export function draw({ hosts, migrations, roll, only_host }) {
-  const running = migrations.filter(isRunning);
+  const running = migrations.filter(isRunning).sort((a, b) => b.in_doubt - a.in_doubt);
   const ended = migrations.filter((status) => !isRunning(status)).slice(0, 5);
   const hint = [`This is ${only_host} alone. For every host, run `, h("code", "caravan web")];
   // An empty div holds each place, so that the search box is never replaced under its user.
@@ -36,11 +36,13 @@ export function draw({ hosts, migrations, roll, only_host }) {
 const residents = (host) => host.vms - host.vms_arriving;
 
 function summary(hosts, running) {
-  const states = Object.entries(Object.groupBy(hosts, (host) => host.state));
+  const unready = hosts.filter((host) => host.state !== "ready");
+  const others = Object.groupBy(unready, (host) => host.state);
+  const troubles = Object.entries(others).map(([state, all]) => `${all.length} ${state}`);
   const cap = sum(hosts, (host) => host.memory_cap_bytes);
   const moving = sum(running, (status) => status.vm_count);
   return stats(
-    ["Hosts", number(hosts.length), states.map(([s, all]) => `${all.length} ${s}`).join(", ")],
+    ["Hosts", number(hosts.length), troubles.join(", ") || "all ready"],
     ["VMs", number(sum(hosts, residents)), `${number(moving)} on the move`],
     ["Memory in use", frames(sum(hosts, (host) => host.frames_used)), `of ${bytes(cap)}`],
     ["Migrations", number(running.length), "under way"],

@@ -4,8 +4,8 @@ export const PAGE_BYTES = 4096;
 
 function scaled(value, step, units) {
   let unit = 0;
-  for (; value >= 1000 && unit < units.length - 1; unit++) value /= step;
-  return `${Number(value.toPrecision(3))} ${units[unit]}`;
+  for (; value >= step && unit < units.length - 1; unit++) value /= step;
+  return `${value < 100 ? Number(value.toPrecision(3)) : Math.round(value)} ${units[unit]}`;
 }
 
 export const bytes = (value) => scaled(value, 1024, ["B", "KiB", "MiB", "GiB", "TiB", "PiB"]);

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pytest
 from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch
-from harness import free_address, metrics, wait_until
+from harness import apply_herd, free_address, metrics, wait_until
 
 RULES = ROOT / "packaging/prometheus"
 FIRING = 'ALERTS{alertstate="firing"}'
@@ -149,3 +149,27 @@ def test_the_logs_say_who_did_what_to_which_migration(cluster, herd):
     told = {"migration": id, "state": "aborted", "msg": "cancelled by bob"}.items()
     for host in (a, b):
         wait_until(lambda: any(told <= event.items() for event in events(host)), "the last line")
+
+
+@pytest.mark.parametrize(
+    "point, figure", [("proposing", ("migrations_in_doubt", 1)), ("won", ("kept_copies", 8))]
+)
+def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, figure):
+    address = free_address()
+    cluster.add_host("a", flags=("--http", address))
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    trap = b.directory / point
+    trap.touch()
+    id = cluster.begin("drain", "a", "--to", "b")
+    wait_until(lambda: not trap.exists(), f"b to get to '{point}'")
+    if point == "proposing":
+        cluster.etcd.freeze()
+    b.kill()
+
+    name, value = figure
+    wait_until(lambda: metrics(address)[name] == value, f"{name} to be {value}")
+    cluster.etcd.thaw()
+    if cluster.outcome(id)["state"] == "committed":
+        cluster.cli("migration", "reclaim", id)
+    wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")

@@ -1,0 +1,98 @@
+# The simulator
+
+`tests/sim` runs whole clusters in one thread, in simulated time, and holds them to P1 to P8.
+
+```
+build/test/simulate --seeds 10000 --all-paths    # what CI runs
+build/test/simulate --trace --from 34197         # one seed, with every message and fault
+build/test/sim_test                              # scripted interleavings
+tests/sim/mutants/run.py                         # planted bugs
+```
+
+A seed replays exactly, but only on the same code: any change to the order of events makes it another
+story. The seeds in `bugs.md` were found on the code of their day.
+
+## What is real
+
+We first meant to drive only the two state machines. But the order of calls to etcd, and recovery, are
+where a migration's outcome is settled, and an imitation of them would have had its own bugs and
+lacked ours. So the agent takes threads, sleep, chance and its link from `agent/platform.h`, and the
+simulator supplies fibers. When `--commit each` arrived, the simulator ran it unchanged.
+
+| real | simulated |
+| --- | --- |
+| Frame store, page tables and hypervisor, in real shared memory | Threads, and clocks that drift by up to 3% (`scheduler`) |
+| Source, destination, transfer and audit | Streams, with latency, jitter, rate and silence (`network`) |
+| The agent's migrations, recovery, and commands on VMs and templates | Its start-up, and the thread that listens to guests (`agent`) |
+| The guest's core and workload | Its process and sockets (`copy`) |
+| The registry | etcd: `MemoryStore` behind a faulty connection (`etcd`) |
+
+Threads change places wherever they block, and on both sides of the work in `Environment::unlocked`.
+A killed agent is never resumed and never destroyed, so no destructor tidies up for it, and its
+successor adopts the same shared memory. To kill one where it never yields, such as halfway through a
+checkpoint, the linker routes each change of a page table past the simulator (`table_watch`). Each
+seed runs in a process of its own.
+
+It does not see races within one batch of a guest or one copy of a page, which take no simulated
+time, nor TCP, TLS, gRPC or `src/link`. The sanitizers and `tests/cluster` are for those. Having one
+thread, it is left out of the thread sanitizer's build.
+
+## A seed
+
+`story` makes up 2 to 4 hosts, some nearly full, with guests of a few dozen pages: from templates that
+a host may hold whole, in part or not at all, as clones, and with merged pages. Clients read and write
+through old and new addresses. Up to five migrations overlap or follow each other, in modes drawn from
+the API's enum, while an operator creates, pauses, deletes, reclaims and discards.
+
+`chaos` has 17 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
+the moments that matter, so each one waits for a message of some kind, and strikes that migration.
+
+## What is checked
+
+| | how |
+| --- | --- |
+| P1, P2 | Whenever a copy takes over, every page that is present equals the guest's twin and what its clients were told. Every read by a client is checked. Between honest hosts, a failed audit or a protocol error is a failure too. |
+| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. |
+| P4 | A lent guest is home within 5 s of the latest fault on its link, unless its source says that it is in doubt and cannot reach etcd. A VM is lost only if a fault killed it where it was owned. |
+| P5 | A host with no working link has no reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
+| P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for an inbound drain, or 2 s once etcd answers if that drain is in doubt. |
+| P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them. |
+| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The status lists exactly the VMs that moved. |
+
+Once the faults stop everything must settle, and every guest must step and answer. `--all-paths` also
+fails unless each of some 40 rare paths was reached, and every accepted mode has committed. The rarest
+comes up in one seed of a thousand. A source that runs out of frames during a loan is rarer still, and
+has a scripted test instead.
+
+## Results
+
+At 9b9b0fa, seeds 1 to 150,000 passed. A seed takes 23 ms of processor time, so CI's 10,000 take 4
+core-minutes, and a million 6.5 core-hours. On the way it found five bugs, which are in `bugs.md`. The
+worst, a guest that ran on stale pages, showed in one seed of 40,000, and only with a full destination;
+since then the story fills hosts on purpose.
+
+All 20 planted bugs are caught, within the first 300 seeds. The last column says whether a scripted
+test fails too.
+
+| planted | seed | caught as | scripted |
+| --- | --- | --- | --- |
+| missed-dirty-bit | 1 | a page lacks an acknowledged write | yes |
+| stale-shared-mapping | 1 | the audit fails | yes |
+| write-in-place-on-arrival | 3 | a page holds a word that no client of it wrote | yes |
+| reused-frame-number | 2 | a protocol error | yes |
+| leaked-reservation | 2 | P5: frames still reserved | yes |
+| resume-before-lease-ends | 66 | P3: may execute on both hosts | yes |
+| reply-released-early | 3 | a page lacks an acknowledged write after a rollback | yes |
+| commit-without-leave | 2 | P3: a new owner without leave | yes |
+| abort-alone-after-leave | 13 | P3: may execute on both hosts | |
+| freed-unconfirmed | 51 | P3: freed before it was confirmed | |
+| lease-from-the-answer | 236 | P3: may execute on both hosts | |
+| guest-ignores-lease | 57 | P3: may execute on both hosts | |
+| half-a-checkpoint | 32 | a page differs from the twin's | |
+| write-under-a-copy | 23 | a protocol error | yes |
+| old-copy-wins | 2 | a protocol error | yes |
+| share-sent-twice | 1 | P7: a share is sent twice | yes |
+| a-request-for-each-waiter | 5 | P7: a frame is asked for twice | yes |
+| only-templates-shared | 1 | P7: a page has left its share unwritten | |
+| never-gives-way | 296 | P6: a resident stalls | |
+| audit-after-the-write | 1 | the audit fails | yes |

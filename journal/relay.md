@@ -20,9 +20,9 @@ Post-copy is at the floor but its guests crawl. Relay it is, unless the guests w
 the link: then pre-copy costs next to nothing and spares clients the held replies.
 
 Heat is the number of 10 ms harvests that found a page dirty. The model hoped for 1.07 from a perfect
-coldest-first order; measured heat gave 1.18, as the model's plain pre-copy does. With a Zipf skew of
-0.99 about half of the writes fall on pages that have never been seen written, and no order helps
-with those.
+coldest-first order; measured heat gave 1.18, as the model's plain pre-copy does. The likely reason is
+that at this scale most pages are written once or not at all in a whole drain, so their heat says
+little.
 
 ## Where relay's 3% goes
 

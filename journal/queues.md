@@ -36,7 +36,8 @@ fix of the same time, the worst stall went from 298 to 155 ms, and the link from
 
 Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small parcel
 took the source from 0.40 to 0.27 cores and the destination from 0.79 to 0.66 (uniform), and the p99
-reply from 1.9 to 3.8 ms.
+reply from 1.9 to 3.8 ms. Waiting 2 ms, and telling guests not to ring while the agent is about to
+look anyway, took the destination from 0.71 to 0.65 (lumenfield, on a busy machine).
 
 The destination still misses its goal of half a core. A third of a core is the kernel's first touch
 of fresh memory, which on a virtual machine is a fault into the hypervisor for each page. `pwrite`

@@ -39,7 +39,7 @@ struct FaultLine {
 };
 
 struct ControlBlock {
-  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0001;
+  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0002;
   static constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
   static constexpr size_t kMaxBootBytes = 1023;
 
@@ -62,7 +62,8 @@ struct ControlBlock {
   std::atomic<uint64_t> steps = 0;     // `cpu.steps`, for reading without the gate.
   // How many times a clean page was marked dirty. The agent adds the pages that it marks itself.
   std::atomic<uint64_t> pages_dirtied = 0;
-  // The checkpoint that its newest held reply waits for. It rings when this grows.
+  // The checkpoint that its newest held reply waits for. It rings when this grows, unless
+  // `polled`.
   std::atomic<uint64_t> checkpoint_wanted = 0;
   // A fault of the workload does not hold up clients, nor the other way round.
   FaultLine workload_faults;
@@ -82,6 +83,9 @@ struct ControlBlock {
   // `checkpoints_acknowledged` is above n. The first changes only while the guest is stopped.
   std::atomic<uint64_t> checkpoints_taken = 0;
   std::atomic<uint64_t> checkpoints_acknowledged = kUnlimited;
+  // The agent is busy with checkpoints and will soon look at `checkpoint_wanted` anyway. It looks
+  // once more after clearing this.
+  std::atomic<bool> polled = false;
   // A packed Endpoint. While it is not 0, every request is answered -MOVED, without the gate.
   std::atomic<uint64_t> moved_to = 0;
   // The guest has gone for good. The process lets go of the arena and only redirects.

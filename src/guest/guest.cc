@@ -140,7 +140,7 @@ void Guest::serve_clients() {
     client.answer(std::get<Reply>(std::move(outcome)), hold_for);
     if (hold_for > control_.checkpoint_wanted) {
       control_.checkpoint_wanted = hold_for;
-      effects_.ring_agent = true;
+      effects_.ring_agent |= !control_.polled;
     }
     return true;
   });

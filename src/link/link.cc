@@ -16,8 +16,8 @@ namespace {
 constexpr Duration kKeepAliveInterval = 500ms;
 
 // Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
-constexpr Duration kLinger = 1500us;
-constexpr size_t kWorthSendingAtOnce = 128 << 10;
+constexpr Duration kLinger = 2ms;
+constexpr size_t kWorthSendingAtOnce = 256 << 10;
 
 }  // namespace
 

@@ -70,7 +70,10 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
 }
 
 Result<bool> Borrower::pack(Parcel& parcel) {
-  constexpr size_t kEnoughPages = 64;
+  constexpr size_t kEnoughPages = 128;
+  // After a parcel the lane asks again, so until it is sent away empty, guests need not ring.
+  set_polled(false);
+  review_all();
   wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
@@ -87,12 +90,17 @@ Result<bool> Borrower::pack(Parcel& parcel) {
     RETURN_IF_ERROR(take(guest, *checkpoints.add_checkpoints(), frames));
   }
   if (stops.empty()) return false;
+  set_polled(true);
 
   host_.environment().unlocked([&] {
     parcel.payload.resize(frames.size() * kPageBytes);
     copy_out(host_.store().arena(), frames.frames(), parcel.payload.bytes());
   });
   return true;
+}
+
+void Borrower::set_polled(bool polled) {
+  for (const GuestIndex guest : lent_) group_[guest]->control().polled = polled;
 }
 
 Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames) {

@@ -65,6 +65,7 @@ class Borrower {
   };
 
   bool needs_checkpoint(GuestIndex guest) const;
+  void set_polled(bool polled);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
   void adapt(Duration wait_in_line);
   void share_credit();

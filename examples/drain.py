@@ -19,7 +19,7 @@ PROTO = Path(__file__).resolve().parents[1] / "proto"
 
 
 def compile_api():
-    """The modules for model.proto and agent.proto. A larger program would make them in its build."""
+    """The modules for model.proto and agent.proto. A real client makes them in its build."""
     with tempfile.TemporaryDirectory() as folder:
         protoc = [sys.executable, "-m", "grpc_tools.protoc", f"-I{PROTO}"]
         outputs = [f"--python_out={folder}", f"--grpc_python_out={folder}"]

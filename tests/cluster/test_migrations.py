@@ -33,7 +33,7 @@ def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
     assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
-    assert status["mode"] in (mode or ("precopy", "postcopy", "relay"))
+    assert status["mode"] in (("precopy", "postcopy", "relay") if "auto" in mode else mode)
     assert (status["vms"], status["committed_vms"], status["reason"]) == (herd, herd, "")
     assert status["seconds"] > 0 and 0 < status["stall_ms"]["median"] <= status["stall_ms"]["max"]
     for counter in (

@@ -11,6 +11,7 @@
 #include "agent/anchor.h"
 #include "agent/census.h"
 #include "agent/data_port.h"
+#include "agent/housekeeping.h"
 #include "agent/log.h"
 #include "agent/monitor.h"
 #include "agent/native_platform.h"
@@ -223,6 +224,7 @@ Status run_agent(const AgentOptions& options) {
   if (!caught_up.ok()) quit(caught_up);
   orphans.dismiss_helpers();
   std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
+  std::thread([&] { keep_house(host, templates, migrations); }).detach();
   Cached<api::Census> census = census_of(host);
   monitor.open(host, migrations, census);
   service.open(host, templates, migrations, census);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/socket.h"
 #include "base/status.h"
 #include "security/credentials.h"
@@ -22,6 +23,7 @@ struct AgentOptions {
   std::string etcd_urls;
   Security security;
   std::optional<std::filesystem::path> store_file;  // Keeps the arena there, and not in memory.
+  Duration history = 7 * 24h;  // How long the registry keeps a migration that has ended.
 };
 
 // Runs a host's agent, and returns only if it cannot start. Call it before any thread exists.

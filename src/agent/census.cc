@@ -15,7 +15,8 @@ class Walk {
   void visit(const Vm& vm);
   // The frames that are in use, although nothing that was visited maps them.
   std::vector<FrameIdentity> find_unmapped();
-  api::Census report();
+  enum class TemplateFrames { kPresent, kMapped };
+  api::Census report(TemplateFrames counted);
 
  private:
   struct Guest {
@@ -33,6 +34,7 @@ class Walk {
   Hypervisor& host_;
   FrameStore& store_;
   std::vector<Guest> guests_;
+  std::map<TemplateSlot, uint64_t> template_frames_;  // Those that were seen.
   SparseArray<FrameId, uint32_t> first_user_;  // An index into `guests_`, plus one.
 };
 
@@ -56,6 +58,7 @@ void Walk::count(uint32_t index, FrameId frame) {
 
   if (const auto origin = store_.templates().origin(frame)) {
     ++guest.template_pages[origin->slot];
+    if (first) ++template_frames_[origin->slot];
   } else if (store_.references(frame) == 1) {
     guest.counts.set_private_pages(guest.counts.private_pages() + 1);
   } else {
@@ -86,7 +89,7 @@ std::vector<FrameIdentity> Walk::find_unmapped() {
   return unmapped;
 }
 
-api::Census Walk::report() {
+api::Census Walk::report(TemplateFrames counted) {
   api::Census census;
   const auto add_pool = [&](const std::string& name, bool is_template) {
     api::Census::Pool& pool = *census.add_pools();
@@ -101,8 +104,10 @@ api::Census Walk::report() {
 
   std::map<TemplateSlot, int> template_pools;
   for (const auto& [slot, entry] : store_.templates().entries()) {
-    if (entry.present == 0) continue;
-    add_frames(template_pools[slot] = add_pool(entry.identity.name, true), entry.present);
+    const uint64_t frames = counted == TemplateFrames::kPresent ? entry.present : template_frames_[slot];
+    if (frames == 0) continue;
+    add_frames(template_pools[slot] = add_pool(entry.identity.name, true), frames);
+    census.mutable_pools(template_pools[slot])->set_digest(entry.identity.digest);
   }
   std::map<uint32_t, int> family_pools;
   for (uint32_t index = 0; index < guests_.size(); ++index) {
@@ -134,7 +139,7 @@ api::Census Census::take() {
   for (const auto& vm : host_.copies()) walk.visit(*vm);
   std::vector<FrameIdentity> unmapped = walk.find_unmapped();
 
-  api::Census census = walk.report();
+  api::Census census = walk.report(Walk::TemplateFrames::kPresent);
   host_.environment().unlocked([&] {
     census.set_frames_leaked(std::ranges::count_if(unmapped, [&](FrameIdentity suspect) {
       return std::ranges::binary_search(suspects_, suspect);
@@ -142,6 +147,12 @@ api::Census Census::take() {
     suspects_ = std::move(unmapped);
   });
   return census;
+}
+
+api::Census survey(Hypervisor& host, const std::vector<std::shared_ptr<Vm>>& group) {
+  Walk walk(host);
+  for (const auto& vm : group) walk.visit(*vm);
+  return walk.report(Walk::TemplateFrames::kMapped);
 }
 
 }  // namespace caravan

@@ -24,4 +24,7 @@ class Census {
   std::vector<FrameIdentity> suspects_;  // In order of their frames.
 };
 
+// A group's footprint: its pools have only the frames that it maps. With the lock.
+api::Census survey(Hypervisor& host, const std::vector<std::shared_ptr<Vm>>& group);
+
 }  // namespace caravan

@@ -50,6 +50,12 @@ api::Host describe_host(const Host& host) {
   return description;
 }
 
+api::Host describe_host(const Host& host, const Templates& templates) {
+  api::Host description = describe_host(host);
+  *description.mutable_templates() = templates.list().templates();
+  return description;
+}
+
 api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
   const Locked locked(host.lock);
   api::VmList list;

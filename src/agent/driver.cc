@@ -122,13 +122,15 @@ void Driver::settle_proposal() {
   const std::optional<Outcome> proposal = party_->proposal();
   if (!proposal) return;
   const std::string round = party_->round().id;
+  const Instant asked_at = host_.lock.now();
   locked.unlock();
   if (*proposal == Outcome::kCommit) fault_point("proposing");
   const Result<Outcome> outcome = host_.registry.decide(host_.self, round, *proposal);
   if (!outcome.ok())
     return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));
-  spdlog::info("migration={} etcd says {}", round,
-               *outcome == Outcome::kCommit ? "commit" : "abort");
+  spdlog::info("migration={} etcd says {} after {:.1f} ms", round,
+               *outcome == Outcome::kCommit ? "commit" : "abort",
+               to_milliseconds(host_.lock.now() - asked_at));
   locked.lock();
   party_->decided(*outcome);
 }

@@ -14,6 +14,8 @@ class Inbound {
  public:
   Inbound(Host& host, std::string id, std::string source);
 
+  const std::string& id() const { return id_; }
+
   // Each of these takes the migration to its end, in the calling thread.
   void run(std::shared_ptr<Carrier> link);
   // With the guests that an earlier agent left, which may be none.

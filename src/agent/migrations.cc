@@ -24,12 +24,12 @@ Status check_options(const api::MigrationOptions& options) {
 api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
                             const std::string& operator_name) {
   api::Migration status;
-  status.set_id(fmt::format("m-{:012x}", host.platform.fresh_seed() >> 16));
+  status.set_id(migration_id(host.platform.fresh_seed()));
   status.set_source(host.name());
   status.set_destination(request.destination());
   status.set_mode(request.options().mode());
   status.set_started_by(operator_name);
-  status.set_started_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  status.set_started_unix_ms(unix_ms());
   return status;
 }
 
@@ -40,7 +40,10 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   RETURN_IF_ERROR(check_options(request.options()));
   if (request.destination() == host_.name())
     return invalid("the VMs are on {} already; choose another host", host_.name());
-  ASSIGN_OR_RETURN(const HostEntry destination, host_.registry.host(request.destination()));
+  HostEntry destination;
+  if (!request.destination().empty()) {
+    ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
+  }
   api::Migration status = describe_new(host_, request, operator_name);
 
   std::unique_lock locked(host_.lock);
@@ -49,6 +52,8 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
     locked.unlock();
     return drain_nothing(std::move(status), request.options().dry_run());
   }
+  if (request.destination().empty())
+    return invalid("{} has VMs to move, so name a destination", host_.name());
   for (const auto& vm : group) status.add_vms(vm->name());
   const auto outbound = std::make_shared<Outbound>(
       host_, Source::Order{status, request.options(), host_.platform.fresh_seed()},
@@ -134,6 +139,15 @@ Migrations::History Migrations::history() const {
     if (const auto status = inbound->status()) history.add(*status, host_.name());
   }
   return history;
+}
+
+// The ids of its rounds begin with its own.
+bool Migrations::attending(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(inbound_, [&](const auto& each) { return each->id().starts_with(id); }) ||
+         std::ranges::any_of(outbound_, [&](const auto& each) {
+           return each.first.starts_with(id) && std::ranges::count(ended_, each.first) == 0;
+         });
 }
 
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {

@@ -34,6 +34,8 @@ class Migrations {
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
   History history() const;
+  // Whether this host has anything of a migration, or of one of its rounds, left to settle.
+  bool attending(const std::string& id) const;
 
   // Takes on a migration whose source has called.
   void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);

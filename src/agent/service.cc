@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include "agent/census.h"
 #include "agent/describe.h"
 #include "agent/vm_factory.h"
 #include "agent/vms.h"
@@ -66,7 +67,7 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
       const Locked locked(host_->lock);
       host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
     }
-    return describe_host(*host_);
+    return describe_host(*host_, *templates_);
   });
 }
 
@@ -99,10 +100,6 @@ grpc::Status Service::CreateTemplate(Context* context,
     return templates_->create([&](api::TemplatePiece& piece) { return reader->Read(&piece); });
   });
   return record(context, {"create-template", "template " + reply->name()}, outcome);
-}
-
-grpc::Status Service::ListTemplates(Context* context, const api::Empty*, api::TemplateList* reply) {
-  return serve(context, reply, [&] { return templates_->list(); });
 }
 
 grpc::Status Service::DeleteTemplate(Context* context, const api::Name* request, api::Empty*) {
@@ -160,6 +157,16 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
   return serve(context, [&] {
     return dump_page_map(*host_, request->name(),
                          [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+  });
+}
+
+grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
+  return serve(context, reply, [&]() -> Result<api::Census> {
+    const Locked locked(host_->lock);
+    for (const std::string& name : request->names()) RETURN_IF_ERROR(host_->owned(name).status());
+    return survey(host_->hypervisor, host_->hypervisor.select([&](const Vm& vm) {
+      return host_->owned(vm.name()).ok() && std::ranges::count(request->names(), vm.name()) == 0;
+    }));
   });
 }
 

@@ -36,7 +36,6 @@ class Service final : public api::Agent::Service {
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
-  grpc::Status ListTemplates(Context*, const api::Empty*, api::TemplateList*) override;
   grpc::Status DeleteTemplate(Context*, const api::Name*, api::Empty*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
@@ -45,6 +44,7 @@ class Service final : public api::Agent::Service {
   grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
+  grpc::Status Survey(Context*, const api::Names*, api::Census*) override;
   grpc::Status StartMigration(Context*, const api::StartMigrationRequest*,
                               api::Migration*) override;
   grpc::Status WatchMigration(Context*, const api::Name*, Writer<api::Migration>*) override;

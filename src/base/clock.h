@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <ctime>
 
 namespace caravan {
@@ -27,6 +28,9 @@ struct Clock {
 
 using Instant = Clock::time_point;
 inline constexpr Instant kNever = Instant::max();
+
+// The calendar's time, for records that other machines read. Nothing that must be safe uses it.
+inline int64_t unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
 constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();

@@ -39,4 +39,7 @@ inline constexpr size_t kMaxNameBytes = 63;
 // '-', '_' and '.', starting with a letter or a digit. `kind` is for the message, such as "host".
 Status check_name(std::string_view kind, std::string_view name);
 
+// Such as "m-1f3a9c0b77d2".
+inline std::string migration_id(uint64_t seed) { return fmt::format("m-{:012x}", seed >> 16); }
+
 }  // namespace caravan

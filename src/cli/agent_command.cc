@@ -1,6 +1,7 @@
 // caravan agent.
 
 #include "agent/agent.h"
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
 
@@ -15,22 +16,6 @@ Result<Report> serve(AgentOptions options, const Program& program) {
   }
   RETURN_IF_ERROR(run_agent(options));
   return Report{Json{{"name", options.name}}};
-}
-
-void add_labels(CLI::App& command, std::map<std::string, std::string>& labels) {
-  const auto store = [&labels](const std::vector<std::string>& pairs) {
-    for (const std::string& pair : pairs) {
-      const size_t equals = pair.find('=');
-      if (equals == 0 || equals == std::string::npos) {
-        reject_unless_ok("--label", invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
-      }
-      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
-    }
-  };
-  command
-      .add_option_function<std::vector<std::string>>("--label", store,
-                                                     "Hosts with the same `site` are neighbours")
-      ->type_name("KEY=VALUE");
 }
 
 }  // namespace
@@ -54,7 +39,9 @@ void add_agent_command(Program& program) {
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();
-  add_labels(command, options.labels);
+  add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
+  add_parsed(command, "--history", "TIME", options.history, parse_duration,
+             "How long to keep the records of migrations (default: 168h)");
   add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse,
              "Serve metrics, health and the host's page there, to anyone");
   command

@@ -161,6 +161,20 @@ CLI::Validator valid_name(const std::string& kind) {
   return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, "", kind};
 }
 
+void add_labels(CLI::App& command, const std::string& flag,
+                std::map<std::string, std::string>& labels, const std::string& help) {
+  const auto store = [&labels, flag](const std::vector<std::string>& pairs) {
+    for (const std::string& pair : pairs) {
+      const size_t equals = pair.find('=');
+      if (equals == 0 || equals == std::string::npos) {
+        reject_unless_ok(flag, invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
+      }
+      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+    }
+  };
+  command.add_option_function<std::vector<std::string>>(flag, store, help)->type_name("KEY=VALUE");
+}
+
 Result<uint64_t> parse_memory_size(std::string_view text) {
   ASSIGN_OR_RETURN(const uint64_t bytes, parse_bytes(text));
   if (bytes > 0 && bytes % kPageBytes == 0) return bytes;

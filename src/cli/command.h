@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -105,6 +106,20 @@ template <typename Target>
 CLI::Option* add_name(CLI::App& command, const std::string& flag, const std::string& kind,
                       Target& target, const std::string& help) {
   return command.add_option(flag, target, help)->check(valid_name(kind))->type_name("NAME");
+}
+
+// An option that takes KEY=VALUE, any number of times.
+void add_labels(CLI::App& command, const std::string& flag,
+                std::map<std::string, std::string>& labels, const std::string& help);
+
+// An option that takes a whole number, `least` or more.
+template <typename Target>
+CLI::Option* add_count(CLI::App& command, const std::string& flag, Target& target, int least,
+                       const std::string& help) {
+  constexpr int kMost = 1'000'000;
+  return command.add_option(flag, target, help)
+      ->check(CLI::Range(least, kMost).description(""))
+      ->type_name("N");
 }
 
 // A size that is a whole number of pages, and at least one.

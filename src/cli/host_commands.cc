@@ -7,8 +7,8 @@
 namespace caravan {
 namespace {
 
-Result<Report> list(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client));
+Result<Report> list(const Client& client, const HostFilter& filter) {
+  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client, filter));
   return Report{as_json(hosts), format_list(hosts)};
 }
 
@@ -39,8 +39,15 @@ Result<Report> set_cordon(const Client& client, const std::string& name) {
 
 void add_host_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "host", "See, check and cordon hosts");
-  program.on(add_command(group, "list", "List the hosts and their memory", "caravan host list"),
-             list);
+  CLI::App& listing = add_command(group, "list", "List the hosts and their memory",
+                                  "caravan host list --selector site=oslo");
+  HostFilter& filter = program.on<HostFilter>(listing, list);
+  add_labels(listing, "--selector", filter.selector, "Only hosts with this label");
+  add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
+  listing.add_flag(
+      "--live", filter.live,
+      fmt::format("Ask each agent for its figures, even if there are over {}", kMostHostsAsked));
+
   const auto add = [&](const char* name, auto action, const char* summary) {
     CLI::App& command = add_command(group, name, summary, fmt::format("caravan host {} h1", name));
     add_name(command, "host", "host", program.on<std::string>(command, action), "The host")

@@ -1,17 +1,18 @@
 // caravan drain, caravan migrate, and caravan migration.
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <set>
 
 #include "cli/command.h"
+#include "cli/fleet_views.h"
 #include "cli/migration_flags.h"
 #include "cli/migration_views.h"
 #include "cli/progress.h"
 #include "cli/table.h"
-#include "client/hosts.h"
 #include "client/migrations.h"
-#include "client/placement.h"
+#include "fleet/drain.h"
 
 namespace caravan {
 namespace {
@@ -25,6 +26,7 @@ struct MoveFlags {
   api::MigrationOptions options;
   bool dry_run = false;
   bool detach = false;
+  bool split = false;
 };
 
 std::atomic<bool> interrupted = false;
@@ -88,12 +90,45 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   return report_outcome(status);
 }
 
-Result<Report> drain(const Client& client, MoveFlags flags) {
-  if (flags.destination.empty()) {
-    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client));
-    ASSIGN_OR_RETURN(flags.destination, choose_destination(hosts, flags.source));
+// The groups of a split, as one migration that has fared like the worst of them.
+Report report_split(const std::vector<Migration>& groups) {
+  Migration whole =
+      *std::ranges::max_element(groups, {}, [](const Migration& group) { return exit_for(group); });
+  whole.clear_vms();
+  whole.clear_committed_vms();
+  std::string text;
+  for (const Migration& group : groups) {
+    whole.mutable_vms()->MergeFrom(group.vms());
+    whole.mutable_committed_vms()->MergeFrom(group.committed_vms());
+    text += format_outcome(group);
   }
-  return move(client, flags, /*drain=*/true);
+  if (whole.state() == Migration::REFUSED && !whole.committed_vms().empty())
+    whole.set_state(Migration::ABORTED);
+  const Json summary = as_json(whole);
+  Json json;
+  for (const char* field : {"state", "reason", "source", "vms", "committed_vms"})
+    json[field] = summary[field];
+  json["groups"] = as_json(groups);
+  return {std::move(json), std::move(text), exit_for(whole)};
+}
+
+Result<Report> drain(const Client& client, const MoveFlags& flags) {
+  if (!flags.destination.empty()) return move(client, flags, /*drain=*/true);
+  DrainOrder order{flags.source, flags.vms, flags.options, flags.split};
+  order.options.set_dry_run(flags.dry_run);
+  ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
+  for (Migration& status : placed.migrations) {
+    if (flags.detach || interrupted || is_final(status)) continue;
+    tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, status.destination()));
+    ASSIGN_OR_RETURN(status, follow(client, status));
+  }
+
+  Report report = placed.migrations.size() == 1 ? report_outcome(placed.migrations.front())
+                                                : report_split(placed.migrations);
+  report.json->update(as_json(placed.placement));
+  if (flags.dry_run || report.exit == Exit::kRefused)
+    report.text = format_details(placed.placement) + report.text;
+  return report;
 }
 
 Result<Report> migrate(const Client& client, MoveFlags flags) {
@@ -109,8 +144,8 @@ Result<Report> migrate(const Client& client, MoveFlags flags) {
   return move(client, flags, /*drain=*/false);
 }
 
-Result<Report> list(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<Migration> migrations, list_migrations(client));
+Result<Report> list(const Client& client, const MigrationFilter& filter) {
+  ASSIGN_OR_RETURN(const std::vector<Migration> migrations, list_migrations(client, filter));
   return Report{as_json(migrations), format_list(migrations)};
 }
 
@@ -165,8 +200,13 @@ void add_drain(Program& program) {
                                   "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit");
   MoveFlags& flags = program.on<MoveFlags>(command, drain);
   add_name(command, "host", "host", flags.source, "The host to empty")->required();
-  add_name(command, "--to", "host", flags.destination,
-           "Default: the ready host of its site with the most free memory");
+  CLI::Option* const to =
+      add_name(command, "--to", "host", flags.destination,
+               "Default: the neighbour that needs the least sent, of those with room");
+  command
+      .add_flag("--split", flags.split,
+                "If no single neighbour has room, move separate groups, each all or none")
+      ->excludes(to);
   add_name(command, "--except", "VM", flags.vms, "VMs that stay, with commas between")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -189,8 +229,12 @@ void add_migration_commands(Program& program) {
   add_migrate(program);
 
   CLI::App& group = add_group(program.root(), "migration", "Follow or cancel migrations");
-  program.on(add_command(group, "list", "List migrations, oldest first", "caravan migration list"),
-             list);
+  CLI::App& listing = add_command(group, "list", "List migrations, oldest first",
+                                  "caravan migration list --host h1 --limit 10");
+  MigrationFilter& filter = program.on<MigrationFilter>(listing, list);
+  add_name(listing, "--host", "host", filter.host, "Only those from or to this host");
+  add_count(listing, "--limit", filter.limit, 1, "Only the newest so many");
+
   const auto add = [&](const char* name, auto action, const char* summary) {
     CLI::App& command =
         add_command(group, name, summary, fmt::format("caravan migration {} m-5c01d2e3f4a5", name));

@@ -66,8 +66,8 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   return make(client, flags, parent.pages());
 }
 
-Result<Report> list(const Client& client, const std::string& host) {
-  return report_list(list_vms(client, host));
+Result<Report> list(const Client& client, const VmFilter& filter) {
+  return report_list(list_vms(client, filter));
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -145,7 +145,10 @@ void add_vm_commands(Program& program) {
   add_create_and_clone(program, group);
 
   CLI::App& listing = add_command(group, "list", "List the VMs", "caravan vm list --host h1");
-  add_name(listing, "--host", "host", program.on<std::string>(listing, list), "Only this host's");
+  VmFilter& filter = program.on<VmFilter>(listing, list);
+  add_name(listing, "--host", "host", filter.host, "Only this host's");
+  add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
+  add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
 
   const auto add = [&]<typename Flags>(const char* name,
                                        Result<Report> (*action)(const Client&, const Flags&),

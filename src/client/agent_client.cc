@@ -89,11 +89,6 @@ Status AgentClient::download(Download method, const std::string& name, const Sin
 
 Result<api::Host> AgentClient::get_host() const { return ask(&Stub::GetHost, {}); }
 
-Result<std::vector<api::Template>> AgentClient::list_templates() const {
-  ASSIGN_OR_RETURN(const api::TemplateList list, ask(&Stub::ListTemplates, {}));
-  return std::vector(list.templates().begin(), list.templates().end());
-}
-
 Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
   return to_vms(ask(&Stub::ListVms, to_request(names)));
 }
@@ -161,6 +156,10 @@ Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
 
 Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
   return download(&Stub::GetPageMap, name, sink);
+}
+
+Result<api::Census> AgentClient::survey(const Names& staying) const {
+  return work(&Stub::Survey, to_request(staying));
 }
 
 Result<api::Migration> AgentClient::start_migration(

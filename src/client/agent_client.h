@@ -37,7 +37,6 @@ class AgentClient {
 
   // Questions.
   Result<api::Host> get_host() const;
-  Result<std::vector<api::Template>> list_templates() const;
   Result<Vms> list_vms(const Names& names = {}) const;
   // Reports a migration's status for kAnswerTimeout, or until it is final or `on_status` is false.
   // OK if there was any.
@@ -57,6 +56,7 @@ class AgentClient {
   Status delete_vms(const Names& names) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
+  Result<api::Census> survey(const Names& staying) const;
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
   Result<api::Names> reclaim_migration(const std::string& id) const;

@@ -23,9 +23,9 @@ struct Side {
 
 Result<Side> side_of(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
-  ASSIGN_OR_RETURN(const std::vector<api::Template> templates, agent.list_templates());
+  ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
   Side side{std::move(agent)};
-  for (const api::Template& image : templates) {
+  for (const api::Template& image : figures.templates()) {
     if (image.held()) side.templates_held_before.insert(image.name());
   }
   return side;

@@ -16,12 +16,11 @@ Result<Client> Client::connect(const Settings& settings) {
 
 Result<AgentClient> Client::agent(const std::string& host) const {
   ASSIGN_OR_RETURN(const HostEntry entry, registry_->host(host));
-  return agent(entry.record);
+  return agent(host, entry.record.api_address());
 }
 
-AgentClient Client::agent(const records::Host& host) const {
-  return {host.name(), host.api_address(),
-          channel_to_agent(security_, host.name(), host.api_address())};
+AgentClient Client::agent(const std::string& host, const std::string& address) const {
+  return {host, address, channel_to_agent(security_, host, address)};
 }
 
 }  // namespace caravan

@@ -22,15 +22,20 @@ class Client {
   static Result<Client> connect(const Settings& settings);
 
   Client(std::shared_ptr<Store> store, Security security)
-      : registry_(std::make_shared<Registry>(std::move(store))), security_(std::move(security)) {}
+      : store_(std::move(store)),
+        registry_(std::make_shared<Registry>(store_)),
+        security_(std::move(security)) {}
 
   Registry& registry() const { return *registry_; }
+  Store& store() const { return *store_; }
+  const Security& security() const { return security_; }
 
   // Each of these is a new connection: keep it to make many calls.
   Result<AgentClient> agent(const std::string& host) const;
-  AgentClient agent(const records::Host& host) const;
+  AgentClient agent(const std::string& host, const std::string& address) const;
 
  private:
+  std::shared_ptr<Store> store_;
   std::shared_ptr<Registry> registry_;
   Security security_;
 };

@@ -58,11 +58,17 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
 
 }  // namespace
 
-Result<std::vector<api::Migration>> list_migrations(const Client& client) {
+Result<std::vector<api::Migration>> list_migrations(const Client& client,
+                                                    const MigrationFilter& filter) {
   ASSIGN_OR_RETURN(std::vector<MigrationEntry> entries, client.registry().migrations());
-  std::erase_if(entries, [](const MigrationEntry& entry) {
-    return !entry.record.status().round_of().empty();
+  std::erase_if(entries, [&](const MigrationEntry& entry) {
+    const api::Migration& status = entry.record.status();
+    return !status.round_of().empty() || (!filter.host.empty() && status.source() != filter.host &&
+                                          status.destination() != filter.host);
   });
+  if (filter.limit > 0 && entries.size() > filter.limit) {
+    entries.erase(entries.begin(), entries.end() - static_cast<ptrdiff_t>(filter.limit));
+  }
   std::vector<api::Migration> migrations =
       map_in_parallel(entries, [&](const MigrationEntry& entry) {
         return entry.open ? current_status(client, entry) : entry.record.status();
@@ -110,6 +116,12 @@ Result<api::Migration> watch_migration(
     if (auto renewed = client.agent(status.source()); renewed.ok()) source = std::move(renewed);
   }
   return status;
+}
+
+Result<api::Migration> await_admission(const Client& client, const api::Migration& status) {
+  return watch_migration(client, status, [](const api::Migration& latest) {
+    return latest.state() == api::Migration::ADMITTING;
+  });
 }
 
 }  // namespace caravan

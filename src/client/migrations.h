@@ -10,7 +10,14 @@
 
 namespace caravan {
 
-Result<std::vector<api::Migration>> list_migrations(const Client& client);  // Oldest first.
+struct MigrationFilter {
+  std::string host;  // At either end. Empty is any.
+  size_t limit = 0;  // The newest so many. 0 is all.
+};
+
+// Oldest first.
+Result<std::vector<api::Migration>> list_migrations(const Client& client,
+                                                    const MigrationFilter& filter = {});
 Result<api::Migration> show_migration(const Client& client, const std::string& id);
 
 // Follows a migration from `status`, as `start_migration` or `show_migration` gave it, and returns
@@ -18,5 +25,7 @@ Result<api::Migration> show_migration(const Client& client, const std::string& i
 // outlives the source, and fails only when nobody has been able to tell the outcome for a while.
 Result<api::Migration> watch_migration(const Client& client, api::Migration status,
                                        const std::function<bool(const api::Migration&)>& on_status);
+// Follows it until the destination has admitted or refused the group.
+Result<api::Migration> await_admission(const Client& client, const api::Migration& status);
 
 }  // namespace caravan

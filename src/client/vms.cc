@@ -159,10 +159,20 @@ Result<Vms> change_state(const Client& client, const Names& names,
 
 }  // namespace
 
-Result<Vms> list_vms(const Client& client, const std::string& host) {
+Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
   Registry& registry = client.registry();
+  const std::string& host = filter.host;
   if (!host.empty()) RETURN_IF_ERROR(registry.host(host).status());
-  ASSIGN_OR_RETURN(const auto records, host.empty() ? registry.vms() : registry.vms_on(host));
+  ASSIGN_OR_RETURN(auto records, host.empty() ? registry.vms() : registry.vms_on(host));
+  if (!filter.selector.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+    std::set<std::string> owners;
+    for (const api::Host& each : hosts) {
+      if (matches(each, filter.selector)) owners.insert(each.name());
+    }
+    std::erase_if(records, [&](const records::Vm& vm) { return !owners.contains(vm.host()); });
+  }
+  if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
   return to_vms(look_for(client, records));
 }
 

@@ -7,11 +7,17 @@
 #include <vector>
 
 #include "client/client.h"
+#include "client/hosts.h"
 
 namespace caravan {
 
-// All VMs, or those that `host` owns.
-Result<std::vector<api::Vm>> list_vms(const Client& client, const std::string& host = "");
+struct VmFilter {
+  std::string host;   // Their owner. Empty is any.
+  Selector selector;  // Of their owners.
+  size_t limit = 0;   // The first so many by name. 0 is all.
+};
+
+Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filter = {});
 // In the order given, without repeats. NOT_FOUND if any does not exist.
 Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
 

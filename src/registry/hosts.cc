@@ -16,6 +16,10 @@ namespace {
 
 constexpr std::chrono::seconds kAliveTtl = 5s;
 
+api::Host figures_in(const Snapshot& snapshot, const std::string& name) {
+  return decode<api::Host>(snapshot, keys::figures(name)).value_or(api::Host());
+}
+
 Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
   if (snapshot.find(keys::host_record(name)) == nullptr) {
     return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
@@ -23,7 +27,8 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
   ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
   return HostEntry{.record = std::move(record),
                    .alive = snapshot.find(keys::alive(name)) != nullptr,
-                   .cordoned = snapshot.has(keys::cordoned(name), keys::kYes)};
+                   .cordoned = snapshot.has(keys::cordoned(name), keys::kYes),
+                   .figures = figures_in(snapshot, name)};
 }
 
 // Ends the life of the agent before `host`, if that is allowed, and gives its incarnation.
@@ -123,6 +128,12 @@ Status Registry::sign_off(const Incarnation& self) {
                    read_as(*store_, self, {KeyRange::only(keys::alive(self.host))}));
   const LeaseId lease = lease_in(snapshot, self.host);
   return lease == LeaseId::kNone ? ok() : store_->revoke_lease(lease);
+}
+
+Status Registry::publish_figures(const Incarnation& self, const api::Host& figures) {
+  return try_write(*store_, {.conditions = {is_current(self)},
+                             .writes = {{keys::figures(self.host), figures.SerializeAsString()}}})
+      .status();
 }
 
 Result<HostEntry> Registry::host(const std::string& name) {

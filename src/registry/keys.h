@@ -8,6 +8,7 @@
 //   hosts/HOST/cordoned       "yes" or "no"
 //   hosts/HOST/struck/UID     the name of a VM that was deleted behind the agent's back, until the
 //                             agent has ended it
+//   hosts/HOST/figures        api::Host, as its agent last published it
 //   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //
@@ -24,6 +25,7 @@
 //   migrations/ID/final       api::Migration, once it is closed
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
+//   claims/HOST/ID            when it started, for as long as that host may need its keys
 //
 // An index changes in the same transaction as what it indexes. With its last argument left out,
 // each function below gives the prefix of all such keys.
@@ -41,6 +43,7 @@ inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string struck(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
+inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string removals(Name host) { return "/caravan/removals/" + host; }
 
 inline std::string template_holder(Name name, Name host = "") {
@@ -64,6 +67,7 @@ inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string open(Name host, Name id = "") { return "/caravan/open/" + host + "/" + id; }
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
+inline std::string claim(Name host, Name id = "") { return "/caravan/claims/" + host + "/" + id; }
 
 inline constexpr const char* kYes = "yes";
 inline constexpr const char* kNo = "no";

@@ -62,6 +62,10 @@ Transaction proposal_of(const std::string& id, const char* outcome) {
       .conditions = {Condition::absent(key)}, .writes = {{key.begin, outcome}}, .reads = {{key}}};
 }
 
+Write claim_on(const api::Migration& status, const std::string& host) {
+  return {keys::claim(host, status.id()), std::to_string(status.started_unix_ms())};
+}
+
 // Leaves each VM's own key equal to its entry in `vms`, which is what a transfer will look for.
 Status confirm_owner(Store& store, const std::string& host, std::span<const records::Vm> vms) {
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, host));
@@ -96,7 +100,9 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
                             .writes = {{keys::migration_record(id), value},
                                        {keys::group(id), group_digest(record)},
                                        {keys::open(source.host, id), keys::kSource},
-                                       {keys::open(destination, id), keys::kDestination}},
+                                       {keys::open(destination, id), keys::kDestination},
+                                       claim_on(record.status(), source.host),
+                                       claim_on(record.status(), destination)},
                             .reads = {{KeyRange::only(keys::incarnation(source.host))},
                                       {KeyRange::only(keys::migration_record(id))}}};
   ASSIGN_OR_RETURN(const auto after, store_->transact(opening));
@@ -143,6 +149,8 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
     if (decided.find(keys::moving(id)) != nullptr) RETURN_IF_ERROR(transfer(*store_, record));
     closing.writes.push_back(Write::erase(keys::open(record.status().source(), id)));
     closing.writes.push_back(Write::erase(keys::open(record.status().destination(), id)));
+  } else {
+    closing.writes.push_back(claim_on(status, status.source()));
   }
   return store_->transact(closing).status();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -18,6 +19,7 @@ struct HostEntry {
   records::Host record;
   bool alive = false;  // A sign of life. It never decides who owns anything.
   bool cordoned = false;
+  api::Host figures;  // As its agent last published them.
 };
 
 // An agent's standing in the registry. Its writes fail with ABORTED once a later one has its name.
@@ -55,6 +57,7 @@ class Registry {
   static constexpr Duration kAliveInterval = 1500ms;
   Status keep_alive(const Incarnation& self);
   Status sign_off(const Incarnation& self);
+  Status publish_figures(const Incarnation& self, const api::Host& figures);
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
   Status set_cordoned(const std::string& host, bool cordoned);
@@ -116,6 +119,10 @@ class Registry {
   Result<std::vector<MigrationEntry>> migrations();
   // The open migrations that have `host` at either end.
   Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
+  // Gives up this host's claim on the migrations that were closed before then, except for those
+  // that it is still `attending`. A migration is forgotten once both of its hosts have done so.
+  Status expire_migrations(const Incarnation& self, int64_t ended_before_unix_ms,
+                           const std::function<bool(const std::string& id)>& attending);
 
  private:
   class Leases;

@@ -1,0 +1,14 @@
+#pragma once
+
+// What an agent tells the registry, and clears out of it, without being asked.
+
+#include "agent/migrations.h"
+#include "agent/templates.h"
+
+namespace caravan {
+
+// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and lets
+// the records of old migrations expire.
+[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations);
+
+}  // namespace caravan

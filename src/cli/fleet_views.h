@@ -1,0 +1,14 @@
+#pragma once
+
+// Placements and rolls, for people to read.
+
+#include <string>
+
+#include "proto/fleet.pb.h"
+
+namespace caravan {
+
+// The best candidates, and the split if there is one.
+std::string format_details(const api::Placement& placement);
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(fleet USES caravan::client caravan::fleet_proto)

@@ -1,0 +1,53 @@
+// The end of a migration's records.
+//
+// With no record a migration can only abort, so a host that slept through a commit and then found
+// none would run guests that have moved. Age therefore decides nothing by itself: each of the two
+// hosts gives up its own claim, when it has nothing of the migration left to settle, and the
+// records go with the second claim. Those of a host that never returns stay.
+
+#include <absl/strings/numbers.h>
+
+#include "registry/access.h"
+#include "registry/keys.h"
+#include "registry/registry.h"
+
+namespace caravan {
+namespace {
+
+Transaction plan_release(const Incarnation& self, const api::Migration& status) {
+  const std::string& id = status.id();
+  const std::string& other = self.host == status.source() ? status.destination() : status.source();
+  Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
+  for (const auto key :
+       {keys::migration_record, keys::group, keys::outcome, keys::arrivals, keys::final_status}) {
+    erasure.writes.push_back(Write::erase(key(id)));
+  }
+  return {.conditions = {is_current(self), Condition::absent(KeyRange::only(keys::moving(id)))},
+          .writes = {Write::erase(keys::claim(self.host, id))},
+          .parts = {std::move(erasure)}};
+}
+
+}  // namespace
+
+Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before_unix_ms,
+                                   const std::function<bool(const std::string&)>& attending) {
+  const std::string prefix = keys::claim(self.host);
+  ASSIGN_OR_RETURN(const Snapshot claims, store_->glance({KeyRange::under(prefix)}));
+  for (const auto& [key, claim] : claims.entries) {
+    int64_t started = 0;
+    if (absl::SimpleAtoi(claim.value, &started) && started >= ended_before_unix_ms) continue;
+    const Result<MigrationEntry> entry = migration(key.substr(prefix.size()));
+    if (absl::IsNotFound(entry.status())) continue;
+    RETURN_IF_ERROR(entry.status());
+
+    const api::Migration& status = entry->record.status();
+    if (entry->open || started + from_seconds(status.seconds()) / 1ms >= ended_before_unix_ms ||
+        attending(status.round_of().empty() ? status.id() : status.round_of())) {
+      continue;
+    }
+    RETURN_IF_ERROR(store_->transact(plan_release(self, status)).status());
+  }
+  return ok();
+}
+
+}  // namespace caravan

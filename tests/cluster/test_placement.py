@@ -1,0 +1,132 @@
+"""Drains that name no destination, and what else keeps a large fleet manageable."""
+
+import pytest
+from harness import MIB, PAGE, REFUSED, apply_herd, wait_until, write_scenario
+
+STILL = {"writes_per_s": 0, "reads_per_s": 0}
+
+
+def add(cluster, name, memory="256MiB", site="oslo"):
+    return cluster.add_host(name, memory, flags=("--label", f"site={site}"))
+
+
+def apply_two_families(cluster):
+    """On `a`: 6 MiB or so each of web guests, and of a database with its clones."""
+    guests = [
+        {"name": "web", "template": "web", "count": 3, "private_fraction": 0.2},
+        {"name": "db", "template": "db", "count": 1},
+        {"name": "replica", "clone_of": "db-0", "count": 2, "private_fraction": 0.2},
+    ]
+    templates = [{"name": name, "size": "4MiB"} for name in ("web", "db")]
+    path = cluster.directory / "families.toml"
+    return cluster.apply(write_scenario(path, templates, [STILL | keys for keys in guests]))
+
+
+def test_the_neighbour_that_holds_the_template_is_chosen(cluster):
+    for name in ("a", "b", "closed"):
+        add(cluster, name)
+    add(cluster, "roomy", "1GiB")
+    add(cluster, "small", "4MiB")
+    add(cluster, "far", "1GiB", site="lima")
+    cluster.cli("host", "cordon", "closed")
+    templates = [{"name": "web", "size": "4MiB", "on_destination": True}]
+    guests = [STILL | {"name": "web", "template": "web", "count": 4, "merged_fraction": 0.1}]
+    cluster.apply(write_scenario(cluster.directory / "held.toml", templates, guests))
+
+    plan = cluster.cli("drain", "a", "--dry-run")
+    verdicts = [(host["host"], host["fits"]) for host in plan["candidates"]]
+    assert verdicts == [("b", True), ("roomy", True), ("small", False), ("closed", False)]
+    for host in plan["candidates"][:2]:
+        exact = cluster.cli("drain", "a", "--to", host["host"], "--dry-run")
+        assert host["need_bytes"] == exact["footprint_bytes"]
+    assert cluster.placement() == {("a", "running")}
+
+    assert cluster.cli("drain", "a")["destination"] == "b"
+    assert cluster.placement() == {("b", "running")}
+
+
+@pytest.mark.sanitize
+def test_a_group_that_fits_nowhere_whole_is_split_along_its_sharing(cluster):
+    a = add(cluster, "a")
+    add(cluster, "b", "8MiB")
+    add(cluster, "c", "8MiB")
+    names = apply_two_families(cluster)
+    families = {frozenset(n for n in names if ("web" in n) == web) for web in (True, False)}
+
+    refusal = cluster.cli("drain", "a", expect=REFUSED)
+    assert refusal["footprint_bytes"] > 8 * MIB and "--split" in refusal["reason"]
+    assert {frozenset(group["vms"]) for group in refusal["split"]} == families
+    assert a.show()["state"] == "ready"
+
+    done = cluster.cli("drain", "a", "--split")
+    assert {frozenset(group["committed_vms"]) for group in done["groups"]} == families
+    for group in done["split"]:
+        assert (
+            cluster.hosts[group["destination"]].show()["frames_used"] * PAGE == group["need_bytes"]
+        )
+    assert a.show()["state"] == "cordoned"
+    cluster.assert_no_leaks()
+
+
+def test_drains_that_race_each_find_a_host_of_their_own(cluster):
+    sources = [f"full{i}" for i in range(4)]
+    for number, name in enumerate(sources):
+        add(cluster, name, "6MiB")
+        add(cluster, f"spare{number}", f"{7168 - 512 * number}KiB")
+        cluster.cli("template", "create", name, "--host", name, "--size", "4MiB")
+        cluster.cli("vm", "create", name, "--host", name, "--template", name, "--writes-per-s", 0)
+        cluster.cli("host", "cordon", name)
+
+    drains = cluster.each(lambda name: cluster.cli("drain", name, "--bandwidth", "50mbit"), sources)
+    assert len({drain["destination"] for drain in drains.values()}) == 4
+    for host in cluster.cli("host", "list"):
+        assert host["frames_peak"] * PAGE <= host["memory_cap_bytes"]
+
+
+def test_a_lone_host_drains_only_if_it_is_empty(cluster):
+    a = add(cluster, "a")
+    add(cluster, "b", site="lima")
+    apply_herd(cluster)
+    assert "--to" in cluster.cli("drain", "a", expect=REFUSED)["reason"]
+    cluster.cli("vm", "delete", *cluster.vms())
+    assert cluster.cli("drain", "a")["state"] == "committed"
+    assert a.show()["state"] == "cordoned"
+
+
+def test_lists_are_filtered(cluster):
+    for name, site in (("a", "oslo"), ("b", "lima"), ("c", "lima")):
+        add(cluster, name, site=site)
+    apply_herd(cluster, count=3)
+    for vm, host in (("web-0", "b"), ("web-1", "c")):
+        cluster.cli("migrate", vm, "--to", host)
+
+    def listed(kind, *flags, field="name"):
+        return [each[field] for each in cluster.cli(kind, "list", *flags)]
+
+    assert listed("host", "--selector", "site=lima") == ["b", "c"]
+    assert listed("host", "--limit", 1) == ["a"]
+    assert listed("vm", "--selector", "site=lima", "--limit", 1) == ["web-0"]
+    assert listed("migration", "--host", "b", field="vms") == [["web-0"]]
+    assert listed("migration", "--limit", 1, field="vms") == [["web-1"]]
+
+
+def test_a_migration_is_forgotten_only_when_both_hosts_are_done_with_it(cluster):
+    cluster.add_host("a", flags=("--history", "1s"))
+    cluster.add_host("c", flags=("--history", "1s"))
+    b = cluster.add_host("b")
+    apply_herd(cluster, count=3)
+    kept = cluster.cli("migrate", "web-0", "web-1", "--to", "b", "--commit", "each")["id"]
+    cluster.cli("migrate", "web-2", "--to", "c")
+
+    def ids():
+        return [migration["id"] for migration in cluster.cli("migration", "list")]
+
+    wait_until(lambda: ids() == [kept], "the later migration to expire")
+    b.kill_agent()
+    b.command += ["--history", "1s"]
+    b.start()
+    wait_until(lambda: not ids(), "the earlier one to expire")
+    wait_until(
+        lambda: "error" in cluster.cli("migration", "show", f"{kept}.1", expect=None), "its rounds"
+    )
+    assert cluster.placement() == {("b", "running"), ("c", "running")}

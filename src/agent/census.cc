@@ -35,7 +35,7 @@ class Walk {
   FrameStore& store_;
   std::vector<Guest> guests_;
   std::map<TemplateSlot, uint64_t> template_frames_;  // Those that were seen.
-  SparseArray<FrameId, uint32_t> first_user_;  // An index into `guests_`, plus one.
+  SparseArray<FrameId, uint32_t> first_user_;         // An index into `guests_`, plus one.
 };
 
 void Walk::visit(const Vm& vm) {
@@ -104,7 +104,8 @@ api::Census Walk::report(TemplateFrames counted) {
 
   std::map<TemplateSlot, int> template_pools;
   for (const auto& [slot, entry] : store_.templates().entries()) {
-    const uint64_t frames = counted == TemplateFrames::kPresent ? entry.present : template_frames_[slot];
+    const uint64_t frames =
+        counted == TemplateFrames::kPresent ? entry.present : template_frames_[slot];
     if (frames == 0) continue;
     add_frames(template_pools[slot] = add_pool(entry.identity.name, true), frames);
     census.mutable_pools(template_pools[slot])->set_digest(entry.identity.digest);

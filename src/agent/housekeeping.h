@@ -7,8 +7,8 @@
 
 namespace caravan {
 
-// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and lets
-// the records of old migrations expire.
+// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and
+// lets the records of old migrations expire.
 [[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations);
 
 }  // namespace caravan

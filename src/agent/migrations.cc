@@ -144,7 +144,8 @@ Migrations::History Migrations::history() const {
 // The ids of its rounds begin with its own.
 bool Migrations::attending(const std::string& id) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(inbound_, [&](const auto& each) { return each->id().starts_with(id); }) ||
+  return std::ranges::any_of(inbound_,
+                             [&](const auto& each) { return each->id().starts_with(id); }) ||
          std::ranges::any_of(outbound_, [&](const auto& each) {
            return each.first.starts_with(id) && std::ranges::count(ended_, each.first) == 0;
          });

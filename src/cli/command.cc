@@ -5,6 +5,7 @@
 #include <grpc/support/log.h>
 
 #include <charconv>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -187,6 +188,12 @@ Result<uint64_t> parse_seed(std::string_view text) {
   const auto [rest, failure] = std::from_chars(text.begin(), text.end(), seed);
   if (failure == std::errc() && rest == text.end()) return seed;
   return invalid("'{}' is not a seed: try a whole number, such as 7", text);
+}
+
+void on_interrupt(void (*handler)(int)) {
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(signal, handler) == SIG_IGN) std::signal(signal, SIG_IGN);  // As under nohup.
+  }
 }
 
 void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }

@@ -127,6 +127,9 @@ Result<uint64_t> parse_memory_size(std::string_view text);
 // A decimal number that fits, with no sign: CLI11 would wrap "-1" around.
 Result<uint64_t> parse_seed(std::string_view text);
 
+// For the signals by which a terminal or a supervisor ends a command, unless they are ignored.
+void on_interrupt(void (*handler)(int));
+
 // Progress and remarks, which go to standard error.
 void tell(const std::string& text);
 
@@ -136,6 +139,7 @@ void add_bench_command(Program& program);
 void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
 void add_complete_command(Program& program);
+void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
 void add_migration_commands(Program& program);
 void add_scenario_commands(Program& program);

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "cli/json.h"
 #include "cli/table.h"
+#include "fleet/roll.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {
@@ -19,6 +20,21 @@ std::string format_first(std::vector<Row> rows) {
   if (count <= kMostRows) return count == 0 ? "" : format_table(rows) + "\n";
   rows.resize(kMostRows + 1);
   return format_table(rows) + fmt::format("and {} more; -o json gives all\n\n", count - kMostRows);
+}
+
+std::string advice_on(const api::Roll& roll) {
+  std::string advice;
+  if (roll.state() >= api::Roll::CANCELLED) return advice;
+  if (count_hosts(roll, api::RollHost::FAILED) + count_hosts(roll, api::RollHost::INTERRUPTED) >
+      0) {
+    advice =
+        "Look at each failed or interrupted host, then run `caravan fleet retry HOST` or\n"
+        "`caravan fleet accept HOST`.\n";
+  }
+  if (roll.state() == api::Roll::CANCELLING) return advice;
+  if (roll.state() != api::Roll::RUNNING || !roll.runner_alive())
+    advice += "To go on, run `caravan fleet resume`.\n";
+  return advice;
 }
 
 }  // namespace
@@ -36,6 +52,54 @@ std::string format_details(const api::Placement& placement) {
         {group.destination(), format_bytes(group.need_bytes()), absl::StrJoin(group.vms(), " ")});
   }
   return format_first(std::move(candidates)) + format_first(std::move(groups));
+}
+
+std::string format_details(const api::Roll& roll) {
+  std::vector<Row> hosts = {{"HOST", "STEP", "TO", "NOTE"}};
+  for (const api::RollHost& host : roll.hosts()) {
+    if (!is_under_way(host) && host.reason().empty()) continue;
+    hosts.push_back({host.name(), enum_name(host.step()), host.destination(), host.reason()});
+  }
+  Row counts;
+  for (int number = 0; number < api::RollHost::Step_ARRAYSIZE; ++number) {
+    const auto step = static_cast<api::RollHost::Step>(number);
+    if (const uint32_t count = count_hosts(roll, step))
+      counts.push_back(fmt::format("{} {}", count, enum_name(step)));
+  }
+  const int64_t until_ms = roll.ended_unix_ms() != 0 ? roll.ended_unix_ms() : unix_ms();
+  std::vector<Row> rows = {{"roll", roll.id()},
+                           {"state", enum_name(roll.state())},
+                           {"reason", roll.reason()},
+                           {"hosts", absl::StrJoin(counts, ", ")},
+                           {"time", format_duration((until_ms - roll.started_unix_ms()) * 1ms)},
+                           {"runner", is_over(roll)         ? ""
+                                      : roll.runner_alive() ? roll.runner()
+                                                            : "none"}};
+  std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
+  return format_first(std::move(hosts)) + format_table(rows) + advice_on(roll);
+}
+
+std::string format_details(const api::RollForecast& forecast) {
+  constexpr int kMovesShown = 4;
+  std::vector<Row> waves = {{"WAVE", "AFTER", "HOSTS", "MOVES"}};
+  for (const api::RollForecast::Wave& wave : forecast.waves()) {
+    Row moves;
+    for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
+      const api::RollForecast::Move& move = wave.moves(i);
+      moves.push_back(move.host() +
+                      (move.destination().empty() ? " (empty)" : " to " + move.destination()));
+    }
+    if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
+    waves.push_back({std::to_string(waves.size()),
+                     format_duration(from_seconds(wave.moves(0).starts_after_s())),
+                     std::to_string(wave.moves_size()), absl::StrJoin(moves, ", ")});
+  }
+  std::vector<Row> rows = {{"time", "about " + format_duration(from_seconds(forecast.seconds()))},
+                           {"spares", fmt::format("{}; {} would keep every allowed drain busy",
+                                                  forecast.spares(), forecast.spares_needed())}};
+  if (!forecast.stranded().empty())
+    rows.push_back({"no room, or unreachable", absl::StrJoin(forecast.stranded(), " ")});
+  return format_first(std::move(waves)) + format_table(rows);
 }
 
 }  // namespace caravan

@@ -10,5 +10,8 @@ namespace caravan {
 
 // The best candidates, and the split if there is one.
 std::string format_details(const api::Placement& placement);
+// A count of each step, and the hosts that are under way or in trouble.
+std::string format_details(const api::Roll& roll);
+std::string format_details(const api::RollForecast& forecast);
 
 }  // namespace caravan

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <csignal>
 #include <set>
 
 #include "cli/command.h"
@@ -33,10 +32,7 @@ std::atomic<bool> interrupted = false;
 
 // Shows progress until the migration ends, or until the operator has seen enough.
 Result<Migration> follow(const Client& client, const Migration& from) {
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    const auto before = std::signal(signal, [](int) { interrupted = true; });
-    if (before == SIG_IGN) std::signal(signal, SIG_IGN);  // As under nohup.
-  }
+  on_interrupt([](int) { interrupted = true; });
   Progress progress = Progress::for_standard_error();
   Result<Migration> last = watch_migration(client, from, [&](const Migration& status) {
     tell(progress.update(status, Clock::now()));

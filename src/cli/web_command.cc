@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "client/hosts.h"
 #include "client/migrations.h"
+#include "fleet/roll_store.h"
 #include "web/page.h"
 
 namespace caravan {
@@ -41,6 +42,8 @@ class FleetOutlook final : public Outlook {
     Overview overview;
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
     ASSIGN_OR_RETURN(overview.migrations, list_migrations(client_));
+    if (Result<StoredRoll> stored = read_roll(client_.store()); stored.ok())
+      overview.roll = std::move(stored->roll);
     return overview;
   }
 

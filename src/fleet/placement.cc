@@ -25,7 +25,8 @@ struct Overlap {
 
 Overlap overlap(const Pool& pool, const api::Host& host) {
   for (const api::Template& image : host.templates()) {
-    if (!pool.is_template() || image.name() != pool.name() || image.digest() != pool.digest()) continue;
+    if (!pool.is_template() || image.name() != pool.name() || image.digest() != pool.digest())
+      continue;
     if (image.held()) return {pool.frames(), pool.frames()};
     const uint64_t both = pool.frames() + image.frames();
     return {both - std::min(both, image.pages()), std::min(pool.frames(), image.frames())};
@@ -45,7 +46,8 @@ uint64_t most_bytes(const api::Census& group, const Guests& guests, const api::H
   std::set<int> pools;
   for (const int guest : guests) {
     frames += group.guests(guest).private_pages();
-    for (const auto& share : group.guests(guest).shares()) pools.insert(static_cast<int>(share.pool()));
+    for (const auto& share : group.guests(guest).shares())
+      pools.insert(static_cast<int>(share.pool()));
   }
   for (const int pool : pools) {
     frames += group.pools().at(pool).frames() - overlap(group.pools(pool), host).least;
@@ -161,8 +163,7 @@ std::vector<api::Placement::Group> propose_split(const api::Census& group,
     api::Placement::Group& part = split.emplace_back();
     part.set_destination(hosts[i].name());
     part.set_need_bytes(most_bytes(group, placed[i], hosts[i]));
-    for (const int guest : placed[i])
-      part.add_vms(group.guests(guest).name());
+    for (const int guest : placed[i]) part.add_vms(group.guests(guest).name());
   }
   return split;
 }

@@ -3,8 +3,8 @@
 // Where a group of VMs can go. This does no I/O, and only advises: admission at the destination
 // has the exact figures and the last word.
 //
-// A group is given as its survey. Some of its guests need their private pages, and at most the pools
-// that any of them draws on.
+// A group is given as its survey. Some of its guests need their private pages, and at most the
+// pools that any of them draws on.
 
 #include <string>
 #include <tuple>

@@ -21,8 +21,10 @@ api::Census herd() {
     guest.set_name(name);
     guest.set_private_pages(50);
   }
-  const auto add_pool = [&](const std::string& name, uint64_t frames, const std::vector<int>& guests) {
-    for (const int guest : guests) group.mutable_guests(guest)->add_shares()->set_pool(group.pools_size());
+  const auto add_pool = [&](const std::string& name, uint64_t frames,
+                            const std::vector<int>& guests) {
+    for (const int guest : guests)
+      group.mutable_guests(guest)->add_shares()->set_pool(group.pools_size());
     api::Census::Pool& pool = *group.add_pools();
     pool.set_name(name);
     pool.set_is_template(!name.empty());
@@ -52,7 +54,7 @@ std::vector<std::string> ranked(std::vector<api::Host> hosts, const std::string&
 
 TEST(Placement, CountsOnlyWhatAHostLacks) {
   EXPECT_TRUE(assess(herd(), host_with("a", 250)).fits());
-  EXPECT_EQ(assess(herd(), host_with("a", 251)).reason(), "4.0 KiB short");
+  EXPECT_EQ(assess(herd(), host_with("a", 251)).reason(), "4.00 KiB short");
 
   api::Host holder = with_template(host_with("a", 450), "web", 250, true);
   EXPECT_TRUE(assess(herd(), holder).fits());

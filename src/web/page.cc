@@ -49,6 +49,7 @@ void add_page(HttpServer& server, Outlook& outlook) {
     ASSIGN_OR_RETURN(Overview overview, outlook.overview());
     return json_reply({{"only_host", overview.only_host},
                        {"hosts", as_json(overview.hosts)},
+                       {"roll", overview.roll ? as_json(*overview.roll) : Json()},
                        {"migrations", summaries_of(std::move(overview.migrations))}});
   });
   server.get("/api/hosts/*", [&](const std::string& name) -> Result<Reply> {

@@ -2,9 +2,11 @@
 
 // The web page: the files of web/, and the JSON that they ask for.
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "proto/fleet.pb.h"
 #include "proto/model.pb.h"
 #include "web/http_server.h"
 
@@ -13,6 +15,7 @@ namespace caravan {
 struct Overview {
   std::vector<api::Host> hosts;
   std::vector<api::Migration> migrations;
+  std::optional<api::Roll> roll;
   std::string only_host;  // Set by an agent, which tells of itself alone.
 };
 

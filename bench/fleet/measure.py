@@ -1,0 +1,135 @@
+"""Measurements of the whole fleet, from the operator's machine."""
+
+import re
+import time
+from collections import Counter
+from urllib.request import urlopen
+
+from common import TEMPLATE_PAGES, caravan, etcd_members, in_parallel, spread
+
+
+def idle(bandwidth):
+    """etcd's load, how long commands take, and drains on their own."""
+    hosts = caravan("host", "list")
+    before, start = _etcd_requests(), time.monotonic()
+    time.sleep(20)
+    rate = (_etcd_requests() - before) / (time.monotonic() - start)
+
+    full = [host["name"] for host in hosts if host["vms"] > 0]
+    placements, drains = [], []
+    for name in full[:: len(full) // 3][:3]:
+        seconds, started = _timed("drain", name, "--bandwidth", bandwidth, "--detach")
+        placements.append(seconds)
+        drains.append(caravan("migration", "watch", started["id"]))
+        caravan("host", "uncordon", name)
+    return {
+        "hosts": len(hosts),
+        "vms": sum(host["vms"] for host in hosts),
+        "etcd_requests_per_host_s": round(rate / len(hosts), 3),
+        "host_list_s": spread(_timed("host", "list")[0] for _ in range(9)),
+        "vm_list_s": spread(_timed("vm", "list")[0] for _ in range(3)),
+        "placed_and_admitted_s": spread(placements),
+    } | _drain_figures(drains)
+
+
+def roll(parallel, bandwidth, hook):
+    """Rolls the whole fleet, and says how busy its drains were."""
+    flags = (
+        "--max-parallel",
+        parallel,
+        "--max-unavailable",
+        2 * parallel,
+        "--bandwidth",
+        bandwidth,
+    )
+    service = hook.removeprefix("sleep ") + "s"
+    planning_s, plan = _timed("fleet", "roll", *flags, "--dry-run", "--service-time", service)
+    seconds, done = _timed("fleet", "roll", *flags, "--exec", hook, check=False)
+    drains = [
+        migration
+        for migration in caravan("migration", "list")
+        if migration["started_unix_ms"] >= done["started_unix_ms"]
+    ]
+    committed = [drain for drain in drains if drain["state"] == "committed"]
+    return {
+        "state": done["state"],
+        "hosts": Counter(host["step"] for host in done["hosts"]),
+        "reasons": Counter(host["reason"][:60] for host in done["hosts"] if host["reason"]),
+        "seconds": round(seconds, 1),
+        "forecast_s": plan["seconds"],
+        "forecast_took_s": round(planning_s, 2),
+        "drains": Counter(drain["state"] for drain in drains),
+        "busy": _busy_shares(committed, parallel, done),
+    } | _drain_figures(committed)
+
+
+def commits(directory):
+    """How long commits took in etcd, in ms, by the agents' logs under a directory."""
+    logs = (log.read_text() for log in directory.rglob("log"))
+    return spread(
+        float(ms) for log in logs for ms in re.findall(r"says commit after (\S+) ms", log)
+    )
+
+
+def audit(vms):
+    """Checks that each VM has one owner or is lost with its host, and that no frame has leaked."""
+    hosts = caravan("host", "list", "--live")
+    alive = {host["name"]: host for host in hosts if host["state"] != "unreachable"}
+    listed = caravan("vm", "list")
+    owned = Counter(vm["host"] for vm in listed)
+    problems = [] if len(listed) == vms else [f"{len(listed)} VMs are listed"]
+    problems += [
+        f"{vm['name']} is {vm['state']} on {vm['host']}"
+        for vm in listed
+        if vm["state"] != ("running" if vm["host"] in alive else "lost")
+    ]
+    checks = in_parallel(lambda name: caravan("host", "check", name, check=False), alive)
+    for (name, host), check in zip(alive.items(), checks):
+        problems += [f"{name}: {problem}" for problem in check["problems"]]
+        if host["vms"] != owned[name]:
+            problems.append(f"{name} has {host['vms']} copies and owns {owned[name]} VMs")
+        if host["frames_reserved"] or (host["vms"] == 0 and host["frames_used"] > TEMPLATE_PAGES):
+            problems.append(
+                f"{name} uses {host['frames_used']}, reserves {host['frames_reserved']}"
+            )
+    return {
+        "hosts": Counter(host["state"] for host in hosts),
+        "vms": Counter(vm["state"] for vm in listed),
+        "problems": len(problems),
+        "first_problems": problems[:10],
+    }
+
+
+def _timed(*words, **options):
+    start = time.monotonic()
+    answer = caravan(*words, **options)
+    return time.monotonic() - start, answer
+
+
+def _etcd_requests():
+    pages = (
+        urlopen(f"http://{ip}:{port + 2}/metrics").read().decode() for ip, port in etcd_members()
+    )
+    pattern = re.compile(r"^grpc_server_msg_received_total\S+ (\S+)$", re.MULTILINE)
+    return sum(float(count) for page in pages for count in pattern.findall(page))
+
+
+def _drain_figures(drains):
+    return {
+        "drain_s": spread(drain["seconds"] for drain in drains),
+        "drain_s_per_mib": spread(d["seconds"] / d["footprint_bytes"] * 2**20 for d in drains),
+    }
+
+
+def _busy_shares(drains, parallel, roll):
+    """The share of the allowed drains that were moving VMs."""
+    spans = [(d["started_unix_ms"], d["started_unix_ms"] + d["seconds"] * 1000) for d in drains]
+
+    def share(start, end):
+        busy = sum(max(0, min(end, stop) - max(start, begin)) for begin, stop in spans)
+        return round(busy / (parallel * (end - start)), 3)
+
+    return {
+        "while_hosts_waited": share(min(spans)[0], max(spans)[0]),
+        "whole_roll": share(roll["started_unix_ms"], roll["ended_unix_ms"]),
+    }

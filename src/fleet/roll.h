@@ -1,0 +1,54 @@
+#pragma once
+
+// Rolling maintenance as a state machine. It does no I/O: the whole state is an api::Roll, and what
+// is to be done for a host follows from its step.
+//
+//   PENDING ─▶ DRAINING ─▶ SERVICING ─▶ RETURNING ─▶ DONE
+//      ▲───────────┤           ├─▶ INTERRUPTED │
+//                  └───────────┴───────────────┴─▶ FAILED
+//
+// A step is stored before its work starts. Draining and waiting for a host's return are safe to do
+// again, so a new runner simply does. A hook is not, so that is left to the operator.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "proto/fleet.pb.h"
+
+namespace caravan {
+
+// Every host by name, whether or not it is in the roll.
+using Fleet = std::map<std::string, api::Host>;
+
+inline bool is_over(const api::Roll& roll) { return roll.state() >= api::Roll::HALTED; }
+inline bool is_under_way(const api::RollHost& host) {
+  return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
+}
+uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
+
+// Of the hosts that the selector picks now. NOT_FOUND if there are none.
+Result<api::Roll> make_roll(const std::string& id, const api::RollOptions& options,
+                            const Fleet& fleet, int64_t now_ms);
+
+// What a runner does.
+
+void take_over(api::Roll& roll, const std::string& runner);
+// The work of `host`'s step has ended so. `host` has the figures from after it.
+void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
+// Begins as many hosts as are allowed, and ends the roll when nothing is left to do.
+void advance(api::Roll& roll, const Fleet& fleet, int64_t now_ms);
+
+// What an operator does. Hosts that are under way finish in spite of a pause. After a cancel,
+// drains are aborted and no further hook starts.
+
+Status pause_roll(api::Roll& roll);
+Status resume_roll(api::Roll& roll);
+Status cancel_roll(api::Roll& roll);
+// Gives failed or interrupted hosts a new turn, hook included. No names means all that failed.
+Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names);
+// Takes their hooks as done, and goes on to wait for their return.
+Status accept_hosts(api::Roll& roll, const std::vector<std::string>& names);
+
+}  // namespace caravan

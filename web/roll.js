@@ -5,8 +5,10 @@ import { count, time } from "./format.js";
 import { bar, card, hostLink, legend, pill, table } from "./parts.js";
 
 const STEPS = ["done", "returning", "servicing", "draining", "failed", "interrupted", "pending"];
+const SHOWN_AFTER_END_MS = 24 * 3600 * 1000;
 
-export function rollCard({ state, reason, hosts, runner_alive, started_unix_ms }) {
+export function rollCard({ state, reason, hosts, runner_alive, started_unix_ms, ended_unix_ms }) {
+  if (ended_unix_ms > 0 && Date.now() - ended_unix_ms > SHOWN_AFTER_END_MS) return null;
   const at = Object.groupBy(hosts, (host) => host.step);
   const counts = STEPS.map((step) => [step, at[step]?.length ?? 0]);
   const notable = hosts.filter(({ step }) => step !== "done" && step !== "pending");
@@ -20,6 +22,6 @@ export function rollCard({ state, reason, hosts, runner_alive, started_unix_ms }
     orphaned && h("p.notice", "Nothing is running it. See ", h("code", "caravan fleet resume")),
     bar(counts, hosts.length),
     legend(counts.filter(([, n]) => n > 0).map(([step, n]) => [step, [h("b", n), ` ${step}`]])),
-    notable.length > 0 && table(["Host", "Step", "Reason"], notable.map(row)),
+    notable.length > 0 && h("div.brief", table(["Host", "Step", "Reason"], notable.map(row))),
   );
 }

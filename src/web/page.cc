@@ -38,6 +38,13 @@ Json summaries_of(std::vector<api::Migration> migrations) {
   return summaries;
 }
 
+// The hook's command line may hold a secret, and anybody may read the page.
+Json progress_of(api::Roll roll) {
+  roll.clear_options();
+  roll.clear_seal();
+  return as_json(roll);
+}
+
 }  // namespace
 
 void add_page(HttpServer& server, Outlook& outlook) {
@@ -47,9 +54,10 @@ void add_page(HttpServer& server, Outlook& outlook) {
   }
   server.get("/api/overview", [&](const std::string&) -> Result<Reply> {
     ASSIGN_OR_RETURN(Overview overview, outlook.overview());
+    for (api::Host& host : overview.hosts) host.clear_templates();
     return json_reply({{"only_host", overview.only_host},
+                       {"roll", overview.roll ? progress_of(*overview.roll) : Json()},
                        {"hosts", as_json(overview.hosts)},
-                       {"roll", overview.roll ? as_json(*overview.roll) : Json()},
                        {"migrations", summaries_of(std::move(overview.migrations))}});
   });
   server.get("/api/hosts/*", [&](const std::string& name) -> Result<Reply> {

@@ -121,6 +121,19 @@ def test_a_thousand_hosts_are_tiles_that_can_be_searched(cluster, web, browser):
     assert browser.texts(".host b") == ["h321"]
 
 
+def test_a_roll_shows_its_progress_but_not_its_hook(cluster, web, browser):
+    cluster.add_hosts("a", "b", "c")
+    hook = 'while test "$1" != a && kill -0 $PPID; do sleep 0.1; done # secret'
+    command = cluster.cli.command("fleet", "roll", "--max-unavailable", 1, "--exec", hook)
+    runner = Daemon(command, cluster.directory / "runner", cluster.cli.environment)
+    with contextlib.closing(runner):
+        runner.start()
+        browser.open(web.address)
+        browser.wait_for(".brief tr", "bservicing")
+        assert browser.texts(".bar + .legend li") == ["1 done", "1 servicing", "1 pending"]
+        assert "secret" not in fetch(web.address, "/api/overview")[1]
+
+
 @pytest.mark.sanitize
 def test_an_agent_shows_its_own_host_alone(cluster, http, browser):
     id = cluster.begin_slow_drain()

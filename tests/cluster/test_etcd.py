@@ -18,7 +18,7 @@ def cluster(make_cluster):
 
 
 def wait_for_hosts(cluster):
-    """A listing would not do: it can show a sign of life that etcd is about to revoke."""
+    """A listing alone would not do: it can show a sign of life that etcd is about to revoke."""
 
     def ask(*words):
         return json.loads(etcdctl(cluster, "operator", *words, "-w", "json").stdout or "{}")
@@ -27,7 +27,12 @@ def wait_for_hosts(cluster):
         keys = ask("get", f"/caravan/hosts/{host}/alive").get("kvs")
         return keys and ask("lease", "timetolive", f"{keys[0]['lease']:x}").get("ttl", 0) >= 2
 
+    def listed_as_reachable():
+        hosts = cluster.cli("host", "list", expect=None)
+        return isinstance(hosts, list) and all(host["state"] != "unreachable" for host in hosts)
+
     wait_until(lambda: all(map(has_time_left, cluster.hosts)), "every host to be back in touch")
+    wait_until(listed_as_reachable, "the listing to say so")
 
 
 @pytest.mark.parametrize("fault, repair", [("kill", "start"), ("freeze", "thaw")])

@@ -202,3 +202,19 @@ Each one that a test or a check found in code that had landed.
 - **Found by** reading the promises against the code; `test_restarts.py` and `test_endings.py` hold them now.
 - **Cause:** only processes keep shared memory in existence, and none can join another session's group.
 - **Fix:** the anchor, the tether, and a new process for the lent copy (`docs/promises.md`).
+
+## One frozen guest held a drain for ever
+
+- **Symptom:** The drain neither ended nor said why, and the other guests stayed on loan.
+- **Found:** By reading; `Loan.AGuestThatIsFrozenInItsGateDoesNotKeepTheOthersOnLoan` and `SlowBoot.*`.
+- **Cause:** Nothing limited the wait for a guest to leave its gate, or to boot on the destination.
+- **Fix:** After 10 s the drain aborts and names the guest. For boots the time counts from the last
+  one, so a slow machine may take as long as it needs over a large group.
+
+## A drain that had moved everything could read `aborted`
+
+- **Symptom:** With `--commit each`, `aborted` with every VM in `committed_vms`.
+- **Found:** By reading; `Loan.AGroupWhoseEveryRoundCommittedIsCommittedThoughTheSourceNeverSaidSo`.
+- **Cause:** A new agent aborted any record that was still open, whatever its rounds had come to.
+- **Fix:** Either end calls it `committed` if every round is. The simulator's oracle had allowed it,
+  and had not checked a new agent's list at all. It now does both.

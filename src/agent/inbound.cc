@@ -98,7 +98,12 @@ void Inbound::publish() {
   if (!destination_->finished()) return;
   *status_->mutable_committed_vms() = record_->status().committed_vms();
   for (const std::string& vm : destination_->committed_vms()) status_->add_committed_vms(vm);
-  if (destination_->committed()) *status_->mutable_committed_vms() = status_->vms();
+  // The last agent may have ended with nothing left to do but close the record.
+  if (destination_->committed() || status_->committed_vms_size() == status_->vms_size()) {
+    *status_->mutable_committed_vms() = status_->vms();
+    status_->set_state(api::Migration::COMMITTED);
+    status_->clear_reason();
+  }
 }
 
 std::optional<api::Migration> Inbound::status() const {

@@ -110,6 +110,7 @@ void Destination::on_tick() {
   }
   if (phase_ == Phase::kReceiving)
     reservation_.grow_to(headroom(receiver_->offer().splits_per_s()));
+  if (phase_ == Phase::kBuilding) give_up_if_stuck();
   if (phase_ == Phase::kStopping) confirm_if_stopped();
   if (receiving() && borrower_ && borrower_->review_all()) wake_(Duty::kSendBulk);
   wake_(Duty::kWork);

@@ -94,6 +94,7 @@ class Destination final : public Party, public Tenant {
   Status take_in(uint64_t frames);
   bool launch_next();
   void announce_if_ready();
+  void give_up_if_stuck();
   Status on_frames(const Parcel& parcel);
   Status on_handover(const wire::Handover& handover);
   void serve_faults(GuestIndex guest);
@@ -131,6 +132,8 @@ class Destination final : public Party, public Tenant {
   Instant offered_at_{};
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
+  size_t boots_seen_ = 0;
+  Instant progressed_at_{};  // When a guest was last launched, or seen to have booted.
   bool templates_to_index_ = false;
   bool tidying_ = false;
   RateMeter receive_rate_{300ms};

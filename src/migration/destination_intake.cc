@@ -7,6 +7,11 @@
 #include "migration/destination.h"
 
 namespace caravan {
+namespace {
+
+bool booted(const std::shared_ptr<Vm>& vm) { return vm->alive() && vm->control().booted; }
+
+}  // namespace
 
 Status Destination::on_offer(const wire::Offer& offer) {
   Status valid = Receiver::validate(offer, host_.store());
@@ -75,6 +80,7 @@ Status Destination::take_in(uint64_t frames) {
   borrower_.emplace(host_, group_,
                     std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
   phase_ = Phase::kBuilding;
+  progressed_at_ = now();
   return ok();
 }
 
@@ -82,13 +88,13 @@ bool Destination::launch_next() {
   if (launches_begun_ == group_.size()) return false;
   wake_(Duty::kWork);
   const Status launched = host_.launch(group_[GuestIndex{launches_begun_++}]);
+  progressed_at_ = now();
   if (!launched.ok()) give_up(message_of(launched));
   announce_if_ready();
   return true;
 }
 
 void Destination::announce_if_ready() {
-  const auto booted = [](const auto& vm) { return vm->alive() && vm->control().booted; };
   if (phase_ != Phase::kBuilding || !receiver_->mapped() || !std::ranges::all_of(group_, booted))
     return;
   phase_ = Phase::kReceiving;
@@ -98,6 +104,16 @@ void Destination::announce_if_ready() {
     guest.set_address(vm->address().pack());
     guest.set_pid(vm->pid());
   }
+}
+
+// A slow machine may take any time over a large group, as long as one guest after another boots.
+void Destination::give_up_if_stuck() {
+  const size_t boots = std::ranges::count_if(group_, booted);
+  if (std::exchange(boots_seen_, boots) != boots) progressed_at_ = now();
+  if (boots == group_.size() || now() - progressed_at_ <= kStuckLimit) return;
+  give_up(fmt::format("guest {} has not booted on {} after {}; see that host's load and guests.log",
+                      (*std::ranges::find_if_not(group_, booted))->name(), ticket_.destination,
+                      format_duration(kStuckLimit)));
 }
 
 Status Destination::on_frames(const Parcel& parcel) {

@@ -39,6 +39,8 @@ void Source::recover() {
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
+  // Every round has committed, and those have been taken up on their own.
+  if (group_.empty() && status_.committed_vms_size() == status_.vms_size()) return go_on();
   give_up(fmt::format("the agent on {} restarted", status_.source()));
 }
 
@@ -104,6 +106,7 @@ void Source::on_tick() {
     end(api::Migration::FITS, "");
   }
   if (copying()) hand_over_due();
+  if (copying()) give_up_if_stuck();
   if (phase_ == Phase::kRecalling) recall_if_safe();
   if (phase_ == Phase::kReleasing) wake_(Duty::kWork);
 }

@@ -127,6 +127,7 @@ class Source final : public Party {
   void harvest();
   void send_stale(wire::Stale stale);
   void hand_over_due();
+  void give_up_if_stuck();
   void verify(GuestIndex guest);
 
   // source.cc: the ending.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/units.h"
 #include "migration/source.h"
 
 namespace caravan {
@@ -140,6 +141,16 @@ void Source::hand_over_due() {
   handover.set_checkpoint_pages(lender_.checkpoint_pages());
   *send().mutable_handover() = std::move(handover);
   wake_(Duty::kWork);
+}
+
+void Source::give_up_if_stuck() {
+  const std::vector<GuestIndex> stuck = guests_.where([&](const Guest& guest) {
+    return guest.stage == Stage::kStopping && now() - guest.stopped_at > kStuckLimit;
+  });
+  if (stuck.empty()) return;
+  const Vm& vm = *group_[stuck.front()];
+  give_up(fmt::format("guest {} has not stopped on {} after {}; see whether process {} is frozen",
+                      vm.name(), status_.source(), format_duration(kStuckLimit), vm.pid()));
 }
 
 bool Source::produce_more(Lane lane, Parcel& parcel) {

@@ -23,6 +23,10 @@ inline constexpr Duration kLeaseWait = kLease + 200ms;
 // If only one stream falls silent, renewals go on until that is noticed.
 static_assert(kSilenceLimit + kLeaseWait < 5s, "P4: a guest runs on the source again within 5 s");
 
+// A guest stops within microseconds and boots within milliseconds. One that holds a migration up
+// for this long is frozen, and the others should not stay on loan for it.
+inline constexpr Duration kStuckLimit = 10s;
+
 // An arriving guest whose agent has died exits after this long, which sends its clients home.
 inline constexpr Duration kOrphanLimit = 3500ms;
 

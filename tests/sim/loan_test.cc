@@ -78,9 +78,76 @@ TEST_F(Loan, ASourceThatRunsOutOfFramesKeepsEveryWriteThatItAcknowledged) {
   // This takes the last frame. If its fault and its write are in two checkpoints, it gets no
   // answer.
   split(kStagingFrames - 1);
+  const uint32_t page = (kStagingFrames - 1) % kClientPages;
+  EXPECT_NE(frame(group[(kStagingFrames - 1) / kClientPages], source, page),
+            frame(group.back(), source, page));
   EXPECT_FALSE(split(kStagingFrames));
   ASSERT_TRUE(cancel(*move).ok());
   EXPECT_EQ(finish(), api::Migration::ABORTED);
+}
+
+TEST_F(Loan, AGuestThatIsFrozenInItsGateDoesNotKeepTheOthersOnLoan) {
+  const std::string stuck = make_guests(1).front();
+  Copy& frozen = copy(stuck, source);
+  AWAIT(frozen.control().gate.try_enter());
+  ++frozen.process().freezes;
+  start({vms[0], stuck}, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+
+  EXPECT_FALSE(home_within(9s));
+  EXPECT_TRUE(home_within(2s));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr(stuck + " has not stopped"));
+  (void)frozen.control().gate.leave_and_ring();
+  world.scheduler.thaw(frozen.process());
+}
+
+// The tables are held back until the new processes have been frozen, as if before their boot.
+class SlowBoot : public Stage {
+ protected:
+  void SetUp() override {
+    held = every(Kind::kMap);
+    start(vms, Options::POSTCOPY);
+    AWAIT(destination.copies(&Copy::alive).size() == vms.size());
+    for (const std::string& vm : vms) {
+      ++copy(vm, destination).process().freezes;
+      copy(vm, destination).control().booted = false;
+    }
+    release();
+  }
+
+  void boot(const std::string& vm) {
+    EXPECT_EQ(count(Kind::kReady), 0);
+    world.scheduler.thaw(copy(vm, destination).process());
+    copy(vm, destination).ring();
+  }
+
+  const Names vms = make_guests(3);
+};
+
+TEST_F(SlowBoot, IsWaitedForWhileThereIsProgress) {
+  for (const std::string& vm : vms) {
+    world.scheduler.sleep(8s);
+    boot(vm);
+  }
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(SlowBoot, EndsTheDrainAndNamesTheGuestOnceThereIsNone) {
+  boot(vms[0]);
+  boot(vms[2]);
+  ASSERT_TRUE(world.await([&] { return move->ending.has_value(); }, 11s, 10ms));
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr(vms[1] + " has not booted"));
+}
+
+TEST_F(Loan, AGroupWhoseEveryRoundCommittedIsCommittedThoughTheSourceNeverSaidSo) {
+  options.set_commit_each(true);
+  held = every(Kind::kCommitted);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kCommitted) == 1);
+  source.kill_agent();
+  source.restart();
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
 }  // namespace

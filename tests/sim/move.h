@@ -32,7 +32,6 @@ struct Move {
   std::string id;
   Machine* source;
   Machine* destination;
-  const Agent* first_agent;  // Of the source.
   api::MigrationOptions options;
   Time started;
   std::vector<Member> members;

@@ -48,7 +48,7 @@ Move& Oracle::move(const std::string& id) {
 Move& Oracle::move_started(const api::Migration& status, const api::MigrationOptions& options,
                            Machine& source, Machine& destination) {
   Move& move = moves_.emplace_back(
-      Move{status.id(), &source, &destination, &source.agent(), options, world_.scheduler.now()});
+      Move{status.id(), &source, &destination, options, world_.scheduler.now()});
   for (const std::string& name : status.vms()) {
     Life& life = lives_.at(name);
     if (life.move != nullptr && life.move->committed.contains(name) &&
@@ -157,15 +157,14 @@ void Oracle::check_ending(const Move& move) {
   check_reason(move, status.reason());
   const bool said_committed = status.state() == api::Migration::COMMITTED;
   const bool any_committed = !move.committed.empty();
-  if (said_committed != any_committed && (said_committed || !move.options.commit_each())) {
+  const bool all_committed = move.committed.size() == move.members.size();
+  if (said_committed != all_committed ||
+      (any_committed && !all_committed && !move.options.commit_each())) {
     chronicle.violation("P8: the operator is told that {} is {}, and etcd disagrees", move.id,
                         state);
   }
-  // A new agent has no account of the rounds that its predecessor closed.
-  const bool full_account =
-      !move.options.commit_each() || &move.source->agent() == move.first_agent;
   const std::set<std::string> listed(status.committed_vms().begin(), status.committed_vms().end());
-  if (full_account && listed != move.committed) {
+  if (listed != move.committed) {
     chronicle.violation("P8: {} lists {} VMs as committed, not {}", move.id, listed.size(),
                         move.committed.size());
   }

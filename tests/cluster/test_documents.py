@@ -6,9 +6,13 @@ test_etcd.py runs docs/etcd.md, and test_package.py the installation in docs/ope
 import os
 import re
 
+import pytest
 from harness import BIN, ROOT, SCENARIOS, Cli
-from harness.documents import commands_by_heading
+from harness.documents import assert_understood, commands_by_heading
 from harness.package import output_of
+
+DOCUMENTS = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("*.md"))]
+DOCUMENTS += [f"docs/{path.name}" for path in sorted(ROOT.glob("docs/*.md"))]
 
 
 def follow(script, folder):
@@ -23,12 +27,24 @@ def follow(script, folder):
         cli("down")
 
 
+def test_the_readmes_drain(tmp_path):
+    assert "Committed: 40 VMs" in follow(
+        "".join(commands_by_heading("README.md").values()), tmp_path
+    )
+
+
 def test_the_guides_drains(tmp_path):
     guide = commands_by_heading("docs/operating.md")
     headings = list(guide)[list(guide).index("A drain") :]
     output = follow("".join(guide[heading] for heading in headings), tmp_path)
     assert "It fits" in output and "cancelled by" in output
     assert output.count("Committed: 40 VMs") == 2
+
+
+@pytest.mark.parametrize("document", DOCUMENTS)
+def test_the_commands_that_a_document_mentions_exist(document):
+    for line in set(re.findall(r"`(caravan [^`]*)`", (ROOT / document).read_text())):
+        assert_understood(line)
 
 
 def test_the_guide_quotes_the_programs_own_words():

@@ -41,6 +41,22 @@ def test_the_guides_drains(tmp_path):
     assert output.count("Committed: 40 VMs") == 2
 
 
+def test_the_fleet_guides_drains_and_roll(tmp_path):
+    guide = commands_by_heading("docs/fleet.md")
+    fleet = """
+        caravan up --memory 256MiB
+        caravan scenario apply scenarios/lumenfield.toml --source h1 --destination h2 --scale 1/1024
+        PATH=$PWD:$PATH
+    """
+    ssh = tmp_path / "ssh"  # Local hosts have no login, so this notes whom the roll's hook calls.
+    ssh.write_text('#!/bin/sh\necho "$@" >>serviced\n')
+    ssh.chmod(0o755)
+    output = follow(fleet + "caravan host uncordon h1\n".join(guide.values()), tmp_path)
+    assert "Committed: 40 VMs" in output
+    serviced = sorted((tmp_path / "serviced").read_text().splitlines())
+    assert serviced == [f"{host} ./patch" for host in ("h1", "h2", "h3")]
+
+
 @pytest.mark.parametrize("document", DOCUMENTS)
 def test_the_commands_that_a_document_mentions_exist(document):
     for line in set(re.findall(r"`(caravan [^`]*)`", (ROOT / document).read_text())):

@@ -160,19 +160,22 @@ void add_roll(Program& program, CLI::App& group) {
 void add_fleet_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "fleet", "Service many hosts, a few at a time");
   add_roll(program, group);
-  program.on(add_command(group, "status", "Show the latest roll"), status);
-  program.on(add_command(group, "pause", "Begin no more hosts"), pause);
+  program.on(add_command(group, "status", "Show the latest roll", "caravan fleet status"), status);
+  program.on(add_command(group, "pause", "Begin no more hosts", "caravan fleet pause"), pause);
   CLI::App& resuming =
-      add_command(group, "resume", "Go on with the roll, and run it if nobody else does");
+      add_command(group, "resume", "Go on with the roll, and run it if nobody else does",
+                  "caravan fleet resume");
   resuming.add_flag("--detach", program.on<bool>(resuming, resume), "Leave the running to others");
-  program.on(add_command(group, "cancel", "Abort its drains, and wait for hosts being serviced"),
+  program.on(add_command(group, "cancel", "Abort its drains, and wait for hosts being serviced",
+                         "caravan fleet cancel"),
              cancel);
 
-  CLI::App& retry = add_command(group, "retry", "Give failed or interrupted hosts another turn");
+  CLI::App& retry = add_command(group, "retry", "Give failed or interrupted hosts another turn",
+                                "caravan fleet retry h7");
   add_name(retry, "hosts", "host", program.on<Names>(retry, order<retry_hosts>),
            "Default: all that failed");
-  CLI::App& accept =
-      add_command(group, "accept", "Take such hosts as serviced, without their hook");
+  CLI::App& accept = add_command(group, "accept", "Take such hosts as serviced, without their hook",
+                                 "caravan fleet accept h7");
   add_name(accept, "hosts", "host", program.on<Names>(accept, order<accept_hosts>), "")->required();
 }
 

@@ -31,7 +31,7 @@ More streams (24 or 32 instead of 16), a longer standing queue, and plain page f
 
 The first run on a fresh virtual machine takes 2.4 to 2.8 times the floor at 25 Gbit/s whatever we
 do: its memory has never been touched, and the hypervisor supplies about 1.2 GB/s to all threads
-together. After that, about a second goes before the first frame, on the survey and on building the
-tables, both in one thread. At 1/4 that is 15% of the floor. Sending shares while the tables are
-still being built would hide most of it, at the price of the simplest invariant that we have
+together. After that, the survey takes 0.35 s at 1/4 and the tables at most as long again, both in one
+thread and before the first frame. That is a tenth of the floor. Sending shares while the tables are
+still being built would hide half of it, at the price of the simplest invariant that we have
 ([tables-first.md](tables-first.md)).

@@ -18,7 +18,7 @@ These were compared on paper; only the last was built.
 
 Presence belongs to the frame, so one arrival serves all 40 guests, and faults merge by frame number
 with no further books. The tables hold every reference from the start, so an abort is "destroy the
-VMs", and a successor can recount. With the survey, the wait is about 1 s at 1/4 (10 million
+VMs", and a successor can recount. With the survey, the wait is under 0.7 s at 1/4 (10 million
 entries), which matters only on the fastest links. A table crosses as about a byte a page.
 
 A written page is announced at the next harvest, 10 ms later at most, and the destination gives it a

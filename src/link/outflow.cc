@@ -25,6 +25,14 @@ uint64_t bbr_bytes_per_s(int socket) {
   return uint64_t{info.bbr_bw_hi} << 32 | info.bbr_bw_lo;
 }
 
+// Packets that were only overtaken are sent again too, but the receiver reports those.
+bool lossy(const tcp_info& info) {
+  constexpr uint32_t kOneIn = 2000;
+  const uint32_t lost =
+      info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  return lost > 8 + info.tcpi_data_segs_out / kOneIn;
+}
+
 void limit_rate(int socket, uint64_t bytes_per_s) {
   ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
 }
@@ -32,15 +40,31 @@ void limit_rate(int socket, uint64_t bytes_per_s) {
 }  // namespace
 
 Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(socket)) {
+  // A lost packet with none behind it waits for a timer, which by default is longer than any stall
+  // that we allow. Linux before 6.15 does not have this option.
+  constexpr int kRtoMinOption = 45;
+  const int least_timeout_us = 20'000;
+  ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
+
   if (round_trip_ < kShortPath) {
     use_congestion_control(socket, "cubic");
-  } else if (use_congestion_control(socket, "bbr")) {
-    restart_at_ = Clock::now() + kRestartInterval - 3s;  // The connection is older than this is.
+    look_for_loss_at_ = Clock::now();
+  } else {
+    use_bbr(Clock::now() - 3s);  // The connection is older than this is.
   }
+}
+
+void Outflow::use_bbr(Instant since) {
+  look_for_loss_at_ = kNever;
+  if (use_congestion_control(socket_, "bbr")) restart_at_ = since + kRestartInterval;
 }
 
 void Outflow::tend(Instant now) {
   constexpr uint64_t kLeastBytesPerS = 4'000'000;
+  if (now >= look_for_loss_at_) {
+    look_for_loss_at_ = now + 50ms;
+    if (lossy(info_of(socket_))) use_bbr(now);
+  }
   if (now >= restart_at_) {
     limit_rate(socket_, std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20));
     use_congestion_control(socket_, "reno");

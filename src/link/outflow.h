@@ -6,10 +6,10 @@ namespace caravan {
 
 // Looks after the sending end of one connection.
 //
-// On a short path it uses CUBIC, and leaves the queue to the receiver's QueueKeeper. On a long one
-// it uses BBR, which shrugs off random loss. But BBR all but stops for 200 ms whenever it has not
-// seen its shortest round trip for 10 s, and every lent guest would stall with it. So it is started
-// afresh before then, held to the rate that it had found.
+// On a short path it uses CUBIC, and leaves the queue to the receiver's QueueKeeper. On a long or
+// lossy one it uses BBR, which shrugs off random loss. But BBR all but stops for 200 ms whenever it
+// has not seen its shortest round trip for 10 s, and every lent guest would stall with it. So it is
+// started afresh before then, held to the rate that it had found.
 class Outflow {
  public:
   explicit Outflow(int socket);
@@ -22,9 +22,12 @@ class Outflow {
   bool backed_up() const;
 
  private:
+  void use_bbr(Instant since);
+
   int socket_;
   Duration round_trip_;
   int unsent_limit_ = 0;
+  Instant look_for_loss_at_ = kNever;
   Instant restart_at_ = kNever;
   Instant release_at_ = kNever;
 };

@@ -29,8 +29,10 @@ void QueueKeeper::received(size_t bytes, double opposite_bytes_per_s, Instant no
   bytes_ += bytes;
   if (now - since_ >= 10ms) sample(now);
 
-  const double held = std::max(peak_bytes_per_s_, opposite_bytes_per_s) *
-                      to_seconds(round_trip_ * 5 / 4 + kStandingQueue);
+  // While a lost packet is sent again, all that follows it stays in the window.
+  const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
+  const double held =
+      std::max(peak_bytes_per_s_, opposite_bytes_per_s) * to_seconds(path + kStandingQueue);
   const auto window = static_cast<int>(now < competing_until_ ? kOpenWindowBytes
                                                               : std::max(kLeastWindowBytes, held));
   // The kernel's own tuning raises the clamp now and then, so it is set every time.
@@ -47,7 +49,10 @@ void QueueKeeper::sample(Instant now) {
   peak_bytes_per_s_ = std::max(peak_bytes_per_s_ * std::exp(-elapsed_s / to_seconds(kPeakMemory)),
                                static_cast<double>(std::exchange(bytes_, 0)) / elapsed_s);
 
-  if (now < competing_until_ || info_of(socket_).tcpi_rcv_rtt * 1us < round_trip_ + kForeignQueue) {
+  const tcp_info info = info_of(socket_);
+  if (info.tcpi_rcv_ooopack != std::exchange(out_of_order_, info.tcpi_rcv_ooopack))
+    lossy_until_ = now + kPeakMemory;
+  if (now < competing_until_ || info.tcpi_rcv_rtt * 1us < round_trip_ + kForeignQueue) {
     queue_last_short_ = now;
   } else if (now - queue_last_short_ > kPatience) {
     competing_until_ = now + kCompeteFor;

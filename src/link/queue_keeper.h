@@ -32,6 +32,8 @@ class QueueKeeper {
   Instant since_{};
   uint64_t bytes_ = 0;
   double peak_bytes_per_s_ = 0;
+  uint32_t out_of_order_ = 0;
+  Instant lossy_until_{};
   // A queue that stays long despite a small window is somebody else's, and would starve this
   // stream.
   Instant queue_last_short_;

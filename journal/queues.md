@@ -32,6 +32,20 @@ Starting BBR afresh every 9 s, held to the rate that it had found, avoids that (
 fix of the same time, the worst stall went from 298 to 155 ms, and the link from 364 to 378 of
 382 Mbit/s.
 
+## Links that the goals do not name
+
+Trying other links found three faults in that split. All runs are lumenfield at 1 Gbit/s and 1/64 or
+1/32, on a busy machine.
+
+| link | before | what was wrong | after |
+| --- | --- | --- | --- |
+| 2 ms, 0.1% loss | 6.2 times the floor | "Short paths have no loss" was an assumption. A stream that loses packets now changes to BBR, and its window covers the repair. | 1.15 |
+| 30 ms | stall 202 ms | The first lent guest waited for TCP to gather speed on the way back, which now carries padding for the first eight round trips. | 74 ms |
+| 50 ms | stall 430 ms, work 88% | Checkpoints have one stream, and its socket buffer holds it to half of this link. The credit and the planner now allow for that. | 264 ms, 96% |
+
+The last is still over its budget of 250 ms. Several streams for checkpoints would lift the limit, but
+each guest's must stay in order, so guests would have to be bound to streams.
+
 ## Gathering checkpoints
 
 Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small parcel

@@ -21,6 +21,11 @@ double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
   return (limit > 0 ? std::min(limit, kUsualLinkBitsPerS) : kUsualLinkBitsPerS) / kBitsPerPage;
 }
 
+double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
+  constexpr double kWindowPages = 600;
+  return std::min(link_pages_per_s, kWindowPages / to_seconds(std::max<Duration>(round_trip, 1us)));
+}
+
 uint64_t headroom(double frames_per_s) { return static_cast<uint64_t>(2 * frames_per_s) + 64; }
 
 Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameStore& store,

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "memory/frame_store.h"
 #include "proto/wire.pb.h"
@@ -19,6 +20,10 @@ Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameSto
 
 // The spare frames to keep in hand while the group grows at this rate.
 uint64_t headroom(double frames_per_s);
+
+// What checkpoints can hope for on the way back, if the way there carries this. They have one
+// stream, which by default can have only a few megabytes under way.
+double return_pages_per_s(double link_pages_per_s, Duration round_trip);
 
 // What to assume of a link before it has been measured.
 double assumed_pages_per_s(uint64_t bandwidth_bits_per_s);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "migration/admission.h"
+
 namespace caravan {
 namespace {
 
@@ -17,7 +19,8 @@ void Borrower::assume_rate(double pages_per_s) {
   if (credit_pages_ > 0) return;
   // A lost packet costs all that is behind it a second round trip.
   const Duration under_way = round_trip_ * 5 / 2 + max_stall_ / 4;
-  credit_pages_ = std::max(kLeastCredit, pages_per_s * to_seconds(under_way));
+  credit_pages_ =
+      std::max(kLeastCredit, return_pages_per_s(pages_per_s, round_trip_) * to_seconds(under_way));
   least_credit_pages_ = std::max(kLeastCredit, credit_pages_ / 10);
 }
 

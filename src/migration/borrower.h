@@ -26,7 +26,7 @@ class Borrower {
   // Sets up a guest that is about to run on loan. With `checkpoint_pages` 0, it may not.
   void borrow(GuestIndex guest, uint32_t checkpoint_pages);
   void renew(Instant lease_end, Duration round_trip);
-  // The first guess at what the way back carries.
+  // What the way here carries, from which the way back is guessed.
   void assume_rate(double pages_per_s);
 
   // Puts the guest in line for a checkpoint if it needs one. Returns whether `pack` has work.

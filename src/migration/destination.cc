@@ -74,6 +74,10 @@ bool Destination::produce_more(Lane lane, Parcel& parcel) {
     *parcel.message.mutable_fetch() = fetcher_.take_requests();
     return true;
   }
+  if (now() < warm_up_until_) {
+    parcel.fill_with_padding(kWarmUpPages);
+    return true;
+  }
   const Result<bool> packed = borrower_->pack(parcel);
   if (!packed.ok()) give_up(message_of(packed.status()));
   return packed.value_or(false);

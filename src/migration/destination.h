@@ -129,6 +129,13 @@ class Destination final : public Party, public Tenant {
   Fetcher fetcher_;
   PerGuest<Stage> stages_;
 
+  // TCP takes several round trips to gather speed, and the first lent guest would stall through
+  // them. So on a long path the way back carries padding at first, unless a guest needs it sooner.
+  static constexpr Duration kLongRoundTrip = 10ms;
+  static constexpr int kWarmUpRoundTrips = 8;
+  static constexpr size_t kWarmUpPages = 16;
+  Instant warm_up_until_{};
+
   Instant offered_at_{};
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;

@@ -98,6 +98,10 @@ void Destination::announce_if_ready() {
   if (phase_ != Phase::kBuilding || !receiver_->mapped() || !std::ranges::all_of(group_, booted))
     return;
   phase_ = Phase::kReceiving;
+  if (heartbeat_.round_trip() > kLongRoundTrip) {
+    warm_up_until_ = now() + kWarmUpRoundTrips * heartbeat_.round_trip();
+    wake_(Duty::kSendBulk);
+  }
   wire::Ready& ready = *send().mutable_ready();
   for (const auto& vm : group_) {
     wire::Ready::Guest& guest = *ready.add_guests();
@@ -134,6 +138,7 @@ Status Destination::on_handover(const wire::Handover& handover) {
   borrower_->assume_rate(
       std::max(receive_rate_.per_second() / kPageBytes,
                assumed_pages_per_s(receiver_->offer().bandwidth_bits_per_s()) / 4));
+  warm_up_until_ = {};
   wire::Running running;
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(handed.guest()));

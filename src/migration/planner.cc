@@ -90,7 +90,7 @@ Planner::Guests Planner::lendable() const {
   Guests lightest = waiting_;
   const auto writes = [&](GuestIndex guest) { return guests_[guest].writes.per_second(); };
   std::ranges::stable_sort(lightest, {}, writes);
-  double room = kLendableLoad * conditions_.link_pages_per_s - conditions_.checkpoint_pages_per_s;
+  double room = kLendableLoad * conditions_.return_pages_per_s - conditions_.checkpoint_pages_per_s;
   if (rate_of(waiting_, &Guest::writes) <= room) return lightest;
 
   const double fair_per_page =

@@ -19,6 +19,7 @@ using Mode = api::MigrationOptions::Mode;
 // What the source has measured.
 struct Conditions {
   double link_pages_per_s = 1;
+  double return_pages_per_s = 1;
   double checkpoint_pages_per_s = 0;
   bool can_lend = false;
   bool loan_strained = false;  // Lent guests keep being slowed: the way back is full.

@@ -54,6 +54,7 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
   using Kind = wire::Message::KindCase;
   const wire::Message& message = parcel.message;
   const Kind kind = message.kind_case();
+  if (kind == Kind::kPadding) return ok();
   if ((lane == Lane::kBulk) != (kind == Kind::kCheckpoints || kind == Kind::kDigests)) {
     return protocol_error("message {} is on the wrong lane", static_cast<int>(kind));
   }

@@ -184,6 +184,7 @@ class Source final : public Party {
   RateMeter link_rate_{300ms};
   std::optional<double> link_bytes_per_s_;
   RateMeter dirty_rate_{1s};
+  uint64_t checkpoint_bytes_ = 0;
   RateMeter return_rate_{500ms};
   // For how long the destination has been slowing lent guests, and for how many milliseconds a
   // second.

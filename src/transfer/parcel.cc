@@ -25,6 +25,12 @@ std::string tidy_text(std::string_view text) {
   return tidy;
 }
 
+void Parcel::fill_with_padding(size_t pages) {
+  message.mutable_padding();
+  payload.resize(pages * kPageBytes);
+  std::memset(payload.bytes().data(), 0, payload.size());
+}
+
 void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex guest,
               PageNumber page) {
   if (list.empty() || list.rbegin()->guest() != raw(guest)) list.Add()->set_guest(raw(guest));

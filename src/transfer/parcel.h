@@ -48,6 +48,7 @@ struct Parcel {
   Payload payload;
 
   size_t wire_bytes() const { return kPrefixBytes + message.ByteSizeLong() + payload.size(); }
+  void fill_with_padding(size_t pages);
   void clear() {
     message.Clear();
     payload.resize(0);

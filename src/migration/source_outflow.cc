@@ -1,261 +1,255 @@
 // The Source, from the survey to the audit.
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/units.h"
-    =======
 #include "migration/admission.h"
-    >>>>>>> a8fbe98 (Warm up the way back on a long path, and allow for what one stream can carry)
 #include "migration/source.h"
 
-    namespace caravan {
+namespace caravan {
 
-      bool Source::work() {
-        if (phase_ == Phase::kSurveying) {
-          if (!sender_.survey_some()) send_offer();
-          return true;
-        }
-        if (phase_ == Phase::kReleasing) {
-          // What is left after this is the host's own housekeeping.
-          constexpr Duration kTimeToFree = 20ms;
-          if (host_.dismantling() && now() - phase_since_ < kTimeToFree) return host_.tidy_some();
-          finish();
-        }
-        if (!copying()) return false;
-        const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
-        if (!sweep) return false;
-        verify(sweep->guest);
-        wake_(Duty::kWork);  // Another thread can take the next run of pages.
-        return true;
-      }
+bool Source::work() {
+  if (phase_ == Phase::kSurveying) {
+    if (!sender_.survey_some()) send_offer();
+    return true;
+  }
+  if (phase_ == Phase::kReleasing) {
+    // What is left after this is the host's own housekeeping.
+    constexpr Duration kTimeToFree = 20ms;
+    if (host_.dismantling() && now() - phase_since_ < kTimeToFree) return host_.tidy_some();
+    finish();
+  }
+  if (!copying()) return false;
+  const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
+  if (!sweep) return false;
+  verify(sweep->guest);
+  wake_(Duty::kWork);  // Another thread can take the next run of pages.
+  return true;
+}
 
-      void Source::send_offer() {
-        phase_ = Phase::kOffering;
-        wire::Offer& offer = *send().mutable_offer();
-        sender_.describe(offer);
-        for (const GuestIndex guest : group_.indexes())
-          guests_[guest].private_pages = sender_.backlog(guest).size();
-        for (const auto& vm : group_) {
-          vm->sample(now());  // It may have begun to run since the host last looked.
-          offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());
-        }
-        offer.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
-        offer.set_max_stall_us(max_stall_ / 1us);
-        offer.set_audit_seed(audit_seed_);
-        offer.set_dry_run(options_.dry_run());
-        status_.set_footprint_bytes(sender_.footprint() * kPageBytes);
-        status_.set_growth_bytes_per_s(static_cast<uint64_t>(offer.splits_per_s() * kPageBytes));
-      }
+void Source::send_offer() {
+  phase_ = Phase::kOffering;
+  wire::Offer& offer = *send().mutable_offer();
+  sender_.describe(offer);
+  for (const GuestIndex guest : group_.indexes())
+    guests_[guest].private_pages = sender_.backlog(guest).size();
+  for (const auto& vm : group_) {
+    vm->sample(now());  // It may have begun to run since the host last looked.
+    offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());
+  }
+  offer.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
+  offer.set_max_stall_us(max_stall_ / 1us);
+  offer.set_audit_seed(audit_seed_);
+  offer.set_dry_run(options_.dry_run());
+  status_.set_footprint_bytes(sender_.footprint() * kPageBytes);
+  status_.set_growth_bytes_per_s(static_cast<uint64_t>(offer.splits_per_s() * kPageBytes));
+}
 
-      Status Source::on_accept(const wire::Accept& accept) {
-        note_capacity(accept.capacity());
-        admitted_ = true;
-        phase_ = options_.dry_run() ? Phase::kProbing : Phase::kMapping;
-        phase_since_ = now();
-        lender_.reserve();
-        wake_(Duty::kSendBulk);
-        wake_(Duty::kAttend);
-        return sender_.accept(accept);
-      }
+Status Source::on_accept(const wire::Accept& accept) {
+  note_capacity(accept.capacity());
+  admitted_ = true;
+  phase_ = options_.dry_run() ? Phase::kProbing : Phase::kMapping;
+  phase_since_ = now();
+  lender_.reserve();
+  wake_(Duty::kSendBulk);
+  wake_(Duty::kAttend);
+  return sender_.accept(accept);
+}
 
-      Status Source::on_ready(const wire::Ready& ready) {
-        if (ready.guests_size() != std::ssize(group_))
-          return protocol_error("the wrong guests are ready");
-        for (const GuestIndex guest : group_.indexes())
-          guests_[guest].there = ready.guests(static_cast<int>(raw(guest)));
-        phase_ = Phase::kCopying;
-        phase_since_ = now();
-        harvest();
-        hand_over_due();
-        wake_(Duty::kSendBulk);
-        return ok();
-      }
+Status Source::on_ready(const wire::Ready& ready) {
+  if (ready.guests_size() != std::ssize(group_))
+    return protocol_error("the wrong guests are ready");
+  for (const GuestIndex guest : group_.indexes())
+    guests_[guest].there = ready.guests(static_cast<int>(raw(guest)));
+  phase_ = Phase::kCopying;
+  phase_since_ = now();
+  harvest();
+  hand_over_due();
+  wake_(Duty::kSendBulk);
+  return ok();
+}
 
-      void Source::on_pulse(const wire::Pulse& pulse) {
-        last_grant_ = heartbeat_.heard_at();
-        note_tally(pulse.tally());
-        if (pulse.tally().guests_slowed() > 0) strained_for_ += kTickInterval;
-        strain_.sample(strained_for_ / 1ms, now());
-        // Only a link that has work to do says how fast it is.
-        const bool loaded = phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0);
-        if (!loaded || now() - phase_since_ < 2 * heartbeat_.round_trip()) return;
-        bytes_delivered_ = std::clamp(pulse.bytes_received(), bytes_delivered_, bytes_sent_);
-        link_rate_.sample(bytes_delivered_, now());
-        if (now() - phase_since_ > 100ms + 4 * heartbeat_.round_trip())
-          link_bytes_per_s_ = link_rate_.per_second();
-      }
+void Source::on_pulse(const wire::Pulse& pulse) {
+  last_grant_ = heartbeat_.heard_at();
+  note_tally(pulse.tally());
+  if (pulse.tally().guests_slowed() > 0) strained_for_ += kTickInterval;
+  strain_.sample(strained_for_ / 1ms, now());
+  // Only a link that has work to do says how fast it is.
+  const bool loaded = phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0);
+  if (!loaded || now() - phase_since_ < 2 * heartbeat_.round_trip()) return;
+  bytes_delivered_ = std::clamp(pulse.bytes_received(), bytes_delivered_, bytes_sent_);
+  link_rate_.sample(bytes_delivered_, now());
+  if (now() - phase_since_ > 100ms + 4 * heartbeat_.round_trip())
+    link_bytes_per_s_ = link_rate_.per_second();
+}
 
-      void Source::harvest() {
-        if (!link_up_) return;
-        wire::Stale stale;
-        for (const GuestIndex guest : group_.indexes()) {
-          if (guests_[guest].stage == Stage::kHome)
-            throttle_.charge(guest, sender_.harvest(guest, stale));
-        }
-        return_rate_.sample(checkpoint_bytes_, now());
-        dirty_rate_.sample(sender_.counts().pages_dirtied, now());
-        planner_.update(
-            {link_pages_per_s(), return_pages_per_s(link_pages_per_s(), heartbeat_.round_trip()),
-             return_rate_.per_second() / kPageBytes, lender_.checkpoint_pages() > 0,
-             strain_.per_second() > 500},
-            now());
-        if (phase_ == Phase::kProbing) return;
-        throttle_.apply(planner_.ration(), now());
-        send_stale(std::move(stale));
-      }
+void Source::harvest() {
+  if (!link_up_) return;
+  wire::Stale stale;
+  for (const GuestIndex guest : group_.indexes()) {
+    if (guests_[guest].stage == Stage::kHome)
+      throttle_.charge(guest, sender_.harvest(guest, stale));
+  }
+  return_rate_.sample(checkpoint_bytes_, now());
+  dirty_rate_.sample(sender_.counts().pages_dirtied, now());
+  planner_.update(
+      {link_pages_per_s(), return_pages_per_s(link_pages_per_s(), heartbeat_.round_trip()),
+       return_rate_.per_second() / kPageBytes, lender_.checkpoint_pages() > 0,
+       strain_.per_second() > 500},
+      now());
+  if (phase_ == Phase::kProbing) return;
+  throttle_.apply(planner_.ration(), now());
+  send_stale(std::move(stale));
+}
 
-      void Source::send_stale(wire::Stale stale) {
-        if (stale.pages().empty()) return;
-        sender_.stamp(stale);
-        *send().mutable_stale() = std::move(stale);
-        wake_(Duty::kSendBulk);
-      }
+void Source::send_stale(wire::Stale stale) {
+  if (stale.pages().empty()) return;
+  sender_.stamp(stale);
+  *send().mutable_stale() = std::move(stale);
+  wake_(Duty::kSendBulk);
+}
 
-      void Source::hand_over_due() {
-        if (wants_abort_) return;
-        for (const GuestIndex guest : planner_.take_due()) {
-          guests_[guest].stage = Stage::kStopping;
-          guests_[guest].stopped_at = now();
-          guests_[guest].stop = std::make_unique<Vm::Stop>(*group_[guest]);
-        }
+void Source::hand_over_due() {
+  if (wants_abort_) return;
+  for (const GuestIndex guest : planner_.take_due()) {
+    guests_[guest].stage = Stage::kStopping;
+    guests_[guest].stopped_at = now();
+    guests_[guest].stop = std::make_unique<Vm::Stop>(*group_[guest]);
+  }
 
-        wire::Stale stale;
-        wire::Handover handover;
-        for (const GuestIndex guest : group_.indexes()) {
-          Vm& vm = *group_[guest];
-          Guest& state = guests_[guest];
-          if (state.stage != Stage::kStopping || !vm.stopped()) continue;
-          state.stage = Stage::kHandedOver;
-          vm.notes().standing = Standing::kLent;
-          state.stop.reset();
-          sender_.harvest(guest, stale);
-          audit_.begin(guest);
-          lender_.lend(guest);
-          planner_.handed_over(guest);
+  wire::Stale stale;
+  wire::Handover handover;
+  for (const GuestIndex guest : group_.indexes()) {
+    Vm& vm = *group_[guest];
+    Guest& state = guests_[guest];
+    if (state.stage != Stage::kStopping || !vm.stopped()) continue;
+    state.stage = Stage::kHandedOver;
+    vm.notes().standing = Standing::kLent;
+    state.stop.reset();
+    sender_.harvest(guest, stale);
+    audit_.begin(guest);
+    lender_.lend(guest);
+    planner_.handed_over(guest);
 
-          wire::Handover::Guest& handed = *handover.add_guests();
-          handed.set_guest(raw(guest));
-          *handed.mutable_cpu() = to_wire(vm.control().cpu);
-          vm.control().moved_to = state.there.address();
-          vm.ring();
-        }
-        if (handover.guests().empty()) return;
+    wire::Handover::Guest& handed = *handover.add_guests();
+    handed.set_guest(raw(guest));
+    *handed.mutable_cpu() = to_wire(vm.control().cpu);
+    vm.control().moved_to = state.there.address();
+    vm.ring();
+  }
+  if (handover.guests().empty()) return;
 
-        send_stale(std::move(stale));
-        handover.set_checkpoint_pages(lender_.checkpoint_pages());
-        *send().mutable_handover() = std::move(handover);
-        wake_(Duty::kWork);
-      }
+  send_stale(std::move(stale));
+  handover.set_checkpoint_pages(lender_.checkpoint_pages());
+  *send().mutable_handover() = std::move(handover);
+  wake_(Duty::kWork);
+}
 
-      void Source::give_up_if_stuck() {
-        const std::vector<GuestIndex> stuck = guests_.where([&](const Guest& guest) {
-          return guest.stage == Stage::kStopping && now() - guest.stopped_at > kStuckLimit;
-        });
-        if (stuck.empty()) return;
-        const Vm& vm = *group_[stuck.front()];
-        give_up(
-            fmt::format("guest {} has not stopped on {} after {}; see whether process {} is frozen",
-                        vm.name(), status_.source(), format_duration(kStuckLimit), vm.pid()));
-      }
+void Source::give_up_if_stuck() {
+  const std::vector<GuestIndex> stuck = guests_.where([&](const Guest& guest) {
+    return guest.stage == Stage::kStopping && now() - guest.stopped_at > kStuckLimit;
+  });
+  if (stuck.empty()) return;
+  const Vm& vm = *group_[stuck.front()];
+  give_up(fmt::format("guest {} has not stopped on {} after {}; see whether process {} is frozen",
+                      vm.name(), status_.source(), format_duration(kStuckLimit), vm.pid()));
+}
 
-      bool Source::produce_more(Lane lane, Parcel & parcel) {
-        if (lane == Lane::kControl) return copying() && pack_fetched(parcel);
-        if (phase_ == Phase::kMapping) return sender_.pack_map(parcel);
-        if (copying()) return pack_bulk(parcel);
-        if (phase_ != Phase::kProbing) return false;
-        parcel.fill_with_padding(batch_pages());
-        return true;
-      }
+bool Source::produce_more(Lane lane, Parcel& parcel) {
+  if (lane == Lane::kControl) return copying() && pack_fetched(parcel);
+  if (phase_ == Phase::kMapping) return sender_.pack_map(parcel);
+  if (copying()) return pack_bulk(parcel);
+  if (phase_ != Phase::kProbing) return false;
+  parcel.fill_with_padding(batch_pages());
+  return true;
+}
 
-      // About a millisecond's worth, so that a choice is never far from the wire.
-      size_t Source::batch_pages() const {
-        return std::clamp<size_t>(static_cast<size_t>(link_pages_per_s() / 1000), 4, 512);
-      }
+// About a millisecond's worth, so that a choice is never far from the wire.
+size_t Source::batch_pages() const {
+  return std::clamp<size_t>(static_cast<size_t>(link_pages_per_s() / 1000), 4, 512);
+}
 
-      bool Source::pack_bulk(Parcel & parcel) {
-        hand_over_due();
-        Sender::Batch batch(sender_, batch_pages());
-        planner_.fill(batch);
-        return batch.pack(parcel);
-      }
+bool Source::pack_bulk(Parcel& parcel) {
+  hand_over_due();
+  Sender::Batch batch(sender_, batch_pages());
+  planner_.fill(batch);
+  return batch.pack(parcel);
+}
 
-      Status Source::on_fetch(const wire::Fetch& fetch) {
-        for (const wire::Pages& list : fetch.pages()) {
-          ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
-          // Each guest has two lines to fault on, but the answer may come by the other lane first.
-          if (guests_[guest].stage < Stage::kHandedOver ||
-              fetched_.size() + list.pages_size() > 1'000'000) {
-            return protocol_error("a fetch that no guest can be waiting for");
-          }
-          for (const uint32_t number : list.pages()) {
-            const PageNumber page{number};
-            if (sender_.is_shared(guest, page))
-              status_.set_shared_fault_requests(status_.shared_fault_requests() + 1);
-            fetched_.emplace_back(guest, page);
-            planner_.follow(guest, page);
-          }
-        }
-        wake_(Duty::kSendControl);
-        return ok();
-      }
+Status Source::on_fetch(const wire::Fetch& fetch) {
+  for (const wire::Pages& list : fetch.pages()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+    // Each guest has two lines to fault on, but the answer may come by the other lane first.
+    if (guests_[guest].stage < Stage::kHandedOver ||
+        fetched_.size() + list.pages_size() > 1'000'000) {
+      return protocol_error("a fetch that no guest can be waiting for");
+    }
+    for (const uint32_t number : list.pages()) {
+      const PageNumber page{number};
+      if (sender_.is_shared(guest, page))
+        status_.set_shared_fault_requests(status_.shared_fault_requests() + 1);
+      fetched_.emplace_back(guest, page);
+      planner_.follow(guest, page);
+    }
+  }
+  wake_(Duty::kSendControl);
+  return ok();
+}
 
-      bool Source::pack_fetched(Parcel & parcel) {
-        constexpr size_t kMostPages = 16;
-        Sender::Batch batch(sender_, kMostPages);
-        for (; !fetched_.empty() && !batch.full(); fetched_.pop_front()) {
-          batch.add_page(fetched_.front().first, fetched_.front().second);
-        }
-        return batch.pack(parcel);
-      }
+bool Source::pack_fetched(Parcel& parcel) {
+  constexpr size_t kMostPages = 16;
+  Sender::Batch batch(sender_, kMostPages);
+  for (; !fetched_.empty() && !batch.full(); fetched_.pop_front()) {
+    batch.add_page(fetched_.front().first, fetched_.front().second);
+  }
+  return batch.pack(parcel);
+}
 
-      Status Source::on_running(const wire::Running& running) {
-        for (const uint32_t number : running.guests()) {
-          ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(number));
-          guests_[guest].stall = now() - guests_[guest].stopped_at;
-        }
-        return ok();
-      }
+Status Source::on_running(const wire::Running& running) {
+  for (const uint32_t number : running.guests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(number));
+    guests_[guest].stall = now() - guests_[guest].stopped_at;
+  }
+  return ok();
+}
 
-      Status Source::on_checkpoints(const Parcel& parcel) {
-        checkpoint_bytes_ += parcel.wire_bytes();
-        wire::Applied applied;
-        RETURN_IF_ERROR(lender_.apply(parcel.message.checkpoints(), parcel.payload, applied));
-        for (const auto& checkpoint : applied.checkpoints()) verify(GuestIndex{checkpoint.guest()});
-        if (!applied.checkpoints().empty()) *send().mutable_applied() = std::move(applied);
-        return ok();
-      }
+Status Source::on_checkpoints(const Parcel& parcel) {
+  checkpoint_bytes_ += parcel.wire_bytes();
+  wire::Applied applied;
+  RETURN_IF_ERROR(lender_.apply(parcel.message.checkpoints(), parcel.payload, applied));
+  for (const auto& checkpoint : applied.checkpoints()) verify(GuestIndex{checkpoint.guest()});
+  if (!applied.checkpoints().empty()) *send().mutable_applied() = std::move(applied);
+  return ok();
+}
 
-      Status Source::on_digests(const wire::Digests& digests) {
-        ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(digests.guest()));
-        if (guests_[guest].stage != Stage::kHandedOver || sender_.backlog(guest).size() > 0 ||
-            std::cmp_not_equal(digests.blocks_size(), audit_.digests(guest).size())) {
-          return protocol_error("digests that were not expected");
-        }
-        guests_[guest].digests.emplace(digests.blocks().begin(), digests.blocks().end());
-        verify(guest);
-        return ok();
-      }
+Status Source::on_digests(const wire::Digests& digests) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(digests.guest()));
+  if (guests_[guest].stage != Stage::kHandedOver || sender_.backlog(guest).size() > 0 ||
+      std::cmp_not_equal(digests.blocks_size(), audit_.digests(guest).size())) {
+    return protocol_error("digests that were not expected");
+  }
+  guests_[guest].digests.emplace(digests.blocks().begin(), digests.blocks().end());
+  verify(guest);
+  return ok();
+}
 
-      void Source::verify(GuestIndex guest) {
-        Guest& state = guests_[guest];
-        if (!copying() || state.stage != Stage::kHandedOver || !state.digests ||
-            !audit_.complete(guest)) {
-          return;
-        }
-        const Vm& vm = *group_[guest];
-        const auto differs = std::ranges::mismatch(*state.digests, audit_.digests(guest)).in1;
-        if (differs != state.digests->end()) {
-          const auto first =
-              static_cast<uint32_t>(differs - state.digests->begin()) * Audit::kBlockPages;
-          return give_up(fmt::format(
-              "the audit failed: the memory of guest {} differs on {}, within pages {} to {}",
-              vm.name(), peer(), first,
-              std::min(first + Audit::kBlockPages, vm.memory().pages()) - 1));
-        }
-        state.stage = Stage::kVerified;
-        status_.set_pages_verified(status_.pages_verified() + vm.memory().pages());
-        begin_round_if_due();
-      }
+void Source::verify(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  if (!copying() || state.stage != Stage::kHandedOver || !state.digests ||
+      !audit_.complete(guest)) {
+    return;
+  }
+  const Vm& vm = *group_[guest];
+  const auto differs = std::ranges::mismatch(*state.digests, audit_.digests(guest)).in1;
+  if (differs != state.digests->end()) {
+    const auto first = static_cast<uint32_t>(differs - state.digests->begin()) * Audit::kBlockPages;
+    return give_up(fmt::format(
+        "the audit failed: the memory of guest {} differs on {}, within pages {} to {}", vm.name(),
+        peer(), first, std::min(first + Audit::kBlockPages, vm.memory().pages()) - 1));
+  }
+  state.stage = Stage::kVerified;
+  status_.set_pages_verified(status_.pages_verified() + vm.memory().pages());
+  begin_round_if_due();
+}
 
-    }  // namespace caravan
+}  // namespace caravan

@@ -35,8 +35,8 @@ def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, sha
         cluster.wait_for_migration(
             id, lambda s: s["wire_bytes"] > share_sent * s["footprint_bytes"]
         )
-        getattr(b, fault)()
         failed_at = time.monotonic()
+        getattr(b, fault)()
         assert cluster.outcome(id)["state"] == "aborted"
         writers.wait_for_answers(RESUME_S - (time.monotonic() - failed_at))
         assert time.monotonic() - failed_at < RESUME_S

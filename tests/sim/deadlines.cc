@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "sim/world.h"
 
@@ -77,7 +78,13 @@ void Deadlines::watch_lent(const Life& life) {
   if (!world_.etcd.reliable_for(source.name()) && source_in_doubt(move)) {
     return world_.chronicle.reach("a source in doubt had to wait for etcd");
   }
-  if (has_lasted(copy->name() + " is lent in vain", kResumeWithin, circuit->faults())) {
+  // Faults that follow each other count from the latest, but one that lasts has its own clock.
+  bool late = has_lasted(copy->name() + " is lent in vain", kResumeWithin, circuit->faults());
+  for (uint32_t rest = circuit->faults(); rest != 0; rest &= rest - 1) {
+    const int fault = std::countr_zero(rest);
+    late |= has_lasted(fmt::format("{} is lent despite {}", copy->name(), fault), kResumeWithin);
+  }
+  if (late) {
     world_.chronicle.violation("P4: {} does not run on {} again in time", copy->name(),
                                source.name());
   }
@@ -112,6 +119,8 @@ std::string Deadlines::find_leftovers(Machine& machine) {
     const Standing standing = vm->notes().standing;
     if (standing == Standing::kArriving || standing == Standing::kInDoubt) return "guest " + name;
   }
+  // Its pins on a template that is held would show in no count.
+  if (hypervisor.has_tenants()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
   if (store.used() > hypervisor.recount().mapped) return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";

@@ -7,13 +7,14 @@
 namespace caravan::sim {
 
 std::string Move::find_change_of_structure(const Machine& machine) const {
-  // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
-  const bool keeps_sharing = !options.no_sharing();
   std::unordered_map<FrameId, FrameId> came_from;
   std::unordered_map<FrameId, FrameId> went_to{{kZeroFrame, kZeroFrame}};
   for (const auto& [life, frames] : members) {
     const Copy* const copy = life->copy_that_is(Standing::kResident);
     if (life->move != this || copy == nullptr || &copy->machine() != &machine) continue;
+    // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
+    const bool keeps_sharing =
+        !options.no_sharing() || (&machine == source && !ran_on_loan.contains(life));
     for (uint32_t page = 0; page < frames.size(); ++page) {
       const FrameId before = frames[page];
       const FrameId after = copy->frame(page);

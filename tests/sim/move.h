@@ -36,6 +36,10 @@ struct Move {
   Time started;
   std::vector<Member> members;
 
+  // From the destination's copies.
+  std::set<const Life*> ran_on_loan;
+  std::set<const Life*> struck_before_leave;
+
   // From the wire.
   bool accepted = false;
   bool leave_sent = false;

@@ -20,10 +20,13 @@ void Oracle::copy_launched(Copy& copy) {
   life.struck_on.erase(copy.machine().name());
 }
 
-// Without leave, losing the destination's copy is no excuse for anything.
 void Oracle::copy_killed(const Copy& copy) {
-  if (copy.is(Standing::kArriving) || copy.is(Standing::kGone)) return;
-  lives_.at(copy.name()).struck_on.insert(copy.machine().name());
+  Life& life = lives_.at(copy.name());
+  if (copy.is(Standing::kArriving)) {
+    move(copy.notes().migration.str()).struck_before_leave.insert(&life);
+  } else if (!copy.is(Standing::kGone)) {
+    life.struck_on.insert(copy.machine().name());
+  }
 }
 
 void Oracle::copy_ran(Copy& copy, bool executed) {
@@ -63,7 +66,10 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
                          resident ? "" : ", on loan,", copy.control().cpu.steps);
   if (copy.control().cpu.steps < life.steps) world_.chronicle.reach("a guest was rolled back");
   compare_memory(life, copy);
-  if (!resident) return;
+  if (!resident) {
+    life.move->ran_on_loan.insert(&life);
+    return;
+  }
 
   check_owner(life);
   for (uint32_t page = 0; page < copy.region().pages(); ++page) {

@@ -218,3 +218,12 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** A new agent aborted any record that was still open, whatever its rounds had come to.
 - **Fix:** Either end calls it `committed` if every round is. The simulator's oracle had allowed it,
   and had not checked a new agent's list at all. It now does both.
+
+## A guest that had died before the commit was confirmed as running
+
+- **Symptom:** The source freed its copy, and the VM was lost, against P4.
+- **Found:** By the simulator, in seed 212596 of a million;
+  `Loan.AGuestThatDiedBeforeTheCommitIsNotConfirmedThoughItsAgentHasYetToHear`.
+- **Cause:** The list of arrivals went by the exits that the agent had heard of, and the thread that
+  hears them can be busy for longer than a commit takes.
+- **Fix:** Once the commit has won, the destination asks the system about each process.

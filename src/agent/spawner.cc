@@ -58,6 +58,8 @@ Result<ProcessHandle> ProcessHandle::open(int pid) {
 
 void ProcessHandle::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
 
+bool ProcessHandle::exited() const { return wait_for(fd(), POLLIN, 0s); }
+
 void ProcessHandle::reap() const {
   while (!wait_for(fd(), POLLIN, 24h)) continue;
   siginfo_t ending{};

@@ -230,7 +230,7 @@ void Destination::confirm_if_stopped() {
 std::vector<std::string> Destination::survivors() const {
   std::vector<std::string> names;
   for (const GuestIndex guest : round_guests_) {
-    if (group_[guest]->alive()) names.push_back(group_[guest]->name());
+    if (group_[guest]->surely_alive()) names.push_back(group_[guest]->name());
   }
   return names;
 }

@@ -17,6 +17,7 @@ class GuestProcess {
 
   virtual void ring() = 0;
   virtual void kill() = 0;
+  virtual bool exited() const = 0;
   virtual int pid() const = 0;
   virtual Endpoint address() const = 0;  // Of its client port.
 };

@@ -65,6 +65,8 @@ class Vm {
   void start();
   void mark_exited() { exited_ = true; }
   bool alive() const { return process_ != nullptr && !exited_; }
+  // `alive` is what the agent has heard so far. This asks the system.
+  bool surely_alive() const { return alive() && !process_->exited(); }
   int pid() const { return alive() ? process_->pid() : 0; }
   Endpoint address() const { return Endpoint::unpack(notes().address); }
   void ring() const;

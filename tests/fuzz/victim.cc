@@ -16,6 +16,7 @@ constexpr PageNumber kSparePage{Victim::kGuestPages - 2};
 class Puppet final : public GuestProcess {
   void ring() override {}
   void kill() override {}
+  bool exited() const override { return false; }
   int pid() const override { return 1; }
   Endpoint address() const override { return Endpoint::unpack(1); }
 };

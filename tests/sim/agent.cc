@@ -38,6 +38,7 @@ class CopyHandle final : public GuestProcess {
 
   void ring() override { copy_.ring(); }
   void kill() override { copy_.kill(); }
+  bool exited() const override { return !copy_.alive(); }
   int pid() const override { return copy_.address().port(); }
   Endpoint address() const override { return copy_.address(); }
 
@@ -124,8 +125,8 @@ void Agent::take_over_host() {
 }
 
 void Agent::serve_guests() {
-  const auto has_news = [](const Watched& watched) {
-    return watched.copy->rang_agent || !watched.copy->alive();
+  const auto has_news = [this](const Watched& watched) {
+    return !deaf_to_guests && (watched.copy->rang_agent || !watched.copy->alive());
   };
   for (Instant next_tick = now();;) {
     lock();

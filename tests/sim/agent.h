@@ -35,6 +35,8 @@ class Agent final : Platform, HostLock, Launcher {
   Templates& templates() { return *templates_; }
   Migrations& migrations() { return *migrations_; }
 
+  bool deaf_to_guests = false;  // As if the thread that listens to them were busy.
+
  private:
   struct Watched {
     std::weak_ptr<Vm> vm;

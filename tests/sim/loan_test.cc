@@ -150,5 +150,18 @@ TEST_F(Loan, AGroupWhoseEveryRoundCommittedIsCommittedThoughTheSourceNeverSaidSo
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
+TEST_F(Loan, AGuestThatDiedBeforeTheCommitIsNotConfirmedThoughItsAgentHasYetToHear) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  destination.agent().deaf_to_guests = true;
+  world.kill(copy(vms[0], destination));
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  destination.agent().deaf_to_guests = false;
+
+  EXPECT_TRUE(reclaim(*move).ok());
+  EXPECT_TRUE(home_within(1s));
+}
+
 }  // namespace
 }  // namespace caravan::sim

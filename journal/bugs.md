@@ -227,3 +227,12 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The list of arrivals went by the exits that the agent had heard of, and the thread that
   hears them can be busy for longer than a commit takes.
 - **Fix:** Once the commit has won, the destination asks the system about each process.
+
+## A reclaim could end a VM's only copy
+
+- **Symptom:** The source had lost its copy of one guest, and an operator reclaimed the others. When
+  the destination's agent came back, it ended that guest too, though it owned it.
+- **Found:** By the simulator, in seed 656975 of a million;
+  `Loan.AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy`.
+- **Cause:** A reclaim wrote an empty list of arrivals, which bars the destination from every guest.
+- **Fix:** It lists those of which the source has no copy.

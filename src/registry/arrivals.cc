@@ -44,8 +44,13 @@ Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, cons
                                                    std::span<const std::string> kept) {
   ASSIGN_OR_RETURN(const MigrationEntry entry, migration(id));
   const records::Migration& move = entry.record;
+  // A guest of which the source has no copy can live only on the destination.
+  std::vector<std::string> ceded;
+  for (const records::Vm& vm : move.vms()) {
+    if (std::ranges::count(kept, vm.name()) == 0) ceded.push_back(vm.name());
+  }
   ASSIGN_OR_RETURN(const std::vector<std::string> arrivals,
-                   settle_arrivals(*store_, self, move, {}));
+                   settle_arrivals(*store_, self, move, ceded));
 
   std::vector<records::Vm> wanted;
   std::vector<Transaction> parts;

@@ -104,7 +104,7 @@ class Registry {
                                                     const records::Migration& move,
                                                     std::span<const std::string> alive);
   // Gives the source back those of `kept` that the destination has not taken over, and now never
-  // will. Returns their new records.
+  // will. Returns their new records. The round's other VMs are left to the destination.
   Result<std::vector<records::Vm>> reclaim(const Incarnation& self, const std::string& id,
                                            std::span<const std::string> kept);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration

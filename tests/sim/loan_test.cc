@@ -163,5 +163,21 @@ TEST_F(Loan, AGuestThatDiedBeforeTheCommitIsNotConfirmedThoughItsAgentHasYetToHe
   EXPECT_TRUE(home_within(1s));
 }
 
+TEST_F(Loan, AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
+  const std::string only_there = make_guests(1).front();
+  start({vms[0], only_there}, Options::POSTCOPY);
+  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  destination.kill_agent();
+  source.kill_agent();
+  world.kill(copy(only_there, source));
+  source.restart();
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  ASSERT_TRUE(reclaim(*move).ok());
+
+  destination.restart();
+  EXPECT_TRUE(home_within(1s));
+  AWAIT(copy(only_there, destination).is(Standing::kResident));
+}
+
 }  // namespace
 }  // namespace caravan::sim

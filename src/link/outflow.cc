@@ -43,7 +43,9 @@ Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(
   // A lost packet with none behind it waits for a timer, which by default is longer than any stall
   // that we allow. Linux before 6.15 does not have this option.
   constexpr int kRtoMinOption = 45;
-  const int least_timeout_us = 20'000;
+  // It must still outlast an ordinary repair, which takes up to two round trips.
+  const auto least_timeout_us =
+      static_cast<int>(std::min<Duration>(20ms + 4 * round_trip_, 200ms) / 1us);
   ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
 
   if (round_trip_ < kShortPath) {

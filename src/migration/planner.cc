@@ -48,6 +48,8 @@ void Planner::update(const Conditions& conditions, Instant now) {
     guests_[guest].resends.sample(sender_.backlog(guest).rejoined(), now);
   }
   choose_mode();
+  // What made it the last wave may have been a hiccup.
+  if (last_wave_ && !lendable(wave_).empty()) dissolve_wave();
   if (!wave_.empty() && coldest_heat(wave_) != 0) {
     convergence_.observe(backlog_of(wave_), sender_.counts().pages_sent, now);
   }
@@ -60,16 +62,23 @@ void Planner::choose_mode() {
   const double writes = rate_of(waiting_, &Guest::writes) + rate_of(wave_, &Guest::writes);
   if (writes > kWasteForLoan * conditions_.link_pages_per_s) {
     mode_ = Options::RELAY;
-    waiting_.insert(waiting_.end(), wave_.begin(), wave_.end());
-    wave_.clear();
+    dissolve_wave();
   }
+}
+
+void Planner::dissolve_wave() {
+  waiting_.insert(waiting_.end(), wave_.begin(), wave_.end());
+  wave_.clear();
+  last_wave_ = false;
 }
 
 void Planner::form_wave() {
   convergence_ = {};
   // Committing each is pointless unless guests arrive one by one, whatever they write.
   const bool singly = commit_each_ && mode_ != Options::POSTCOPY;
-  const Guests candidates = singly ? waiting_ : mode_ == Options::RELAY ? lendable() : Guests{};
+  const Guests candidates = singly                    ? waiting_
+                            : mode_ == Options::RELAY ? lendable(waiting_)
+                                                      : Guests{};
   if (candidates.empty()) {
     last_wave_ = mode_ == Options::RELAY;
     wave_ = std::exchange(waiting_, {});
@@ -84,14 +93,14 @@ void Planner::form_wave() {
   wave_ = {next};
 }
 
-// As many of the waiting guests as the way back has room for.
-Planner::Guests Planner::lendable() const {
+// As many of these guests as the way back has room for.
+Planner::Guests Planner::lendable(const Guests& guests) const {
   if (conditions_.loan_strained) return {};
-  Guests lightest = waiting_;
+  Guests lightest = guests;
   const auto writes = [&](GuestIndex guest) { return guests_[guest].writes.per_second(); };
   std::ranges::stable_sort(lightest, {}, writes);
   double room = kLendableLoad * conditions_.return_pages_per_s - conditions_.checkpoint_pages_per_s;
-  if (rate_of(waiting_, &Guest::writes) <= room) return lightest;
+  if (rate_of(guests, &Guest::writes) <= room) return lightest;
 
   const double fair_per_page =
       conditions_.link_pages_per_s / static_cast<double>(sender_.footprint());

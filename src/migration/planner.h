@@ -71,7 +71,8 @@ class Planner {
 
   void choose_mode();
   void form_wave();
-  Guests lendable() const;
+  void dissolve_wave();
+  Guests lendable(const Guests& guests) const;
   bool wave_is_ready() const;
   bool copying_is_futile() const;
   void fill_with(Sender::Batch& batch, const Guests& guests, int heat) const;

@@ -9,6 +9,7 @@
 
 #include "base/meters.h"
 #include "migration/lender.h"
+#include "migration/link_gauge.h"
 #include "migration/party.h"
 #include "migration/planner.h"
 #include "migration/throttle.h"
@@ -145,7 +146,6 @@ class Source final : public Party {
 
   // source_status.cc
   void describe_guests(api::Migration& status) const;
-  double link_pages_per_s() const;
   void note_capacity(const wire::Capacity& capacity);
   void note_tally(const wire::Tally& tally);
 
@@ -179,18 +179,8 @@ class Source final : public Party {
   Planner planner_;
   Throttle throttle_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
-
-  uint64_t bytes_delivered_ = 0;
-  RateMeter link_rate_{300ms};
-  std::optional<double> link_bytes_per_s_;
+  LinkGauge gauge_{options_.bandwidth_bits_per_s()};
   RateMeter dirty_rate_{1s};
-  uint64_t checkpoint_bytes_ = 0;
-  RateMeter return_rate_{500ms};
-  // For how long the destination has been slowing lent guests, and for how many milliseconds a
-  // second.
-  Duration strained_for_{};
-  RateMeter strain_{2s};
-  uint32_t slowed_there_ = 0;
 };
 
 }  // namespace caravan

@@ -72,15 +72,10 @@ Status Source::on_ready(const wire::Ready& ready) {
 void Source::on_pulse(const wire::Pulse& pulse) {
   last_grant_ = heartbeat_.heard_at();
   note_tally(pulse.tally());
-  if (pulse.tally().guests_slowed() > 0) strained_for_ += kTickInterval;
-  strain_.sample(strained_for_ / 1ms, now());
-  // Only a link that has work to do says how fast it is.
-  const bool loaded = phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0);
-  if (!loaded || now() - phase_since_ < 2 * heartbeat_.round_trip()) return;
-  bytes_delivered_ = std::clamp(pulse.bytes_received(), bytes_delivered_, bytes_sent_);
-  link_rate_.sample(bytes_delivered_, now());
-  if (now() - phase_since_ > 100ms + 4 * heartbeat_.round_trip())
-    link_bytes_per_s_ = link_rate_.per_second();
+  gauge_.hear_of_slowed(pulse.tally().guests_slowed(), now());
+  if (phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0)) {
+    gauge_.delivered(std::min(pulse.bytes_received(), bytes_sent_), heartbeat_.round_trip(), now());
+  }
 }
 
 void Source::harvest() {
@@ -90,12 +85,13 @@ void Source::harvest() {
     if (guests_[guest].stage == Stage::kHome)
       throttle_.charge(guest, sender_.harvest(guest, stale));
   }
-  return_rate_.sample(checkpoint_bytes_, now());
   dirty_rate_.sample(sender_.counts().pages_dirtied, now());
   planner_.update(
-      {link_pages_per_s(), return_pages_per_s(link_pages_per_s(), heartbeat_.round_trip()),
-       return_rate_.per_second() / kPageBytes, lender_.checkpoint_pages() > 0,
-       strain_.per_second() > 500},
+      {.link_pages_per_s = gauge_.pages_per_s(),
+       .return_pages_per_s = return_pages_per_s(gauge_.pages_per_s(), heartbeat_.round_trip()),
+       .checkpoint_pages_per_s = gauge_.checkpoint_pages_per_s(),
+       .can_lend = lender_.checkpoint_pages() > 0,
+       .loan_strained = gauge_.strained()},
       now());
   if (phase_ == Phase::kProbing) return;
   throttle_.apply(planner_.ration(), now());
@@ -166,7 +162,7 @@ bool Source::produce_more(Lane lane, Parcel& parcel) {
 
 // About a millisecond's worth, so that a choice is never far from the wire.
 size_t Source::batch_pages() const {
-  return std::clamp<size_t>(static_cast<size_t>(link_pages_per_s() / 1000), 4, 512);
+  return std::clamp<size_t>(static_cast<size_t>(gauge_.pages_per_s() / 1000), 4, 512);
 }
 
 bool Source::pack_bulk(Parcel& parcel) {
@@ -214,7 +210,7 @@ Status Source::on_running(const wire::Running& running) {
 }
 
 Status Source::on_checkpoints(const Parcel& parcel) {
-  checkpoint_bytes_ += parcel.wire_bytes();
+  gauge_.checkpoints_arrived(parcel.wire_bytes());
   wire::Applied applied;
   RETURN_IF_ERROR(lender_.apply(parcel.message.checkpoints(), parcel.payload, applied));
   for (const auto& checkpoint : applied.checkpoints()) verify(GuestIndex{checkpoint.guest()});

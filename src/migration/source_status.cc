@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "migration/admission.h"
 #include "migration/source.h"
 
 namespace caravan {
@@ -68,13 +67,13 @@ api::Migration Source::status() const {
   status.set_private_pages_sent(sender_.counts().pages_sent);
   status.set_pages_dirtied(sender_.counts().pages_dirtied);
   status.set_checkpoints(lender_.checkpoints_applied());
-  status.set_rate_bytes_per_s(static_cast<uint64_t>(link_bytes_per_s_.value_or(0)));
+  status.set_rate_bytes_per_s(static_cast<uint64_t>(gauge_.bytes_per_s().value_or(0)));
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   if (phase_ == Phase::kMapping || copying()) {
     status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
     status.set_seconds_left(to_seconds(planner_.time_left()));
     status.set_vms_lent(lender_.checkpoint_pages() > 0 ? count_away() : 0);
-    status.set_vms_throttled(throttle_.guests_slowed() + slowed_there_);
+    status.set_vms_throttled(throttle_.guests_slowed() + gauge_.guests_slowed());
   }
   if (phase_ >= Phase::kMapping && phase_ <= Phase::kReleasing && (admitted_ || keeping()))
     describe_guests(status);
@@ -117,11 +116,6 @@ void Source::locate(const Vm& vm, api::Vm& description) const {
   description.set_pid(guest.there.pid());
 }
 
-double Source::link_pages_per_s() const {
-  if (!link_bytes_per_s_) return assumed_pages_per_s(options_.bandwidth_bits_per_s());
-  return std::max(1.0, *link_bytes_per_s_ / kPageBytes);
-}
-
 void Source::note_capacity(const wire::Capacity& capacity) {
   const uint64_t linked = std::min(capacity.linked_frames(), sender_.footprint());
   status_.set_footprint_bytes((sender_.footprint() - linked) * kPageBytes);
@@ -131,7 +125,6 @@ void Source::note_capacity(const wire::Capacity& capacity) {
 
 void Source::note_tally(const wire::Tally& tally) {
   status_.set_shared_frames_resent(tally.shared_frames_resent());
-  slowed_there_ = tally.guests_slowed();
   status_.set_faults(tally.faults());
   status_.set_fault_requests(tally.fault_requests());
   status_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);

@@ -68,14 +68,15 @@ void check_survivor(World& world, Life& life, Copy& copy) {
   }
 }
 
-// Alone, a copy that was struck before leave is no excuse. But the commit may win before its agent
-// has heard of that, and then the only copy is the one that the source keeps.
+// Alone, a destination's copy that was struck before the commit is no excuse. But the commit may
+// win all the same, and then the only copy is the one that the source keeps.
 bool loss_is_excused(const Life& life) {
   if (!life.record) return false;
   if (life.struck_on.contains(life.record->host())) return true;
   const Move* const move = life.move;
   return move != nullptr && life.record->host() == move->destination->name() &&
-         move->struck_before_leave.contains(&life) && life.struck_on.contains(move->source->name());
+         move->struck_before_commit.contains(&life) &&
+         life.struck_on.contains(move->source->name());
 }
 
 void check_fate(World& world, Life& life) {

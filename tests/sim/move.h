@@ -38,7 +38,7 @@ struct Move {
 
   // From the destination's copies.
   std::set<const Life*> ran_on_loan;
-  std::set<const Life*> struck_before_leave;
+  std::set<const Life*> struck_before_commit;
 
   // From the wire.
   bool accepted = false;

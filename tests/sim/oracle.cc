@@ -22,10 +22,15 @@ void Oracle::copy_launched(Copy& copy) {
 
 void Oracle::copy_killed(const Copy& copy) {
   Life& life = lives_.at(copy.name());
-  if (copy.is(Standing::kArriving)) {
-    move(copy.notes().migration.str()).struck_before_leave.insert(&life);
+  const std::string& host = copy.machine().name();
+  const bool owned_there = life.record && life.record->host() == host;
+  if (copy.is(Standing::kArriving) || (copy.is(Standing::kInDoubt) && !owned_there)) {
+    for (Move& move : moves_) {
+      if (copy.notes().migration.str().starts_with(move.id))
+        move.struck_before_commit.insert(&life);
+    }
   } else if (!copy.is(Standing::kGone)) {
-    life.struck_on.insert(copy.machine().name());
+    life.struck_on.insert(host);
   }
 }
 

@@ -236,3 +236,18 @@ Each one that a test or a check found in code that had landed.
   `Loan.AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy`.
 - **Cause:** A reclaim wrote an empty list of arrivals, which bars the destination from every guest.
 - **Fix:** It lists those of which the source has no copy.
+## Restoring etcd from a snapshot would have ended running VMs
+
+- **Symptom:** An agent that started destroyed every guest, and dropped every template, that etcd did
+  not list on its host. With an empty etcd it did not even find them.
+- **Found:** By reading; `test_amnesia.py`.
+- **Cause:** Absence from a list was taken as proof of deletion.
+- **Fix:** Every deletion leaves a mark, and only that ends a guest. One that etcd has forgotten, or has
+  at an earlier epoch, is recorded again (`agent/roster.h`).
+
+## An agent that restarted without etcd left its guests stalled
+
+- **Symptom:** Each guest waited, from its next copy-on-write until etcd was back.
+- **Found:** By reading; `test_an_agent_that_restarts_without_etcd_serves_its_residents_and_nothing_else`.
+- **Cause:** Only etcd had the token by which an agent finds its guests.
+- **Fix:** The state folder has a copy, and residents are served before the agent registers.

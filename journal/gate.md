@@ -17,7 +17,7 @@ Everything else between the two is also state in shared memory, with a doorbell 
 again". That paid off three times:
 
 - A new agent opens the guests' descriptors through `/proc` and reads where things stood. It needs
-  nothing from the state folder and no help from the guests.
+  only the host's token, from etcd or the state folder, and no help from the guests.
 - A guest never blocks in the middle of a step, so its core does no I/O and runs in the simulator.
 - One limit on pages dirtied serves both to throttle a pre-copy and to bound a loan's debt.
 

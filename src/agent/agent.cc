@@ -16,9 +16,9 @@
 #include "agent/monitor.h"
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
+#include "agent/roster.h"
 #include "agent/service.h"
-#include "agent/struck_vms.h"
-#include "base/random.h"
+#include "agent/token.h"
 #include "base/signals.h"
 #include "base/units.h"
 #include "registry/etcd_store.h"
@@ -60,12 +60,17 @@ Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>&
   }
 }
 
-// The token of the host's earlier agents, if it has had any.
-Result<std::string> token_of(Registry& registry, const std::string& name) {
-  const Result<HostEntry> known = registry.host(name);
-  if (known.ok()) return known->record.token();
-  if (known.status().code() != Code::kNotFound) return known.status();
-  return fmt::format("{}-{:016x}", name, fresh_seed());
+// The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
+Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry,
+                                 const sigset_t& endings) {
+  if (const std::optional<std::string> remembered = remembered_token(options)) {
+    ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered));
+    if (orphans.arena) return orphans;
+  }
+  Result<std::string> token;
+  RETURN_IF_ERROR(once_etcd_answers(
+      endings, [&] { return (token = recorded_token(registry, options.name)).status(); }));
+  return find_orphans(*token);
 }
 
 Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
@@ -90,6 +95,7 @@ Result<Spawner> make_spawner(const AgentOptions& options, const std::string& tok
   if (failure)
     return invalid("cannot make the state folder {}: {}", options.state_dir.string(),
                    failure.message());
+  remember_token(options, token);
   ASSIGN_OR_RETURN(Fd log,
                    open_file(options.state_dir / "guests.log", O_WRONLY | O_CREAT | O_APPEND));
   return Spawner{std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"),
@@ -101,14 +107,16 @@ void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProc
     const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
     if (vm) vm->attach(processes.watch(vm, std::move(guest.handles), vm->address()));
   }
-  hypervisor.store().finish_recovery();
+  hypervisor.finish_adoption();
   if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
 }
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
 // longer than it does.
-Result<Incarnation> enrol(Registry& registry, const records::Host& record,
-                          const sigset_t& endings) {
+Result<Incarnation> enrol(Registry& registry, const AgentOptions& options,
+                          const records::Host& record, const sigset_t& endings) {
+  RETURN_IF_ERROR(
+      once_etcd_answers(endings, [&] { return confirm_token(registry, options, record.token()); }));
   const Instant deadline = Clock::now() + 7s;
   Result<Incarnation> self;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
@@ -145,16 +153,15 @@ Cached<api::Census> census_of(Host& host) {
   std::_Exit(why.ok() ? 0 : 1);
 }
 
-[[noreturn]] void live(Host& host, Migrations& migrations, Monitor& monitor,
+[[noreturn]] void live(Host& host, Migrations& migrations, Roster& roster, Monitor& monitor,
                        const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
-  StruckVms struck(host);
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
     const Status alive = host.registry.keep_alive(host.self);
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
-    if (alive.ok()) struck.attend();
+    if (alive.ok()) roster.attend();
   }
   spdlog::info("stopping; the guests run on");
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
@@ -190,22 +197,23 @@ Status run_agent(const AgentOptions& options) {
   Monitor monitor;
   ASSIGN_OR_RETURN(const auto http, serve_http(options, monitor));
 
-  Result<std::string> token;
-  RETURN_IF_ERROR(once_etcd_answers(
-      endings, [&] { return (token = token_of(registry, options.name)).status(); }));
-  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token));
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
   ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
-  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, *token));
+  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.token));
 
   records::Host record;
   record.set_name(options.name);
-  record.set_token(*token);
+  record.set_token(orphans.token);
   record.set_api_address(options.listen.with_port(port).to_string());
   record.set_data_address(Endpoint::of_socket(data_port).to_string());
   record.set_memory_cap_bytes(store->capacity() * kPageBytes);
   record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
-  ASSIGN_OR_RETURN(const Incarnation self, enrol(registry, record, endings));
+  // With no guest waiting, a name that is taken is found out while it is still safe to return.
+  Result<Incarnation> self;
+  if (orphans.guests.empty()) {
+    ASSIGN_OR_RETURN(self, enrol(registry, options, record, endings));
+  }
 
   RETURN_IF_ERROR(tether(spawner, orphans.guests));
   NativePlatform platform(tls);
@@ -213,15 +221,23 @@ Status run_agent(const AgentOptions& options) {
   GuestProcesses processes(lock, store->arena(), spawner, options.listen);
   Hypervisor hypervisor(lock, std::move(store), processes);
   adopt(std::move(orphans.guests), hypervisor, processes);
-  Host host{options, platform, lock, hypervisor, registry, self};
+  std::thread([&] { processes.serve(hypervisor); }).detach();
+
+  // The residents are served from here on. All else waits for etcd.
+  if (!self.ok()) self = enrol(registry, options, record, endings);
+  if (!self.ok()) quit(self.status());
+  Host host{options, platform, lock, hypervisor, registry, *self};
   Anchor anchor(spawner, host.store().arena());
   Templates templates(host, [&](bool holding) { anchor.set_needed(holding); });
   Migrations migrations(host);
-  std::thread([&] { processes.serve(hypervisor); }).detach();
+  Roster roster(host);
 
-  Status caught_up = once_etcd_answers(endings, [&] { return templates.reconcile(); });
-  caught_up.Update(once_etcd_answers(endings, [&] { return migrations.recover(); }));
-  if (!caught_up.ok()) quit(caught_up);
+  const auto catch_up = [&](const std::function<Status()>& step) {
+    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
+  };
+  catch_up([&] { return templates.reconcile(); });
+  catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return roster.reconcile(); });
   orphans.dismiss_helpers();
   std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
   std::thread([&] { keep_house(host, templates, migrations); }).detach();
@@ -230,7 +246,7 @@ Status run_agent(const AgentOptions& options) {
   service.open(host, templates, migrations, census);
   spdlog::info("listening on {} with {}", record.api_address(),
                format_bytes(record.memory_cap_bytes()));
-  live(host, migrations, monitor, endings);
+  live(host, migrations, roster, monitor, endings);
 }
 
 }  // namespace caravan

@@ -39,7 +39,7 @@ class Migrations {
 
   // Takes on a migration whose source has called.
   void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
-  // Takes up the migrations of the host's previous agent, and lets its other guests run on.
+  // Takes up the migrations of the host's previous agent, and ends the VMs that it left half made.
   Status recover();
   // Returns once those from this host have ended, or after a few seconds.
   void cancel_all(const std::string& reason);

@@ -3,12 +3,24 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <set>
 
 #include "agent/migrations.h"
 
 namespace caravan {
+namespace {
+
+bool awaits_outcome(const Vm& vm) {
+  return vm.notes().standing == Standing::kLent || vm.notes().standing == Standing::kInDoubt;
+}
+
+// The other end may be running this guest, or this may be its only copy. Nobody can say any more.
+void set_aside(Vm& vm) {
+  vm.busy = fmt::format("in migration {}, which etcd has forgotten", vm.notes().migration.str());
+  spdlog::warn("guest {} is kept, stopped, because it is {}", vm.name(), vm.busy);
+}
+
+}  // namespace
 
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
 // migration may be taken up twice.
@@ -22,8 +34,7 @@ Status Migrations::recover() {
     const Locked locked(host_.lock);
     for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
       const Standing standing = vm->notes().standing;
-      if (standing == Standing::kLent || standing == Standing::kInDoubt)
-        ids.insert(vm->notes().migration.str());
+      if (awaits_outcome(*vm)) ids.insert(vm->notes().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
       // Without leave, no commit can have been written.
       if (standing == Standing::kArriving) host_.hypervisor.destroy(*vm);
@@ -32,19 +43,16 @@ Status Migrations::recover() {
   for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
   std::vector<MigrationEntry> unsettled;
   for (const std::string& id : ids) {
-    ASSIGN_OR_RETURN(unsettled.emplace_back(), host_.registry.settle_rounds(host_.self, id));
+    Result<MigrationEntry> entry = host_.registry.settle_rounds(host_.self, id);
+    if (entry.status().code() == Code::kNotFound) continue;
+    ASSIGN_OR_RETURN(unsettled.emplace_back(), std::move(entry));
   }
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host_.registry.vms_on(host_.name()));
 
   const Locked locked(host_.lock);
   for (const MigrationEntry& entry : unsettled) take_up(entry.record.status());
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
-    if (std::ranges::count(owned, raw(vm->notes().id), &records::Vm::uid) > 0) {
-      vm->take_residence();
-    } else {
-      spdlog::warn("guest {} is ended, because etcd does not list it on this host", vm->name());
-      host_.hypervisor.destroy(*vm);
-    }
+    if (vm->notes().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
+    if (awaits_outcome(*vm)) set_aside(*vm);
   }
   return ok();
 }
@@ -55,10 +63,7 @@ void Migrations::take_up(const api::Migration& status) {
   const std::vector<std::shared_ptr<Vm>> members =
       host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
   Group group(members.begin(), members.end());
-  for (const auto& vm : group) {
-    vm->busy = fmt::format("in migration {}", id);
-    if (vm->notes().standing == Standing::kResident) vm->take_residence();
-  }
+  for (const auto& vm : group) vm->busy = fmt::format("in migration {}", id);
 
   if (status.source() == host_.name()) {
     api::Migration fresh = status;

@@ -68,7 +68,7 @@ Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
 }  // namespace
 
 Result<Orphans> find_orphans(const std::string& token) {
-  Orphans orphans;
+  Orphans orphans{.token = token};
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const int pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c): 0 will do.
     const std::string role = pid == 0 ? "" : role_of(entry.path(), token);

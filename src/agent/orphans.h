@@ -2,8 +2,8 @@
 
 // Finding what an earlier agent of this host left running.
 //
-// It needs nothing from the state folder, and no help from the guests, which may be frozen. Their
-// command lines carry the host's token, and their shared memory is opened again through /proc.
+// It needs no help from the guests, which may be frozen. Their command lines carry the host's
+// token, and their shared memory is opened again through /proc.
 
 #include <optional>
 #include <string>
@@ -21,6 +21,7 @@ struct Orphans {
     GuestHandles handles;
   };
 
+  std::string token;  // That they were found by.
   std::optional<Arena> arena;
   std::vector<Guest> guests;
   std::vector<ProcessHandle> helpers;  // Anchors and tethers.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -238,18 +239,28 @@ Status Templates::reconcile() {
   ASSIGN_OR_RETURN(const std::vector<std::string> recorded,
                    host_.registry.templates_held_by(host_.name()));
   std::vector<std::string> lost;
+  std::vector<records::Template> forgotten;
   {
     const Locked locked(host_.lock);
     const TemplateIndex& index = host_.store().templates();
     std::ranges::copy_if(recorded, std::back_inserter(lost),
                          [&](const std::string& name) { return !index.held_as(name); });
     for (const auto& [slot, entry] : index.entries()) {
-      if (index.held(slot) && std::ranges::count(recorded, entry.identity.name) == 0) release(slot);
+      if (index.held(slot) && std::ranges::count(recorded, entry.identity.name) == 0)
+        forgotten.push_back(record_of(entry.identity));
     }
     report_holding();
   }
   for (const std::string& name : lost)
     RETURN_IF_ERROR(host_.registry.drop_template(host_.self, name));
+  for (const records::Template& record : forgotten) {
+    const Status held = host_.registry.hold_template(host_.self, record);
+    if (held.code() != Code::kAlreadyExists) RETURN_IF_ERROR(held);
+    spdlog::warn("template {} is {}", record.name(),
+                 held.ok()
+                     ? "recorded again, because etcd had forgotten it"
+                     : "kept, but etcd gives its name to other bytes; delete one or the other");
+  }
   return ok();
 }
 

@@ -112,13 +112,8 @@ Status delete_vms(Host& host, const api::Names& names) {
 
   for (const auto& vm : vms) vm->busy = "being deleted";
   Status removed;
-  host.lock.unlocked([&] {
-    for (std::span rest(records); !rest.empty() && removed.ok();) {
-      const size_t count = std::min(rest.size(), Registry::kMaxGroup);
-      removed = host.registry.remove_vms(rest.first(count));
-      rest = rest.subspan(count);
-    }
-  });
+  // Should this agent end before the guests do, the next one must not take them for forgotten.
+  host.lock.unlocked([&] { removed = host.registry.strike_vms(records); });
   for (const auto& vm : vms) {
     vm->busy.clear();
     if (removed.ok()) host.hypervisor.destroy(*vm);

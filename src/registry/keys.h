@@ -6,8 +6,7 @@
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "yes" or "no"
-//   hosts/HOST/struck/UID     the name of a VM that was deleted behind the agent's back, until the
-//                             agent has ended it
+//   hosts/HOST/struck/UID     the name of a VM that was deleted, until the agent has seen it ended
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back

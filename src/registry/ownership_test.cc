@@ -203,6 +203,22 @@ TEST_P(OwnershipTest, StrikingLeavesWordOfExactlyTheVmsThatItRemoved) {
   EXPECT_THAT(must(registry_.vms_struck_from("a")), SizeIs(0));
 }
 
+TEST_P(OwnershipTest, ReinstatingYieldsToADeletionANamesakeAndALaterEpoch) {
+  std::vector<records::Vm> running = group_on(b_, 3);
+  running[0].set_epoch(2);
+  running[1].set_uid(2);
+  must(registry_.reinstate_vms(b_, running));
+  EXPECT_EQ(place_of("vm0") + place_of("vm1") + place_of("vm2"), "b@2a@0a@0");
+  EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(vms_.size() - 1));
+
+  must(registry_.strike_vms({&running[0], 1}));
+  must(registry_.reinstate_vms(b_, running));
+  EXPECT_EQ(place_of("vm0"), "nowhere");
+
+  must(registry_.reinstate_vms(c_, group_on(c_, Registry::kMaxGroup + 1, "many")));
+  EXPECT_THAT(must(registry_.vms_on("c")), SizeIs(Registry::kMaxGroup + 1));
+}
+
 TEST_P(OwnershipTest, ANamesakeDoesNotMove) {
   must(registry_.open_migration(a_, to_b_));
   must(registry_.remove_vms(vms_));

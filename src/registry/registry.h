@@ -77,11 +77,14 @@ class Registry {
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
-  // The same without the owner's help, so it leaves word for the owner. A uid is never used again,
-  // so that word is true however late or stale it is read.
+  // The same, and leaves word for the owner, which is all that it ends a guest on. A uid is never
+  // used again, so that word is true however late it is read.
   Status strike_vms(std::span<const records::Vm> vms);
   Result<std::vector<VmId>> vms_struck_from(const std::string& host);
   Status forget_struck_vms(const std::string& host, std::span<const VmId> ids);
+  // Records VMs that run on `self`, after etcd has lost data. It passes over one that has been
+  // struck, or whose name stands for another VM on another host, or for itself at a later epoch.
+  Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);

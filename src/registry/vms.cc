@@ -56,6 +56,33 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
   return addition;
 }
 
+// A host has only one guest of a name, and each move of a VM raises its epoch.
+bool supersedes(const records::Vm& running, const records::Vm& recorded) {
+  return running.uid() == recorded.uid() ? running.epoch() > recorded.epoch()
+                                         : running.host() == recorded.host();
+}
+
+Result<Transaction> plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
+  std::vector<Transaction> parts;
+  for (const records::Vm& vm : vms) {
+    if (snapshot.find(keys::struck(vm.host(), std::to_string(vm.uid()))) != nullptr) continue;
+    const std::string key = keys::vm(vm.name());
+    Transaction part{.conditions = {Condition::absent(KeyRange::only(key))},
+                     .writes = placement_of(vm)};
+    if (const Snapshot::Entry* const entry = snapshot.find(key)) {
+      ASSIGN_OR_RETURN(const auto recorded, decode<records::Vm>(snapshot, key));
+      if (!supersedes(vm, recorded)) continue;
+      part.conditions = {Condition::equals(key, entry->value)};
+      if (recorded.host() != vm.host())
+        part.writes.push_back(Write::erase(keys::vm_on(recorded.host(), vm.name())));
+    }
+    parts.push_back(std::move(part));
+  }
+  Transaction all;
+  all.add_parts(std::move(parts));
+  return all;
+}
+
 Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
                          bool leave_word) {
   std::set<std::string> hosts;
@@ -118,7 +145,7 @@ Status Registry::strike_vms(std::span<const records::Vm> vms) {
 }
 
 Result<std::vector<VmId>> Registry::vms_struck_from(const std::string& host) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::struck(host))}));
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::struck(host))}));
   std::vector<VmId> ids;
   for (const std::string& text : names_under(snapshot, keys::struck(host))) {
     if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.push_back(VmId{uid});
@@ -134,6 +161,19 @@ Status Registry::forget_struck_vms(const std::string& host, std::span<const VmId
       erasure.writes.push_back(Write::erase(keys::struck(host, std::to_string(raw(id)))));
     }
     RETURN_IF_ERROR(store_->transact(erasure).status());
+  }
+  return ok();
+}
+
+Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms) {
+  for (size_t start = 0; start < vms.size(); start += kMaxGroup) {
+    const auto group = vms.subspan(start, std::min(kMaxGroup, vms.size() - start));
+    RETURN_IF_ERROR(check_group(self.host, group));
+    std::vector<KeyRange> ranges = own_keys(group);
+    ranges.push_back(KeyRange::under(keys::struck(self.host)));
+    RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
+      return plan_reinstatement(snapshot, group);
+    }));
   }
   return ok();
 }

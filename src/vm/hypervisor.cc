@@ -47,6 +47,13 @@ std::shared_ptr<Vm> Hypervisor::adopt(GuestRegion region) {
   return add(std::move(region));
 }
 
+void Hypervisor::finish_adoption() {
+  store_->finish_recovery();
+  for (const auto& [name, vm] : vms_) {
+    if (vm->notes().standing == Standing::kResident) vm->take_residence();
+  }
+}
+
 std::shared_ptr<Vm> Hypervisor::add(GuestRegion region) {
   auto vm = std::make_shared<Vm>(*store_, std::move(region));
   vm->on_resume = [this](Vm& resumed) { guest_rang(resumed); };

@@ -62,6 +62,9 @@ class Hypervisor {
   Status launch(const std::shared_ptr<Vm>& vm);
   // Takes over a guest that an earlier agent left in this store's arena. Null if it is gone.
   std::shared_ptr<Vm> adopt(GuestRegion region);
+  // Call it after the last `adopt`. Residents run on at once: no other host can have a claim to
+  // them.
+  void finish_adoption();
 
   // Ends a copy. Its frames are freed by `tidy_some`, once its process can no longer touch them.
   void destroy(Vm& vm);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/roster.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -82,6 +83,9 @@ void Agent::live() {
     while (!expect(attempt())) sleep(500ms);
   };
 
+  take_over_host();
+  spawn("guests", [this] { serve_guests(); });
+
   records::Host record;
   record.set_name(machine_.name());
   record.set_api_address(machine_.address().to_string());
@@ -89,19 +93,19 @@ void Agent::live() {
   Result<Incarnation> self;
   insist([&] { return (self = registry_.register_host(record)).status(); });
 
-  take_over_host();
   host_.emplace(Host{options_, *this, *this, *hypervisor_, registry_, *self});
   templates_.emplace(*host_);
   migrations_.emplace(*host_);
-  spawn("guests", [this] { serve_guests(); });
+  Roster roster(*host_);
   insist([&] { return templates_->reconcile(); });
   insist([&] { return migrations_->recover(); });
+  insist([&] { return roster.reconcile(); });
   machine_.world().network.listen(machine_.name(), process_,
                                   std::bind_front(&Migrations::receive, &*migrations_));
   serving_ = true;
   while (true) {
     sleep(Registry::kAliveInterval);
-    expect(registry_.keep_alive(*self));
+    if (expect(registry_.keep_alive(*self))) roster.attend();
   }
 }
 
@@ -121,7 +125,7 @@ void Agent::take_over_host() {
     if (const auto vm = hypervisor_->adopt(reopen(orphan->region())))
       vm->attach(watch(vm, *orphan));
   }
-  hypervisor_->store().finish_recovery();
+  hypervisor_->finish_adoption();
 }
 
 void Agent::serve_guests() {

@@ -71,8 +71,14 @@ class Host(Daemon):
 
     def start(self):
         """Starts an agent, for the first time or again, and waits until it answers."""
+        self.begin_start()
+        self.wait_until_it_answers()
+
+    def begin_start(self):
         super().start()
         self.ended_on_purpose = False
+
+    def wait_until_it_answers(self):
         wait_until(self._answers, f"the agent of {self.name}")
 
     def kill(self):

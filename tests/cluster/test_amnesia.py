@@ -1,0 +1,146 @@
+"""Agents restart while etcd is down, or after it has lost data. No guest may pay for that."""
+
+import shutil
+
+import pytest
+from harness import FAILED, GuestClient, Writers, wait_until
+from harness.daemon import process_state
+
+pytestmark = pytest.mark.sanitize
+
+
+def processes(cluster):
+    return {name: (vm["host"], vm["state"], vm["pid"]) for name, vm in cluster.vms().items()}
+
+
+def held_templates(cluster):
+    return [template for template in cluster.cli("template", "list") if template["held"]]
+
+
+def back_up(cluster, folder):
+    cluster.etcd.freeze()
+    shutil.copytree(cluster.etcd.directory / "data", folder)
+    cluster.etcd.thaw()
+    return folder
+
+
+def restore(cluster, backup=None):
+    """Ends the agents, and gives etcd the backup's data, or none."""
+    for host in cluster.hosts.values():
+        host.kill_agent()
+    cluster.etcd.close()
+    if backup:
+        shutil.copytree(backup, cluster.etcd.directory / "data")
+    cluster.etcd.start()
+
+
+def start_agents(cluster):
+    for host in cluster.hosts.values():
+        host.start()
+
+
+def create(cluster, name, host, template="small", seed=1):
+    cluster.cli("template", "create", template, "--host", host, "--size", "1MiB", "--seed", seed)
+    flags = ("--host", host, "--template", template, "--writes-per-s", 0)
+    return cluster.cli("vm", "create", name, *flags)
+
+
+def test_guests_and_templates_outlive_all_of_etcd(cluster, herd):
+    cluster.cli("migrate", herd[0], "--to", "b")
+    before, templates = processes(cluster), held_templates(cluster)
+    with Writers(cluster, herd) as writers:
+        restore(cluster)
+        start_agents(cluster)
+        assert (processes(cluster), held_templates(cluster)) == (before, templates)
+        flags = ("--host", "b", "--size", "1MiB")
+        assert "other bytes" in cluster.cli.error("template", "create", templates[0]["name"], *flags)
+        assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
+    writers.assert_nothing_lost()
+    cluster.assert_no_leaks()
+
+
+def test_an_old_snapshot_is_brought_up_to_date(cluster, herd, tmp_path):
+    moved, returned, deleted = herd[:3]
+    create(cluster, "reborn", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("migrate", moved, returned, "--to", "b")
+    cluster.cli("migrate", returned, "--to", "a")
+    cluster.cli("vm", "delete", deleted, "reborn")
+    create(cluster, "reborn", "a")
+    create(cluster, "new", "b")
+    before = processes(cluster)
+
+    restore(cluster, backup)
+    start_agents(cluster)
+    assert cluster.vms()[deleted]["state"] == "lost"
+    cluster.cli("vm", "delete", deleted)
+    assert processes(cluster) == before
+    assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
+    cluster.cli("host", "uncordon", "a")
+    assert cluster.cli("drain", "b", "--to", "a")["state"] == "committed"
+    cluster.assert_no_leaks()
+
+
+def test_a_guest_whose_name_is_taken_runs_on_until_the_name_is_free(cluster):
+    a, b = cluster.add_hosts("a", "b")
+    first = create(cluster, "twin", "a")
+    restore(cluster)
+    b.start()
+    second = create(cluster, "twin", "b", seed=2)
+    a.start()
+    assert "guest twin runs on" in a.log() and "template small is kept" in a.log()
+    assert GuestClient(first["address"])("SET", 0, "still here")
+    assert cluster.vms()["twin"]["pid"] == second["pid"]
+
+    cluster.cli("vm", "delete", "twin")
+    wait_until(cluster.vms, "the first to be recorded")
+    assert processes(cluster) == {"twin": ("a", "running", first["pid"])}
+    cluster.assert_no_leaks()
+
+
+def test_a_lent_copy_whose_migration_is_forgotten_is_set_aside(cluster, herd):
+    a = cluster.hosts["a"]
+    home = cluster.vms()[herd[0]]
+    cluster.begin_slow_drain("--mode", "postcopy")
+    restore(cluster)
+    start_agents(cluster)
+    assert f"guest {herd[0]} is kept, stopped" in a.log()
+    assert process_state(home["pid"]) not in (None, "Z")
+    assert "etcd has forgotten" in cluster.cli.error("drain", "a", "--to", "b", expect=FAILED)
+
+
+def test_an_agent_that_restarts_without_etcd_serves_its_residents_and_nothing_else(cluster, herd):
+    a = cluster.hosts["a"]
+    resident = GuestClient(create(cluster, "resident", "a")["address"])
+    id = cluster.begin_slow_drain("--mode", "postcopy", "--except", "resident")
+    a.kill_agent()
+    cluster.etcd.kill()
+    a.begin_start()
+    assert resident("SET", 0, "a first write, which needs a frame")
+    assert "listening on" not in a.log().rpartition("adopted")[2]
+
+    cluster.etcd.start()
+    a.wait_until_it_answers()
+    assert cluster.outcome(id)["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}
+    cluster.assert_no_leaks()
+
+
+def test_etcd_overrules_a_state_folder_from_an_earlier_life(cluster, tmp_path):
+    a = cluster.add_host("a")
+    stray = create(cluster, "stray", "a")
+    restore(cluster)
+    a.state_dir.rename(tmp_path / "old")
+    a.start()
+    create(cluster, "known", "a")
+    before = processes(cluster)
+
+    a.kill_agent()
+    shutil.rmtree(a.state_dir)
+    (tmp_path / "old").rename(a.state_dir)
+    a.begin_start()
+    wait_until(lambda: not a.running(), "the agent to give way")
+    assert "the state folder was out of date" in a.log()
+    a.start()
+    assert processes(cluster) == before
+    assert GuestClient(stray["address"])("PING")

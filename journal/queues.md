@@ -51,7 +51,14 @@ each guest's must stay in order, so guests would have to be bound to streams.
 Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small parcel
 took the source from 0.40 to 0.27 cores and the destination from 0.79 to 0.66 (uniform), and the p99
 reply from 1.9 to 3.8 ms. Waiting 2 ms, and telling guests not to ring while the agent is about to
-look anyway, took the destination from 0.71 to 0.65 (lumenfield, on a busy machine).
+look anyway, took the destination from 0.71 to 0.65 (lumenfield, on a busy machine). But that left
+the median guest's worst stall at its goal of 10 ms, for a processor goal that is missed either way.
+Side by side, 2, 1 and 0.5 ms gave p99 replies of 10.1–11.0, 7.5–10.7 and 7.5–9.6 ms, for 0.65, 0.68 and
+0.71 cores. We settled on 1 ms.
+
+A guest's worst stall is usually at its handover, when its hottest pages are queued behind bulk. The
+first 24 now follow the handover on the control lane. That took the median guest from 11.8 to 9.7 ms,
+and let the bulk socket hold 8 ms instead of 5, which rides out a thread that is scheduled late.
 
 The destination still misses its goal of half a core. A third of a core is the kernel's first touch
 of fresh memory, which on a virtual machine is a fault into the hypervisor for each page. `pwrite`

@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kKeepAliveInterval = 500ms;
 
 // Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
-constexpr Duration kLinger = 2ms;
+constexpr Duration kLinger = 1ms;
 constexpr size_t kWorthSendingAtOnce = 256 << 10;
 
 }  // namespace

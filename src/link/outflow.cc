@@ -81,7 +81,7 @@ void Outflow::tend(Instant now) {
 
 void Outflow::limit_unsent(double bytes_per_s) {
   // The socket asks for more when half of this is left.
-  constexpr Duration kUnsent = 5ms;
+  constexpr Duration kUnsent = 8ms;
   const auto limit = static_cast<int>(std::clamp(bytes_per_s * to_seconds(kUnsent), 64e3, 4e6));
   if (std::abs(limit - unsent_limit_) < unsent_limit_ / 4) return;
   unsent_limit_ = limit;

@@ -138,6 +138,7 @@ std::vector<GuestIndex> Planner::take_due() {
 
 void Planner::handed_over(GuestIndex guest) {
   urgent_.push_back(guest);
+  head_start_due_ = true;
   sender_.seek(guest, PageNumber{0});
 }
 
@@ -172,14 +173,25 @@ std::optional<double> Planner::ration() const {
 }
 
 void Planner::fill(Sender::Batch& batch) {
+  if (head_start_due_) return;
   if (!urgent_.empty()) fill_urgently(batch);
   batch.add_shares();
   for (int heat = 0; heat < Backlog::kHeats; ++heat) fill_with(batch, wave_, heat);
 }
 
+bool Planner::fill_head_start(Sender::Batch& batch) {
+  if (!std::exchange(head_start_due_, false)) return false;
+  fill_with_hot(batch);
+  return true;
+}
+
+void Planner::fill_with_hot(Sender::Batch& batch) const {
+  for (int heat = Backlog::kHeats - 1; heat > 0; --heat) fill_with(batch, urgent_, heat);
+}
+
 // What lent guests are most likely to wait for goes first.
 void Planner::fill_urgently(Sender::Batch& batch) {
-  for (int heat = Backlog::kHeats - 1; heat > 0; --heat) fill_with(batch, urgent_, heat);
+  fill_with_hot(batch);
   followed_last_ = last_fault_ && !followed_last_;
   if (followed_last_) {
     const auto [guest, page] = *std::exchange(last_fault_, std::nullopt);

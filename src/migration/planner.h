@@ -45,6 +45,9 @@ class Planner {
   // Call after each harvest.
   void update(const Conditions& conditions, Instant now);
   void fill(Sender::Batch& batch);
+  // Right after a handover, the hottest pages go by the control lane, and not behind the bulk that
+  // is already queued. Returns whether that was due, in which case `fill` has been waiting for it.
+  bool fill_head_start(Sender::Batch& batch);
   // A guest faulted here, so the background copy should visit the neighbourhood.
   void follow(GuestIndex guest, PageNumber page) { last_fault_ = {guest, page}; }
 
@@ -76,6 +79,7 @@ class Planner {
   bool wave_is_ready() const;
   bool copying_is_futile() const;
   void fill_with(Sender::Batch& batch, const Guests& guests, int heat) const;
+  void fill_with_hot(Sender::Batch& batch) const;
   void fill_urgently(Sender::Batch& batch);
 
   uint64_t backlog_of(const Guests& guests) const;
@@ -104,6 +108,7 @@ class Planner {
 
   Convergence convergence_;
   bool last_wave_ = false;
+  bool head_start_due_ = false;
   std::optional<std::pair<GuestIndex, PageNumber>> last_fault_;
   bool followed_last_ = false;
 };

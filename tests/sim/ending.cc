@@ -63,9 +63,10 @@ void check_survivor(World& world, Life& life, Copy& copy) {
   };
   Client client(world, copy.name());
   const auto answers = [&] { return client.read(0, kInterval); };
-  if (!world.await(progresses, 2s, 5ms) || !world.await(answers, 10s, 5ms)) {
-    world.chronicle.violation("{} is stuck on {}", copy.name(), copy.machine().name());
-  }
+  if (world.await(progresses, 2s, 5ms) && world.await(answers, 10s, 5ms)) return;
+  // Its agent may only now have learnt of a deletion that seemed to fail.
+  if (life.deleted() && !copy.is(Standing::kResident)) return;
+  world.chronicle.violation("{} is stuck on {}", copy.name(), copy.machine().name());
 }
 
 // Alone, a destination's copy that was struck before the commit is no excuse. But the commit may

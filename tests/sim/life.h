@@ -25,6 +25,7 @@ struct Life {
   // How the pages that are present differ from what its twin and its clients say. Empty if not.
   std::string find_difference(const Copy& copy) const;
   Copy* copy_that_is(Standing standing) const;
+  bool deleted() const { return !promised && !record; }
   Copy& latest_on(const Machine& machine) const;  // There must have been one.
 
   WorkloadSpec spec;

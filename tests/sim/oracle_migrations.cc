@@ -156,17 +156,22 @@ void Oracle::check_ending(const Move& move) {
   chronicle.trace("{} is {}: {}", move.id, state, status.reason());
   check_reason(move, status.reason());
   const bool said_committed = status.state() == api::Migration::COMMITTED;
-  const bool any_committed = !move.committed.empty();
-  const bool all_committed = move.committed.size() == move.members.size();
+  const std::set<std::string> listed(status.committed_vms().begin(), status.committed_vms().end());
+  std::set<std::string> committed = move.committed;
+  // A deletion that reached etcd late has left no record for the commit to change.
+  for (const Life* const life : move.given_leave) {
+    if (life->deleted() && listed.contains(life->spec.name)) committed.insert(life->spec.name);
+  }
+  const bool any_committed = !committed.empty();
+  const bool all_committed = committed.size() == move.members.size();
   if (said_committed != all_committed ||
       (any_committed && !all_committed && !move.options.commit_each())) {
     chronicle.violation("P8: the operator is told that {} is {}, and etcd disagrees", move.id,
                         state);
   }
-  const std::set<std::string> listed(status.committed_vms().begin(), status.committed_vms().end());
-  if (listed != move.committed) {
+  if (listed != committed) {
     chronicle.violation("P8: {} lists {} VMs as committed, not {}", move.id, listed.size(),
-                        move.committed.size());
+                        committed.size());
   }
   if (status.shared_frames_resent() > 0) chronicle.violation("P7: {} resent shares", move.id);
 

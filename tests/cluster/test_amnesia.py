@@ -53,7 +53,9 @@ def test_guests_and_templates_outlive_all_of_etcd(cluster, herd):
         start_agents(cluster)
         assert (processes(cluster), held_templates(cluster)) == (before, templates)
         flags = ("--host", "b", "--size", "1MiB")
-        assert "other bytes" in cluster.cli.error("template", "create", templates[0]["name"], *flags)
+        assert "other bytes" in cluster.cli.error(
+            "template", "create", templates[0]["name"], *flags
+        )
         assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()

@@ -12,7 +12,7 @@ Lumenfield at 1/4, TLS, on a quiet 32-core virtual machine:
 | As tuned for 1 Gbit/s | 2.46, 188 ms, 53% | 1.52, 88 ms, 79% |
 | A cursor for cold frames; spin 40 µs before sleeping; do not wait for frames to be freed (b01eebd) | 1.30, 194 ms, 69% | 1.07, 81 ms, 89% |
 | Credit by waiting in line; background threads queue behind urgent ones (f06ed38, 9b9b0fa) | 1.45, 22 ms, 99.9% | 1.08, 21 ms, 100% |
-| Larger batches, and no second wait in the queue (9f5af3d) | see [bench/README.md](../bench/README.md) | |
+| Larger batches, and no second wait in the queue (9f5af3d) | 1.32 to 1.34, 30 to 40 ms, 99.7% | 1.10 to 1.11, 21 to 24 ms, 100% |
 
 ## What was wrong
 

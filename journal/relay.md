@@ -35,6 +35,14 @@ little.
   drain, and neither resends nor crawling are small.
 - **Headers 0.3%,** and about 0.15 s to start and to end.
 
+## What relay is sensitive to
+
+Near the end, lent guests fill 70 to 85% of the way back, so a backlog clears several times more slowly
+than it builds. If a thread of either agent loses its processor for 10 ms then, every lent guest sees
+it. On a quiet machine lumenfield's worst stall is 7 to 16 ms; with seven benchmarks at once it was 39 to
+50. The one timeline that we examined had all of its long waits in the last 0.3 s. Lending fewer guests
+would buy slack with drain time, and has not been tried.
+
 ## Guests that the way back cannot carry
 
 They go in a last wave: cold pages first, then one by one on loan, slowed, until the commit. Choosing

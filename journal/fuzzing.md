@@ -4,14 +4,19 @@ libFuzzer with the address and undefined-behaviour sanitizers, built by clang 16
 parse the `<ranges>` of GCC 12). `./dev test` runs each fuzzer for 15 s. The long run is
 `./dev fuzz -runs=10000000`.
 
-| fuzzer | commit | inputs | a second, on one core | failures |
-| --- | --- | --- | --- | --- |
-| `migration` | 4b58ce6 | 10,000,000, as 40 runs on one corpus | 1,100 | none |
-| `stream` | cb55f69 | 10,000,000 | 23,000 | none |
-| `guest_port` | 4b58ce6, and shortly before | 10,400,000, as 2 runs on one corpus | 8,000 | none |
-| `scenario` | 2692ecf | 10,000,000 | 14,000 | none |
+At d0343b1 each had 10,080,000 inputs, shared among 12 machines, and **none failed**. Every run began
+with the corpus of an earlier ten million, which had not failed either.
 
-Before that run, `migration` found one bug, in its first half minute: "Estimates overflowed" in
+| fuzzer | runs | inputs a second, on one core |
+| --- | --- | --- |
+| `migration` | 36 | 1,100 |
+| `stream` | 12 | 23,000 |
+| `guest_port` | 12 | 8,000 |
+| `scenario` | 12 | 14,000 |
+
+The speeds are from the earlier runs.
+
+Before those, `migration` found one bug, in its first half minute: "Estimates overflowed" in
 [bugs.md](bugs.md). The other ways that a peer could do harm were found by reading. They need a
 million messages, or two forgeries that agree, so `hostile_peer_test` holds them.
 

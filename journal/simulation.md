@@ -66,13 +66,24 @@ has a scripted test instead.
 
 ## Results
 
-At 9b9b0fa, seeds 1 to 150,000 passed. A seed takes 23 ms of processor time, so CI's 10,000 take 4
-core-minutes, and a million 6.5 core-hours. On the way it found five bugs, which are in `bugs.md`. The
-worst, a guest that ran on stale pages, showed in one seed of 40,000, and only with a full destination;
-since then the story fills hosts on purpose.
+At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two, which are still open:
 
-All 20 planted bugs are caught, within the first 300 seeds. The last column says whether a scripted
-test fails too.
+| seed | fails as | what is known |
+| --- | --- | --- |
+| 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. Perhaps the pages that go with the handovers crowd out the other streams; that is not confirmed. |
+| 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. The check looks too broad: it excuses such a wait only until the outcome is known. |
+
+Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
+a VM. The rest were the oracle's, and each commit that mends one says why. A stricter P4 was tried too, with
+5 s from the stall of a single stream of frames. About one seed in 100,000 fails that, so
+[docs/promises.md](../docs/promises.md#where-a-deadline-does-not-apply) lists it as an exception.
+
+A seed takes 23 ms of processor time, so CI's 10,000 take 4 core-minutes, and a million 6.5 core-hours.
+The simulator has found seven bugs, which are in `bugs.md`. The worst, a guest that ran on stale pages,
+showed in one seed of 40,000, and only with a full destination; since then the story fills hosts on purpose.
+
+All 20 planted bugs are caught, at 9325567 within the first 400 seeds. The table is from an earlier run.
+Its last column says whether a scripted test fails too.
 
 | planted | seed | caught as | scripted |
 | --- | --- | --- | --- |

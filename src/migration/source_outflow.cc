@@ -193,8 +193,9 @@ Status Source::on_fetch(const wire::Fetch& fetch) {
 }
 
 bool Source::pack_fetched(Parcel& parcel) {
+  // Pulses share this lane, so on a slow link it must take no more at a time than bulk would.
   constexpr size_t kMostPages = 24;
-  Sender::Batch batch(sender_, kMostPages);
+  Sender::Batch batch(sender_, std::min(kMostPages, batch_pages()));
   if (planner_.fill_head_start(batch)) wake_(Duty::kSendBulk);
   for (; !fetched_.empty() && !batch.full(); fetched_.pop_front()) {
     batch.add_page(fetched_.front().first, fetched_.front().second);

@@ -66,12 +66,12 @@ has a scripted test instead.
 
 ## Results
 
-At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two, which are still open:
+At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two:
 
 | seed | fails as | what is known |
 | --- | --- | --- |
-| 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. Perhaps the pages that go with the handovers crowd out the other streams; that is not confirmed. |
-| 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. The check looks too broad: it excuses such a wait only until the outcome is known. |
+| 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. The pages that go with each handover were 0.4 s of such a link. Since they were scaled to its rate this seed passes, as do the first 10,000, but the million has not been run again. |
+| 923442 | P5: an inbound migration is left | Still open. The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. The check looks too broad: it excuses such a wait only until the outcome is known. |
 
 Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
 a VM. The rest were the oracle's, and each commit that mends one says why. A stricter P4 was tried too, with

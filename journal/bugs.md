@@ -251,3 +251,11 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `test_an_agent_that_restarts_without_etcd_serves_its_residents_and_nothing_else`.
 - **Cause:** Only etcd had the token by which an agent finds its guests.
 - **Fix:** The state folder has a copy, and residents are served before the agent registers.
+
+## A destination that came back empty stayed in a migration until etcd answered
+
+- **Symptom:** More than 10 s after a crash it still counted as having an inbound migration (P5).
+- **Found:** By the simulator, in seed 923442 of a million;
+  `Commit.ADestinationThatComesBackEmptyHoldsNothingWhileItWaitsForEtcd`.
+- **Cause:** Recovery started a state machine and its threads for no guests, only to close a record.
+- **Fix:** It closes the record and starts nothing. The oracle's excuse for such a wait is gone.

@@ -6,6 +6,17 @@
 #include "json/json.h"
 
 namespace caravan {
+namespace {
+
+// Every round may have committed under an agent that ended before it could close the record.
+void complete(api::Migration& status, bool committed) {
+  if (!committed && status.committed_vms_size() < status.vms_size()) return;
+  *status.mutable_committed_vms() = status.vms();
+  status.set_state(api::Migration::COMMITTED);
+  status.clear_reason();
+}
+
+}  // namespace
 
 Inbound::Inbound(Host& host, std::string id, std::string source)
     : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
@@ -30,6 +41,7 @@ void Inbound::recover(Group adopted) {
         return ok();
       })
       .IgnoreError();
+  if (adopted.empty()) return settle_record();
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
@@ -37,6 +49,25 @@ void Inbound::recover(Group adopted) {
   }
   driver_.start(*destination_, [this] { publish(); });
   finish();
+}
+
+// With no guests, as after a crash, nothing on this host waits for the outcome.
+void Inbound::settle_record() {
+  Result<Outcome> outcome;
+  const auto abort = [&] {
+    return (outcome = host_.registry.decide(host_.self, id_, Outcome::kAbort)).status();
+  };
+  if (!record_ || !driver_.insist(abort).ok()) return;
+  api::Migration last = record_->status();
+  last.set_state(api::Migration::ABORTED);
+  last.set_reason(fmt::format("the agent on {} restarted", host_.name()));
+  complete(last, *outcome == Outcome::kCommit);
+  spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), last.reason());
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = last;
+  }
+  close_record(last);
 }
 
 Destination::Ticket Inbound::fetch_ticket() {
@@ -98,12 +129,7 @@ void Inbound::publish() {
   if (!destination_->finished()) return;
   *status_->mutable_committed_vms() = record_->status().committed_vms();
   for (const std::string& vm : destination_->committed_vms()) status_->add_committed_vms(vm);
-  // The last agent may have ended with nothing left to do but close the record.
-  if (destination_->committed() || status_->committed_vms_size() == status_->vms_size()) {
-    *status_->mutable_committed_vms() = status_->vms();
-    status_->set_state(api::Migration::COMMITTED);
-    status_->clear_reason();
-  }
+  complete(*status_, destination_->committed());
 }
 
 std::optional<api::Migration> Inbound::status() const {

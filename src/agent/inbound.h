@@ -26,6 +26,7 @@ class Inbound {
 
  private:
   Destination::Ticket fetch_ticket();
+  void settle_record();
   void finish();
   void attend();
   void close_record(const api::Migration& status);

@@ -36,15 +36,6 @@ bool source_in_doubt(const Move& move) {
   });
 }
 
-// With no guests, as after a crash, it has only its record to settle, and says so.
-bool inbound_awaits_etcd(Machine& machine) {
-  const auto in_doubt = [&](const api::Migration& status) {
-    return status.in_doubt() && status.destination() == machine.name();
-  };
-  return !machine.world().etcd.reliable_for(machine.name()) &&
-         std::ranges::any_of(machine.agent().migrations().history().latest, in_doubt);
-}
-
 }  // namespace
 
 Deadlines::Deadlines(World& world) : world_(world) {
@@ -130,7 +121,7 @@ std::string Deadlines::find_leftovers(Machine& machine) {
     if (standing == Standing::kArriving || standing == Standing::kInDoubt) return "guest " + name;
   }
   // Its pins on a template that is held would show in no count.
-  if (hypervisor.has_tenants() && !inbound_awaits_etcd(machine)) return "an inbound migration";
+  if (hypervisor.has_tenants()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
   if (store.used() > hypervisor.recount().mapped) return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";

@@ -259,3 +259,12 @@ Each one that a test or a check found in code that had landed.
   `Commit.ADestinationThatComesBackEmptyHoldsNothingWhileItWaitsForEtcd`.
 - **Cause:** Recovery started a state machine and its threads for no guests, only to close a record.
 - **Fix:** It closes the record and starts nothing. The oracle's excuse for such a wait is gone.
+
+## A guest that was still exiting was confirmed as running
+
+- **Symptom:** It had been killed before the commit, yet the source freed its copy, against P4.
+- **Found:** By reading; `Commit.AGuestThatIsStillExitingIsNotConfirmed`. The simulator's kills were
+  instant, and now take up to 200 ms.
+- **Cause:** The system reports an exit only once it has torn down the process's memory.
+- **Fix:** After the commit each guest must answer a roll call. The system answers for one that is
+  frozen, which a killed process never is.

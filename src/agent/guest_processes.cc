@@ -19,6 +19,7 @@ class Process final : public GuestProcess {
   void ring() override { handles_->to_guest.ring(); }
   void kill() override { handles_->process.kill(); }
   bool exited() const override { return handles_->process.exited(); }
+  bool frozen() const override { return handles_->process.frozen(); }
   int pid() const override { return handles_->process.pid(); }
   Endpoint address() const override { return address_; }
 

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/socket.h"
 
@@ -59,6 +60,14 @@ Result<ProcessHandle> ProcessHandle::open(int pid) {
 void ProcessHandle::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
 
 bool ProcessHandle::exited() const { return wait_for(fd(), POLLIN, 0s); }
+
+bool ProcessHandle::frozen() const {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), status);
+  // Its state follows its name, which is in brackets.
+  const std::string state = status.substr(status.rfind(')') + 1, 2);
+  return state == " T" || state == " t";
+}
 
 void ProcessHandle::reap() const {
   while (!wait_for(fd(), POLLIN, 24h)) continue;

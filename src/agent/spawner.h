@@ -19,6 +19,7 @@ class ProcessHandle {
   int fd() const { return pidfd_.get(); }  // Readable once it has exited.
   void kill() const;
   bool exited() const;
+  bool frozen() const;
   // Waits for it to exit. One that was adopted is not our child, and init reaps it.
   void reap() const;
 

@@ -38,6 +38,7 @@ Guest::Effects Guest::run(Instant now) {
   now_ = now;
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
+  if (control_.roll_call) effects_.ring_agent |= control_.roll_call.exchange(false);
 
   const uint64_t moved_to = control_.moved_to;
   if (moved_to != 0) {

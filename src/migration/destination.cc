@@ -115,6 +115,10 @@ void Destination::on_tick() {
   if (phase_ == Phase::kReceiving)
     reservation_.grow_to(headroom(receiver_->offer().splits_per_s()));
   if (phase_ == Phase::kBuilding) give_up_if_stuck();
+  if (phase_ == Phase::kCallingRoll) {
+    for (const GuestIndex guest : round_guests_) group_[guest]->answer_if_frozen();
+    confirm_if_answered();
+  }
   if (phase_ == Phase::kStopping) confirm_if_stopped();
   if (receiving() && borrower_ && borrower_->review_all()) wake_(Duty::kSendBulk);
   wake_(Duty::kWork);
@@ -128,6 +132,7 @@ void Destination::tally(wire::Tally& tally) const {
 
 void Destination::guest_rang(Vm& vm) {
   if (phase_ == Phase::kBuilding) announce_if_ready();
+  if (phase_ == Phase::kCallingRoll) confirm_if_answered();
   if (!receiving() || !link_up_) return;
   const GuestIndex guest = index_of(vm);
   if (stages_[guest] == Stage::kArriving) return;
@@ -201,6 +206,16 @@ void Destination::decided(Outcome outcome) {
   if (phase_ != Phase::kInDoubt) return;
   if (outcome == Outcome::kAbort)
     return abort(reason_.empty() ? "the source aborted first" : reason_);
+  phase_ = Phase::kCallingRoll;
+  roll_called_at_ = now();
+  for (const GuestIndex guest : round_guests_) group_[guest]->call_roll();
+  confirm_if_answered();
+}
+
+// One that neither answers nor exits is left out in the end, and so the source keeps its copy.
+void Destination::confirm_if_answered() {
+  const auto pending = [&](GuestIndex guest) { return group_[guest]->answer_pending(); };
+  if (std::ranges::any_of(round_guests_, pending) && now() - roll_called_at_ <= kStuckLimit) return;
   phase_ = Phase::kConfirming;
   wake_(Duty::kAttend);
 }
@@ -230,7 +245,7 @@ void Destination::confirm_if_stopped() {
 std::vector<std::string> Destination::survivors() const {
   std::vector<std::string> names;
   for (const GuestIndex guest : round_guests_) {
-    if (group_[guest]->surely_alive()) names.push_back(group_[guest]->name());
+    if (group_[guest]->answered()) names.push_back(group_[guest]->name());
   }
   return names;
 }

@@ -15,11 +15,11 @@ namespace caravan {
 
 // The destination's state machine.
 //
-//                                              ┌───────────────────────────┐
-//                                              ▼                           │
-//   kWaiting ─▶ kAdmitting ─▶ kBuilding ─▶ kReceiving ─▶ kInDoubt ─▶ kConfirming ─▶ kCommitted
-//       └───────────┴─────────────┴────────────┴────────────┴──────────────┴─▶ kStopping ─▶
-//       kAborted
+//                                              ┌──────────────────────────────────────────┐
+//                                              ▼                                          │
+//   kWaiting ─▶ kAdmitting ─▶ kBuilding ─▶ kReceiving ─▶ kInDoubt ─▶ kCallingRoll ─▶ kConfirming
+//       └───────────┴─────────────┴────────────┴────────────┴─▶ kStopping ─▶ kAborted     ▼
+//                                                                                    kCommitted
 //
 // Until it has leave it aborts on its own, and that is final: only it could ever write `commit`.
 // With leave it is in doubt, and does only what etcd or the source says. It goes back to receiving
@@ -52,7 +52,7 @@ class Destination final : public Party, public Tenant {
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
-  // After a commit, the driver tells the registry which guests are alive to be taken over, and
+  // After a commit, the driver tells the registry which guests have shown life since, and
   // reports the list that stands there. The loan lasts until then, so an operator can safely give
   // the source back any guest that is not on the list.
   bool confirming() const { return phase_ == Phase::kConfirming; }
@@ -70,6 +70,7 @@ class Destination final : public Party, public Tenant {
     kBuilding,   // Page tables and processes.
     kReceiving,
     kInDoubt,
+    kCallingRoll,  // The commit has won, and the guests are asked whether they live.
     kConfirming,
     kCommitted,
     kStopping,  // Aborted, but a guest may still be executing.
@@ -106,6 +107,7 @@ class Destination final : public Party, public Tenant {
   // destination.cc: the ending.
   Status on_leave(const wire::Leave& leave);
   void on_abort(const wire::Abort& message);
+  void confirm_if_answered();
   void abort(const std::string& reason);
   void confirm_if_stopped();
   void take_over(GuestIndex guest, bool runs);
@@ -137,6 +139,7 @@ class Destination final : public Party, public Tenant {
   Instant warm_up_until_{};
 
   Instant offered_at_{};
+  Instant roll_called_at_{};
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
   size_t boots_seen_ = 0;

@@ -42,6 +42,15 @@ void Vm::kill() {
   if (alive()) process_->kill();
 }
 
+void Vm::call_roll() {
+  control().roll_call = true;
+  ring();
+}
+
+void Vm::answer_if_frozen() {
+  if (answer_pending() && process_->frozen()) control().roll_call = false;
+}
+
 void Vm::set_paused(bool paused) {
   notes().paused = paused;
   update_gate();

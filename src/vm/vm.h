@@ -65,12 +65,19 @@ class Vm {
   void start();
   void mark_exited() { exited_ = true; }
   bool alive() const { return process_ != nullptr && !exited_; }
-  // `alive` is what the agent has heard so far. This asks the system.
-  bool surely_alive() const { return alive() && !process_->exited(); }
   int pid() const { return alive() ? process_->pid() : 0; }
   Endpoint address() const { return Endpoint::unpack(notes().address); }
   void ring() const;
   void kill();
+
+  // The roll call. A process that was killed can take seconds to exit, and looks alive meanwhile.
+
+  void call_roll();
+  bool answer_pending() const { return alive() && control().roll_call; }
+  // One that is frozen cannot answer, but the system vouches for it. This costs a few system calls.
+  void answer_if_frozen();
+  // It has shown life since the call, and has not exited.
+  bool answered() const { return alive() && !control().roll_call && !process_->exited(); }
 
   // Stopping.
 

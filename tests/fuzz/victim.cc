@@ -14,11 +14,18 @@ constexpr PageNumber kSecretPage{Victim::kGuestPages - 1};
 constexpr PageNumber kSparePage{Victim::kGuestPages - 2};
 
 class Puppet final : public GuestProcess {
-  void ring() override {}
+ public:
+  explicit Puppet(ControlBlock& control) : control_(control) {}
+
+  void ring() override { control_.roll_call = false; }
   void kill() override {}
   bool exited() const override { return false; }
+  bool frozen() const override { return false; }
   int pid() const override { return 1; }
   Endpoint address() const override { return Endpoint::unpack(1); }
+
+ private:
+  ControlBlock& control_;
 };
 
 }  // namespace
@@ -47,7 +54,7 @@ Victim::Victim(World& world, uint32_t capacity)
 Result<std::unique_ptr<GuestProcess>> Victim::launch(const std::shared_ptr<Vm>& vm) {
   world_.yield();
   vm->control().booted = true;
-  return std::make_unique<Puppet>();
+  return std::make_unique<Puppet>(vm->control());
 }
 
 std::shared_ptr<Vm> Victim::add_guest(const std::string& name) {

@@ -39,7 +39,8 @@ class CopyHandle final : public GuestProcess {
 
   void ring() override { copy_.ring(); }
   void kill() override { copy_.kill(); }
-  bool exited() const override { return !copy_.alive(); }
+  bool exited() const override { return copy_.exited(); }
+  bool frozen() const override { return copy_.alive() && !copy_.process().running(); }
   int pid() const override { return copy_.address().port(); }
   Endpoint address() const override { return copy_.address(); }
 
@@ -130,7 +131,7 @@ void Agent::take_over_host() {
 
 void Agent::serve_guests() {
   const auto has_news = [this](const Watched& watched) {
-    return !deaf_to_guests && (watched.copy->rang_agent || !watched.copy->alive());
+    return !deaf_to_guests && (watched.copy->rang_agent || watched.copy->exited());
   };
   for (Instant next_tick = now();;) {
     lock();

@@ -154,7 +154,10 @@ void Chaos::table_changed() {
 }
 
 void Chaos::kill_guest(const Move&, Machine& victim) {
-  if (const auto copies = live_copies(victim); !copies.empty()) world_.kill(*dice_.pick(copies));
+  const std::vector<Copy*> copies = live_copies(victim);
+  if (copies.empty()) return;
+  Copy& copy = *dice_.pick(copies);
+  world_.kill_slowly(copy, dice_.scale(1us, 200ms));
 }
 
 void Chaos::freeze_host(const Move&, Machine& victim) {

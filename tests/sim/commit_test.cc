@@ -30,5 +30,29 @@ TEST_F(Commit, ADestinationThatComesBackEmptyHoldsNothingWhileItWaitsForEtcd) {
   --etcd_cuts(destination);
 }
 
+TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmed) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  release();
+  world.kill_slowly(copy(vms[0], destination), 3s);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+
+  EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
+  EXPECT_TRUE(reclaim(*move).ok());
+  EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
+}
+
+TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  Copy& frozen = copy(vms[0], destination);
+  ++frozen.process().freezes;
+  release();
+  AWAIT(frozen.is(Standing::kResident));
+  world.scheduler.thaw(frozen.process());
+}
+
 }  // namespace
 }  // namespace caravan::sim

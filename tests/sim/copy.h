@@ -36,6 +36,8 @@ class Copy {
   FrameId frame(uint32_t page) const { return region_.page_table().get(PageNumber{page}).frame; }
 
   bool alive() const { return !process_.dead; }
+  // A process that was killed does nothing more, but it takes the system a while to end it.
+  bool exited() const { return !alive() && exit_delays == 0; }
   bool is(Standing standing) const { return alive() && notes().standing == standing; }
   // Whether anything but its own timing keeps it from executing at this moment.
   bool may_execute() const;
@@ -45,6 +47,7 @@ class Copy {
   std::shared_ptr<Socket> connect();
 
   bool rang_agent = false;  // The agent resets it.
+  int exit_delays = 0;
 
  private:
   void live();

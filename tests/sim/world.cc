@@ -30,4 +30,12 @@ void World::kill(Copy& copy) {
   copy.kill();
 }
 
+void World::kill_slowly(Copy& copy, Duration exiting) {
+  ++copy.exit_delays;
+  kill(copy);
+  scheduler.sleep(exiting);
+  --copy.exit_delays;
+  copy.machine().doorbell().wake_all();
+}
+
 }  // namespace caravan::sim

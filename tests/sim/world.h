@@ -23,6 +23,8 @@ struct World {
   bool await(absl::FunctionRef<bool()> done, Duration limit, Duration interval = 100us);
   // As a fault, which the oracle will take as an excuse for losing this copy.
   void kill(Copy& copy);
+  // The same, and returns once the process has taken this long to exit.
+  void kill_slowly(Copy& copy, Duration exiting);
 
   Scheduler scheduler;
   Dice& dice = scheduler.dice();

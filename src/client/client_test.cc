@@ -4,11 +4,11 @@
 
 #include <grpcpp/server_builder.h>
 
+#include "base/testing.h"
 #include "client/hosts.h"
 #include "client/migrations.h"
 #include "client/vms.h"
 #include "registry/memory_store.h"
-#include "security/testing.h"
 
 namespace caravan {
 namespace {

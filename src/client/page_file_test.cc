@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "security/testing.h"
+#include "base/testing.h"
 
 namespace caravan {
 namespace {

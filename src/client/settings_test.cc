@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "security/testing.h"
+#include "base/testing.h"
 
 namespace caravan {
 namespace {

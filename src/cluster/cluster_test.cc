@@ -3,7 +3,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "security/testing.h"
+#include "base/testing.h"
 
 namespace caravan {
 namespace {

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "security/testing.h"
+#include "base/testing.h"
 
 namespace caravan {
 namespace {

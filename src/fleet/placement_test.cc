@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "base/testing.h"
 #include "fleet/testing.h"
-#include "security/testing.h"
 
 namespace caravan {
 namespace {

@@ -3,9 +3,9 @@
 #include <random>
 #include <set>
 
+#include "base/testing.h"
 #include "fleet/forecast.h"
 #include "fleet/testing.h"
-#include "security/testing.h"
 
 namespace caravan {
 namespace {

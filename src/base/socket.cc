@@ -6,7 +6,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/number.h"
 
 namespace caravan {
 namespace {
@@ -24,12 +25,9 @@ Result<Fd> new_socket() {
 Result<Endpoint> Endpoint::parse(std::string_view text) {
   if (const size_t colon = text.rfind(':'); colon != std::string_view::npos) {
     in_addr ip{};
-    uint16_t port = 0;
-    const char* const end = text.data() + text.size();
-    const auto parsed = std::from_chars(text.data() + colon + 1, end, port);
-    if (parsed.ec == std::errc() && parsed.ptr == end &&
-        ::inet_pton(AF_INET, std::string(text.substr(0, colon)).c_str(), &ip) == 1) {
-      return Endpoint(ntohl(ip.s_addr), port);
+    const std::optional<uint16_t> port = parse_number<uint16_t>(text.substr(colon + 1));
+    if (port && ::inet_pton(AF_INET, std::string(text.substr(0, colon)).c_str(), &ip) == 1) {
+      return Endpoint(ntohl(ip.s_addr), *port);
     }
   }
   return invalid("'{}' is not an address: try one like 127.0.0.1:7400", text);

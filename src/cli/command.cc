@@ -4,12 +4,12 @@
 #include <absl/strings/str_split.h>
 #include <grpc/support/log.h>
 
-#include <charconv>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
 #include "base/ids.h"
+#include "base/number.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -184,9 +184,7 @@ Result<uint64_t> parse_memory_size(std::string_view text) {
 }
 
 Result<uint64_t> parse_seed(std::string_view text) {
-  uint64_t seed = 0;
-  const auto [rest, failure] = std::from_chars(text.begin(), text.end(), seed);
-  if (failure == std::errc() && rest == text.end()) return seed;
+  if (const std::optional<uint64_t> seed = parse_number<uint64_t>(text)) return *seed;
   return invalid("'{}' is not a seed: try a whole number, such as 7", text);
 }
 

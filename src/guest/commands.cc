@@ -6,8 +6,8 @@
 #include <cstring>
 #include <span>
 
+#include "base/number.h"
 #include "scenario/layout.h"
-#include "scenario/number.h"
 
 namespace caravan {
 namespace {

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/number.h"
 #include "base/units.h"
-#include "scenario/number.h"
 
 namespace caravan {
 namespace {

@@ -5,10 +5,10 @@
 #include <limits>
 
 #include "base/ids.h"
+#include "base/number.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "scenario/layout.h"
-#include "scenario/number.h"
 #include "scenario/table_reader.h"
 
 namespace caravan {

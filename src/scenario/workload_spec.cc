@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/number.h"
 #include "base/random.h"
-#include "scenario/number.h"
 
 namespace caravan {
 namespace {

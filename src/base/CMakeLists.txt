@@ -1,1 +1,3 @@
-caravan_library(base USES absl::status absl::statusor fmt::fmt PkgConfig::xxhash Threads::Threads)
+caravan_library(base
+  USES absl::cleanup absl::status absl::statusor absl::strings fmt::fmt PkgConfig::xxhash
+       Threads::Threads)

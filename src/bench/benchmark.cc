@@ -1,10 +1,9 @@
 #include "bench/benchmark.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <thread>
 
+#include "base/process.h"
 #include "base/units.h"
 #include "bench/outcome_check.h"
 #include "bench/process_stats.h"
@@ -22,14 +21,6 @@ constexpr Duration kClientPatience = 20s;
 // scenario.
 Duration rest_time(double scale) {
   return std::clamp<Duration>(from_seconds(32 * scale), 250ms, 2s);
-}
-
-// Each client has two descriptors, and a group may have a thousand guests.
-void allow_many_files() {
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
 }
 
 // The frames that the hosts will hold at once, before any growth.
@@ -187,7 +178,7 @@ Status check_feasible(const BenchOptions& options) {
 }
 
 Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserver& observer) {
-  allow_many_files();
+  allow_all_descriptors();  // Each client has two, and a group may have a thousand guests.
   observer.on_stage("Starting the hosts and their guests");
   ASSIGN_OR_RETURN(const std::unique_ptr<Testbed> testbed, Testbed::start(options));
   ASSIGN_OR_RETURN(const Baseline baseline, take_baseline(*testbed));

@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,16 +13,11 @@
 
 #include "base/check.h"
 #include "base/file.h"
+#include "base/process.h"
 #include "bench/process_stats.h"
-#include "bench/subprocess.h"
 
 namespace caravan {
 namespace {
-
-// Becomes readable when the process ends.
-Fd watch_process(pid_t process) {
-  return Fd(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
-}
 
 // Gives /proc the numbers of the new PID namespace, which are those that the agents will report.
 bool mount_own_proc() {
@@ -40,7 +34,7 @@ void kill_descendants() {
 }
 
 int wait_for_either(const Fd& caller, pid_t worker) {
-  const Fd ended = watch_process(worker);
+  const Fd ended = watch_process(worker).value_or(Fd());
   std::array<pollfd, 2> either{{{caller.get(), POLLIN}, {ended.get(), POLLIN}}};
   while (::poll(either.data(), either.size(), -1) < 0) CHECK(errno == EINTR);
   ::kill(worker, SIGKILL);
@@ -66,8 +60,7 @@ Status keep(const Fd& caller, const std::vector<std::filesystem::path>& scratch)
 }  // namespace
 
 Status continue_under_keeper(const std::vector<std::filesystem::path>& scratch) {
-  const Fd caller = watch_process(::getpid());
-  if (!caller) return os_error("cannot watch this process");
+  ASSIGN_OR_RETURN(const Fd caller, watch_process(::getpid()));
   ::unshare(CLONE_NEWPID);  // Refused without the privilege, and the keeper manages without.
 
   std::fflush(nullptr);

@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/process.h"
 #include "base/socket.h"
-#include "bench/subprocess.h"
 
 namespace caravan {
 namespace {

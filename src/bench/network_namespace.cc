@@ -8,7 +8,7 @@
 #include <fstream>
 #include <future>
 
-#include "bench/subprocess.h"
+#include "base/process.h"
 
 namespace caravan {
 namespace {

@@ -1,12 +1,10 @@
 #include "bench/process_stats.h"
 
-#include <absl/strings/numbers.h>
-
 #include <ctime>
-#include <filesystem>
 #include <fstream>
 #include <optional>
 
+#include "base/process.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -44,14 +42,10 @@ Result<uint64_t> anonymous_bytes(pid_t process) {
 }
 
 std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    pid_t process = 0;
-    if (absl::SimpleAtoi(entry.path().filename().string(), &process) &&
-        status_field(process, "PPid:") == static_cast<uint64_t>(parent)) {
-      children.push_back(process);
-    }
-  }
+  std::vector<pid_t> children = all_processes();
+  std::erase_if(children, [&](pid_t process) {
+    return status_field(process, "PPid:") != static_cast<uint64_t>(parent);
+  });
   return children;
 }
 

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "bench/subprocess.h"
+#include "base/process.h"
 #include "client/page_file.h"
 
 namespace caravan {
@@ -54,18 +54,17 @@ Status Twins::add_parent(const GuestSet& set, uint32_t index,
 }
 
 Result<Twins::Pages> Twins::run(const GuestSet& set, uint32_t index, const Arguments& more) const {
-  Arguments command = {
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"),
-      "--replay",
-      "--boot",
-      to_boot_string(set.guest(index)),
-      fmt::format("--index={}", index),
-      fmt::format("--count={}", set.count)};
+  Arguments command = {guest_program(),
+                       "--replay",
+                       "--boot",
+                       to_boot_string(set.guest(index)),
+                       fmt::format("--index={}", index),
+                       fmt::format("--count={}", set.count)};
   const Arguments& origin = set.clone_of.empty() ? template_origins_.at(set.template_name)
                                                  : parent_origins_.at(set.clone_of);
   command.insert(command.end(), origin.begin(), origin.end());
   command.insert(command.end(), more.begin(), more.end());
-  ASSIGN_OR_RETURN(const std::string output, output_of(std::move(command)));
+  ASSIGN_OR_RETURN(const std::string output, output_of(command));
 
   Pages pages(set.pages);
   if (output.size() != pages.size() * sizeof(ReplayedPage)) {

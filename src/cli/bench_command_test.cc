@@ -2,9 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <filesystem>
-
-#include "bench/subprocess.h"
+#include "base/process.h"
 #include "json/json.h"
 
 namespace caravan {
@@ -13,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 Result<std::string> bench(const std::string& scenario, std::vector<std::string> flags) {
-  const auto build = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const auto build = own_program().parent_path().parent_path();
   flags.insert(flags.begin(), {build / "bin/caravan", "bench", "--scale=1/512",
                                fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, scenario)});
   return output_of(flags);

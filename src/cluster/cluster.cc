@@ -6,6 +6,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/process.h"
 #include "base/units.h"
 #include "client/hosts.h"
 #include "security/authority.h"
@@ -175,7 +176,7 @@ Result<Endpoint> Cluster::start_page() {
 
 // This very program, pointed at the cluster.
 std::vector<std::string> Cluster::own_command(std::initializer_list<std::string> words) const {
-  std::vector<std::string> command = {fs::read_symlink("/proc/self/exe")};
+  std::vector<std::string> command = {own_program()};
   command.insert(command.end(), words);
   command.push_back("--etcd=" + settings_.etcd_urls);
   command.push_back(settings_.insecure ? "--insecure" : "--certs=" + settings_.certs.string());

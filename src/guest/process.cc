@@ -1,7 +1,6 @@
 #include "guest/process.h"
 
 #include <sys/epoll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include <optional>
 
 #include "abi/doorbell.h"
+#include "base/process.h"
 #include "base/socket.h"
 #include "base/units.h"
 #include "guest/guest.h"
@@ -145,13 +145,6 @@ class EventLoop {
   bool clients_waiting_ = false;
   std::map<int, Client> clients_;  // By socket.
 };
-
-void allow_all_descriptors() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 }  // namespace
 

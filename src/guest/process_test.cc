@@ -1,16 +1,16 @@
 // The real program, on real sockets, with real clients.
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
-#include <spawn.h>
-#include <sys/wait.h>
+#include <unistd.h>
 
 #include <thread>
 
 #include "abi/doorbell.h"
+#include "base/process.h"
 #include "base/random.h"
 #include "base/socket.h"
+#include "base/testing.h"
 #include "guest/testing/fake_agent.h"
 
 namespace caravan {
@@ -21,27 +21,22 @@ using testing::HasSubstr;
 constexpr char kBoot[] = "max_steps=3000 writes_per_s=20000";
 constexpr uint32_t kPages = 1000;
 
-std::string shell(const std::string& command) {
-  FILE* const pipe = ::popen(command.c_str(), "r");
-  std::string output;
-  for (int c = 0; (c = std::fgetc(pipe)) != EOF;) output += static_cast<char>(c);
-  EXPECT_EQ(::pclose(pipe), 0) << command;
-  return output;
-}
+std::string shell(const std::string& command) { return must(output_of({"sh", "-c", command})); }
 
 class Process : public testing::Test, public FakeAgent {
  protected:
   Process() : FakeAgent(kPages, kBoot) {
     control.started = true;
-    spawn();
+    pid_ = must(spawn({CARAVAN_GUEST, "--agent", "127.0.0.1:1", "--vm", "a"},
+                      {{SpawnOptions::kDevNull, STDOUT_FILENO, STDERR_FILENO,
+                        arena.frames_file().fd(), arena.ledger_file().fd(), region.fd(),
+                        guest_doorbell_.fd(), agent_doorbell_.fd(), listener_.get()}}));
   }
 
   ~Process() override {
     control.exit_at = Clock::now();
     guest_doorbell_.ring();
-    int status = -1;
-    ::waitpid(pid_, &status, 0);
-    EXPECT_EQ(status, 0);
+    EXPECT_EQ(wait_for_exit(pid_), 0);
   }
 
   std::string redis_cli(const std::string& arguments) const {
@@ -65,21 +60,6 @@ class Process : public testing::Test, public FakeAgent {
   pid_t pid_ = 0;
 
  private:
-  void spawn() {
-    posix_spawn_file_actions_t actions;
-    ::posix_spawn_file_actions_init(&actions);
-    std::vector<Fd> copies;  // Numbered out of the way, so that none is overwritten early.
-    for (const int fd : {arena.frames_file().fd(), arena.ledger_file().fd(), region.fd(),
-                         guest_doorbell_.fd(), agent_doorbell_.fd(), listener_.get()}) {
-      const int number = kFramesFd + static_cast<int>(copies.size());
-      copies.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, kListenerFd + 1));
-      ::posix_spawn_file_actions_adddup2(&actions, copies.back().get(), number);
-    }
-    const char* const argv[] = {CARAVAN_GUEST, "--agent", "127.0.0.1:1", "--vm", "a", nullptr};
-    CHECK(::posix_spawn(&pid_, argv[0], &actions, nullptr, const_cast<char**>(argv), environ) == 0);
-    ::posix_spawn_file_actions_destroy(&actions);
-  }
-
   std::jthread agent_{[this](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (!wait_for(agent_doorbell_.fd(), POLLIN, 10ms)) continue;

@@ -1,0 +1,138 @@
+#include "base/process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <optional>
+
+#include "base/check.h"
+#include "base/number.h"
+
+namespace caravan {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kSignalExitBase = 128;
+
+// Returns copies that must stay open until the child has started. They are numbered out of the way,
+// so that assigning one number cannot overwrite what a later one is to get. Empty, with errno set,
+// if there are no descriptors left.
+std::optional<std::vector<Fd>> assign_descriptors(posix_spawn_file_actions_t& actions,
+                                                  const std::vector<int>& descriptors) {
+  const int end = static_cast<int>(descriptors.size());
+  std::vector<Fd> copies;
+  for (int number = 0; number < end; ++number) {
+    if (descriptors[number] == SpawnOptions::kDevNull) {
+      ::posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_RDWR, 0);
+      continue;
+    }
+    const Fd& copy = copies.emplace_back(::fcntl(descriptors[number], F_DUPFD_CLOEXEC, end));
+    if (!copy) return std::nullopt;
+    ::posix_spawn_file_actions_adddup2(&actions, copy.get(), number);
+  }
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, end);
+  return copies;
+}
+
+void set_signals(posix_spawnattr_t& attributes, bool apart) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  ::sigfillset(&signals);
+  ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setflags(
+      &attributes,
+      POSIX_SPAWN_SETSIGMASK | (apart ? POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF : 0));
+}
+
+Result<std::string> contents_of(const Fd& file) {
+  std::string bytes(::lseek(file.get(), 0, SEEK_END), '\0');
+  if (::pread(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes)) return bytes;
+  return os_error("cannot read a program's output");
+}
+
+}  // namespace
+
+fs::path own_program() { return fs::read_symlink("/proc/self/exe"); }
+
+fs::path guest_program() { return own_program().replace_filename("caravan-guest"); }
+
+void allow_all_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<pid_t> spawn(std::vector<std::string> command, const SpawnOptions& options) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawnattr_init(&attributes);
+  const absl::Cleanup destroy = [&] {
+    ::posix_spawn_file_actions_destroy(&actions);
+    ::posix_spawnattr_destroy(&attributes);
+  };
+
+  const auto copies = assign_descriptors(actions, options.descriptors);
+  if (!copies) return os_error("cannot start {}", command[0]);
+  if (!options.directory.empty()) {
+    ::posix_spawn_file_actions_addchdir_np(&actions, options.directory.c_str());
+  }
+  set_signals(attributes, options.apart);
+
+  std::vector<char*> arguments;
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  pid_t child = 0;
+  errno = ::posix_spawnp(&child, arguments[0], &actions, &attributes, arguments.data(), environ);
+  if (errno != 0) return os_error("cannot start {}", command[0]);
+  return child;
+}
+
+int wait_for_exit(pid_t child) {
+  int status = 0;
+  while (::waitpid(child, &status, 0) < 0) CHECK(errno == EINTR);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : kSignalExitBase + WTERMSIG(status);
+}
+
+Result<std::string> output_of(const std::vector<std::string>& command) {
+  ASSIGN_OR_RETURN(const Fd output, create_memory_file("output", 0));
+  ASSIGN_OR_RETURN(const Fd complaints, create_memory_file("complaints", 0));
+  const SpawnOptions options{{SpawnOptions::kDevNull, output.get(), complaints.get()}};
+  ASSIGN_OR_RETURN(const pid_t child, spawn(command, options));
+  const int code = wait_for_exit(child);
+  if (code == 0) return contents_of(output);
+
+  ASSIGN_OR_RETURN(std::string said, contents_of(complaints));
+  absl::StripAsciiWhitespace(&said);
+  return error(Code::kInternal, "`{}` ended with code {}: {}", fmt::join(command, " "), code, said);
+}
+
+Result<Fd> watch_process(pid_t process) {
+  Fd pidfd(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
+  if (!pidfd) return os_error("cannot watch process {}", process);
+  return pidfd;
+}
+
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> processes;
+  std::error_code unreadable;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc", unreadable)) {
+    if (const auto process = parse_number<pid_t>(entry.path().filename().native())) {
+      processes.push_back(*process);
+    }
+  }
+  return processes;
+}
+
+}  // namespace caravan

@@ -1,0 +1,46 @@
+#include "base/process.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/testing.h"
+
+namespace caravan {
+namespace {
+
+int run_shell(const std::string& script, const SpawnOptions& options) {
+  return wait_for_exit(must(spawn({"sh", "-c", script}, options)));
+}
+
+TEST(Spawn, PassesOnTheDescriptorsNamedAndNoOthers) {
+  const Fd first = must(create_memory_file("first", 0));
+  const Fd second = must(create_memory_file("second", 0));
+  const Fd inheritable(::dup(first.get()));
+  // Each is to get the number that the other has.
+  SpawnOptions options{
+      std::vector(std::max(first.get(), second.get()) + 1, SpawnOptions::kDevNull)};
+  options.descriptors[first.get()] = second.get();
+  options.descriptors[second.get()] = first.get();
+  const std::string script = fmt::format(
+      "cd /proc/$$/fd; readlink {} | grep second && readlink {} | grep first && test ! -e {}",
+      first.get(), second.get(), inheritable.get());
+  EXPECT_EQ(run_shell(script, options), 0);
+}
+
+TEST(Spawn, OnlyAChildThatIsApartHeedsASignalThatWeIgnore) {
+  const auto before = std::signal(SIGUSR1, SIG_IGN);
+  EXPECT_EQ(run_shell("kill -USR1 $$; exit 3", {}), 3);
+  EXPECT_EQ(run_shell("kill -USR1 $$; exit 3", {.apart = true}), 128 + SIGUSR1);
+  std::signal(SIGUSR1, before);
+}
+
+TEST(OutputOf, GivesWhatWasPrintedOrSaysWhyNot) {
+  EXPECT_EQ(must(output_of({"echo", "two words"})), "two words\n");
+  EXPECT_THAT(output_of({"sh", "-c", "echo oh dear >&2; exit 7"}),
+              FailsWith(Code::kInternal, "code 7: oh dear"));
+  EXPECT_THAT(output_of({"no-such-program"}), FailsWith(Code::kInternal, "no-such-program"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -5,7 +5,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdlib>
+#include <fstream>
+
 namespace caravan {
+
+namespace fs = std::filesystem;
 
 Fd::~Fd() {
   if (fd_ >= 0) ::close(fd_);
@@ -15,6 +20,27 @@ Result<Fd> open_file(const std::string& path, int flags, int mode) {
   Fd file(::open(path.c_str(), flags | O_CLOEXEC, mode));
   if (!file) return os_error("cannot open {}", path);
   return file;
+}
+
+Result<std::string> read_file(const fs::path& path, size_t most_bytes) {
+  std::ifstream file(path, std::ios::binary);
+  std::string bytes(most_bytes, '\0');
+  if (file.is_open()) file.read(bytes.data(), std::ssize(bytes));
+  if (!file.is_open() || file.bad()) return as_invalid(os_error("cannot read {}", path.string()));
+  bytes.resize(file.gcount());
+  return bytes;
+}
+
+Status make_folder(const fs::path& path) {
+  std::error_code failure;
+  fs::create_directories(path, failure);
+  return failure ? invalid("cannot make {}: {}", path.string(), failure.message()) : ok();
+}
+
+Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view prefix) {
+  std::string path = fs::absolute(parent) / fmt::format("{}XXXXXX", prefix);
+  if (::mkdtemp(path.data()) != nullptr) return fs::path(path);
+  return as_invalid(os_error("cannot make a folder in {}", parent.string()));
 }
 
 Result<Fd> create_memory_file(const std::string& name, size_t bytes) {

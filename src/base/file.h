@@ -1,10 +1,12 @@
 #pragma once
 
-// File descriptors and mappings that close themselves.
+// Files and folders, and descriptors and mappings that close themselves.
 
 #include <cstddef>
+#include <filesystem>
 #include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "base/status.h"
@@ -31,6 +33,16 @@ class Fd {
 
 // open(2), with O_CLOEXEC.
 Result<Fd> open_file(const std::string& path, int flags, int mode = 0600);
+
+// These three are for paths that a user gave, so their failures are INVALID_ARGUMENT.
+
+// Stops after `most_bytes`. It may be a pipe.
+Result<std::string> read_file(const std::filesystem::path& path, size_t most_bytes);
+// With its parents. One that is there already will do.
+Status make_folder(const std::filesystem::path& path);
+// A new folder in `parent`, for this user alone, named `prefix` and a few random letters.
+Result<std::filesystem::path> make_unique_folder(const std::filesystem::path& parent,
+                                                 std::string_view prefix);
 
 // A file of zeros that lives in memory for as long as some process holds it. Pages that are never
 // touched cost nothing.

@@ -40,6 +40,11 @@ Status os_error(fmt::format_string<Args...> format, Args&&... args) {
 
 inline std::string message_of(const Status& status) { return std::string(status.message()); }
 
+// The same failure, put down to the input: a file that a user named and that cannot be read, say.
+inline Status as_invalid(const Status& failure) {
+  return {Code::kInvalidArgument, failure.message()};
+}
+
 }  // namespace caravan
 
 #define RETURN_IF_ERROR(expression)                                              \

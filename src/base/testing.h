@@ -4,12 +4,12 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <stdexcept>
 #include <string>
 
 #include "base/check.h"
+#include "base/file.h"
 #include "base/status.h"
 
 namespace caravan {
@@ -38,11 +38,7 @@ T must(Result<T> result) {
 
 class ScratchFolder {
  public:
-  ScratchFolder() {
-    std::string pattern = std::filesystem::temp_directory_path() / "caravan-test-XXXXXX";
-    CHECK(::mkdtemp(pattern.data()) != nullptr);
-    path_ = pattern;
-  }
+  ScratchFolder() = default;
   ScratchFolder(const ScratchFolder&) = delete;
   ~ScratchFolder() {
     std::error_code ignored;
@@ -52,7 +48,8 @@ class ScratchFolder {
   const std::filesystem::path& path() const { return path_; }
 
  private:
-  std::filesystem::path path_;
+  std::filesystem::path path_ =
+      must(make_unique_folder(std::filesystem::temp_directory_path(), "caravan-test-"));
 };
 
 }  // namespace caravan

@@ -1,7 +1,6 @@
 // caravan bench.
 
-#include <cstdlib>
-
+#include "base/file.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "bench/benchmark.h"
@@ -40,22 +39,17 @@ Result<Scenario> scenario_for(const BenchFlags& flags) {
   return scenario;
 }
 
-Result<fs::path> make_scratch_in(const fs::path& parent) {
-  std::string path = fs::absolute(parent) / "caravan-bench-XXXXXX";
-  if (::mkdtemp(path.data()) != nullptr) return fs::path(path);
-  return os_error("cannot make a folder in {}", parent.string());
-}
-
 // Makes the folders, and returns in a process whose leavings will be cleared away.
 Status move_in(BenchOptions& options) {
+  constexpr std::string_view kPrefix = "caravan-bench-";
+  if (!options.logs.empty()) RETURN_IF_ERROR(make_folder(options.logs));
   std::error_code failure;
-  if (!options.logs.empty()) fs::create_directories(options.logs, failure);
-  if (failure) return invalid("cannot make {}: {}", options.logs.string(), failure.message());
-
-  ASSIGN_OR_RETURN(options.scratch, make_scratch_in(fs::temp_directory_path(failure)));
+  const fs::path temporary = fs::temp_directory_path(failure);
+  if (failure) return invalid("TMPDIR does not name a folder: {}", failure.message());
+  ASSIGN_OR_RETURN(options.scratch, make_unique_folder(temporary, kPrefix));
   std::vector<fs::path> scratch = {options.scratch};
   if (!options.store.empty()) {
-    ASSIGN_OR_RETURN(options.store, make_scratch_in(options.store));
+    ASSIGN_OR_RETURN(options.store, make_unique_folder(options.store, kPrefix));
     scratch.push_back(options.store);
   }
   return continue_under_keeper(scratch);

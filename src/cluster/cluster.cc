@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <functional>
 #include <thread>
@@ -32,12 +33,11 @@ Status remove_tree(const fs::path& path) {
 
 // Makes `directory` empty, private and locked, unless a cluster is using it.
 Result<Fd> claim(const fs::path& directory) {
-  std::error_code failure;
-  fs::create_directories(directory, failure);
-  if (!failure) fs::permissions(directory, fs::perms::owner_all, failure);
-  if (failure) return invalid("cannot make {}: {}", directory.string(), failure.message());
-
+  RETURN_IF_ERROR(make_folder(directory));
   ASSIGN_OR_RETURN(Fd lock, open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (::fchmod(lock.get(), S_IRWXU) != 0) {
+    return as_invalid(os_error("cannot make {} private", directory.string()));
+  }
   bool in_use = ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0;
   for (const fs::path& entry : entries_of(directory)) {
     if (std::optional<Daemon> daemon = Daemon::adopt(entry)) {

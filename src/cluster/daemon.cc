@@ -25,11 +25,7 @@ constexpr Duration kLongestExit = 60s;
 }  // namespace
 
 Result<Daemon> Daemon::spawn(const std::vector<std::string>& command, const fs::path& directory) {
-  std::error_code failure;
-  fs::create_directories(directory, failure);
-  if (failure) {
-    return error(Code::kInternal, "cannot make {}: {}", directory.string(), failure.message());
-  }
+  RETURN_IF_ERROR(make_folder(directory));
   ASSIGN_OR_RETURN(const Fd log, open_file(directory / "log", O_WRONLY | O_CREAT | O_APPEND));
   const SpawnOptions options{.descriptors = {SpawnOptions::kDevNull, log.get(), log.get()},
                              .directory = directory,

@@ -1,7 +1,6 @@
 #include "scenario/scenario.h"
 
 #include <algorithm>
-#include <fstream>
 #include <limits>
 
 #include "base/ids.h"
@@ -14,9 +13,6 @@
 namespace caravan {
 namespace {
 
-constexpr size_t kMaxFileBytes = kMiB;
-// Each dot in a key nests a table, and toml++ recurses into those without a limit.
-constexpr ptrdiff_t kMaxDots = 10'000;
 constexpr uint32_t kMaxGuests = 100'000;
 constexpr double kMaxScale = 1024;
 constexpr int64_t kMaxInteger = std::numeric_limits<int64_t>::max();
@@ -51,7 +47,8 @@ class ScenarioReader {
  public:
   explicit ScenarioReader(const ScenarioOptions& options) : options_(options) {}
 
-  Result<Scenario> read(TableReader file) && {
+  Result<Scenario> read(const toml::table& top) && {
+    TableReader file(top, "a scenario");
     scenario_.seed = options_.seed.value_or(file.integer("seed", 1, 0, kMaxInteger));
     scenario_.expect = Scenario::Expect(file.choice("expect", {"commit", "refuse", "either"}));
     TableReader link = file.table("link");
@@ -223,28 +220,14 @@ Result<double> parse_scale(std::string_view text) {
 }
 
 Result<Scenario> parse_scenario(std::string_view text, const ScenarioOptions& options) {
-  if (text.size() > kMaxFileBytes || std::ranges::count(text, '.') > kMaxDots) {
-    return invalid("this is too large for a scenario, which has at most {} and {} dots",
-                   format_bytes(kMaxFileBytes), kMaxDots);
-  }
-  try {
-    const toml::table file = toml::parse(text);
-    return ScenarioReader(options).read(TableReader(file, "a scenario"));
-  } catch (const toml::parse_error& failure) {
-    return error_at(failure.source(), failure.description());
-  }
+  ASSIGN_OR_RETURN(const toml::table table, parse_toml(text));
+  return ScenarioReader(options).read(table);
 }
 
 Result<Scenario> load_scenario(const std::string& path, const ScenarioOptions& options) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxFileBytes + 1, '\0');
-  file.read(text.data(), std::ssize(text));
-  if (!file.is_open() || file.bad()) {
-    return invalid("{}", message_of(os_error("cannot read the scenario {}", path)));
-  }
-  text.resize(file.gcount());
-  Result<Scenario> scenario = parse_scenario(text, options);
-  if (!scenario.ok()) return invalid("{}: {}", path, message_of(scenario.status()));
+  ASSIGN_OR_RETURN(const toml::table table, load_toml(path));
+  Result<Scenario> scenario = ScenarioReader(options).read(table);
+  RETURN_IF_ERROR(in_file(path, scenario.status()));
   return scenario;
 }
 

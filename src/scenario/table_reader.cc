@@ -3,14 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <functional>
 #include <sstream>
 
+#include "base/file.h"
 #include "base/units.h"
 
 namespace caravan {
 namespace {
+
+constexpr size_t kMaxFileBytes = kMiB;
+// Each dot in a key nests a table, and toml++ recurses into those without a limit.
+constexpr ptrdiff_t kMaxDots = 10'000;
 
 std::string describe(const toml::node& node) {
   if (node.is_table()) return "a table";
@@ -20,11 +24,11 @@ std::string describe(const toml::node& node) {
   return text.str();
 }
 
-}  // namespace
-
 Status error_at(const toml::source_region& place, std::string_view message) {
   return invalid("line {}: {}", std::max(place.begin.line, 1U), message);
 }
+
+}  // namespace
 
 template <typename Fits>
 const toml::node* TableReader::take(std::string_view key, std::string_view expected, Fits fits) {
@@ -128,21 +132,35 @@ Status TableReader::finish() const {
   return mistake_;
 }
 
+Status in_file(const std::filesystem::path& path, const Status& status) {
+  return status.ok() ? ok() : invalid("{}: {}", path.string(), message_of(status));
+}
+
+Result<toml::table> parse_toml(std::string_view text) {
+  if (text.size() > kMaxFileBytes || std::ranges::count(text, '.') > kMaxDots) {
+    return invalid("this is too large: the most is {}, with {} dots", format_bytes(kMaxFileBytes),
+                   kMaxDots);
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& failure) {
+    return error_at(failure.source(), failure.description());
+  }
+}
+
+Result<toml::table> load_toml(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes + 1));
+  Result<toml::table> table = parse_toml(text);
+  RETURN_IF_ERROR(in_file(path, table.status()));
+  return table;
+}
+
 Status read_settings_file(const std::filesystem::path& path,
                           const std::function<void(TableReader&)>& read) {
-  std::ifstream file(path);
-  if (file.peek(); !file.is_open() || file.bad())
-    return invalid("{}", message_of(os_error("cannot read {}", path.string())));
-  Status status;
-  try {
-    const toml::table table = toml::parse(std::string(std::istreambuf_iterator(file), {}));
-    TableReader reader(table, "this file");
-    read(reader);
-    status = reader.finish();
-  } catch (const toml::parse_error& failure) {
-    status = error_at(failure.source(), failure.description());
-  }
-  return status.ok() ? ok() : invalid("{}: {}", path.string(), message_of(status));
+  ASSIGN_OR_RETURN(const toml::table table, load_toml(path));
+  TableReader reader(table, "this file");
+  read(reader);
+  return in_file(path, reader.finish());
 }
 
 }  // namespace caravan

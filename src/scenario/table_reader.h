@@ -58,8 +58,13 @@ class TableReader {
   Status mistake_;
 };
 
-// An error about one place in a TOML file.
-Status error_at(const toml::source_region& place, std::string_view message);
+// Puts the file's name before a mistake that was found in it.
+Status in_file(const std::filesystem::path& path, const Status& status);
+
+// These are safe on any bytes. An error names the line, and the file if there is one.
+
+Result<toml::table> parse_toml(std::string_view text);
+Result<toml::table> load_toml(const std::filesystem::path& path);
 
 // Has `read` take what it knows from a file of settings, and reports the first mistake.
 Status read_settings_file(const std::filesystem::path& path,

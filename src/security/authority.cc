@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/file.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/socket.h"
@@ -31,18 +32,17 @@ Status issue(const fs::path& directory, const Profile& profile, const IdentityFi
 Status init_authority(const fs::path& directory) {
   const auto authority_files = IdentityFiles::of_authority(directory);
   const auto operator_files = IdentityFiles::of_operator(directory);
-  std::error_code failure;
+  std::error_code unknown;
   for (const fs::path& path : {authority_files.certificate, authority_files.key,
                                operator_files.certificate, operator_files.key}) {
-    if (fs::exists(path, failure)) {
+    if (fs::exists(path, unknown)) {
       return error(Code::kAlreadyExists,
                    "{} exists, and a new authority would disown every certificate of the old one; "
                    "choose another folder",
                    path.string());
     }
   }
-  fs::create_directories(directory, failure);
-  if (failure) return invalid("cannot create {}: {}", directory.string(), failure.message());
+  RETURN_IF_ERROR(make_folder(directory));
 
   // A name of its own, so that one cluster's authority is never mistaken for another's.
   const std::string name = fmt::format("Caravan {:016x}", fresh_seed());
@@ -64,14 +64,12 @@ Status issue_operator_certificate(const fs::path& directory, std::string_view na
   RETURN_IF_ERROR(check_name("operator", name));
   RETURN_IF_ERROR(read_authority(directory).status());
   const fs::path folder = folder_of_operator(directory, name);
+  RETURN_IF_ERROR(make_folder(folder));
   std::error_code failure;
-  fs::create_directory(folder, failure);
-  if (!failure) {
-    fs::copy_file(IdentityFiles::of_authority(directory).certificate,
-                  IdentityFiles::of_authority(folder).certificate,
-                  fs::copy_options::overwrite_existing, failure);
-  }
-  if (failure) return invalid("cannot create {}: {}", folder.string(), failure.message());
+  fs::copy_file(IdentityFiles::of_authority(directory).certificate,
+                IdentityFiles::of_authority(folder).certificate,
+                fs::copy_options::overwrite_existing, failure);
+  if (failure) return invalid("cannot write in {}: {}", folder.string(), failure.message());
   return issue(directory, {kOperatorUnit, std::string(name)}, IdentityFiles::of_operator(folder));
 }
 

@@ -47,15 +47,6 @@ IdentityFiles files_named(const fs::path& directory, const std::string& stem) {
   return {directory / (stem + ".crt"), directory / (stem + ".key")};
 }
 
-Result<std::string> read_pem(const fs::path& path) {
-  ASSIGN_OR_RETURN(const Fd file, open_file(path, O_RDONLY));
-  std::string text(kMaxPemBytes, '\0');
-  const ssize_t size = ::read(file.get(), text.data(), text.size());
-  if (size < 0) return os_error("cannot read {}", path.string());
-  text.resize(static_cast<size_t>(size));
-  return text;
-}
-
 Status write_pem(const fs::path& path, const std::string& text, int mode) {
   const std::string draft = fmt::format("{}.{:x}", path.string(), fresh_seed());
   ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
@@ -139,7 +130,7 @@ IdentityFiles IdentityFiles::of_etcd(const fs::path& directory) {
 }
 
 Result<OpenSsl<X509>> read_certificate(const fs::path& path) {
-  ASSIGN_OR_RETURN(const std::string pem, read_pem(path));
+  ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
   OpenSsl<X509> certificate = parse_certificate(pem);
   if (!certificate) return invalid("{} is not a PEM certificate", path.string());
 
@@ -160,7 +151,7 @@ Result<OpenSsl<X509>> read_certificate(const fs::path& path) {
 
 Result<Identity> read_identity(const IdentityFiles& files) {
   ASSIGN_OR_RETURN(OpenSsl<X509> certificate, read_certificate(files.certificate));
-  ASSIGN_OR_RETURN(const std::string pem, read_pem(files.key));
+  ASSIGN_OR_RETURN(const std::string pem, read_file(files.key, kMaxPemBytes));
   OpenSsl<EVP_PKEY> key = parse_key(pem);
   if (!key) return invalid("{} is not a PEM private key without a passphrase", files.key.string());
   if (X509_check_private_key(certificate.get(), key.get()) != 1) {

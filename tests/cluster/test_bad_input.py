@@ -155,6 +155,11 @@ def test_a_scenario_that_does_not_fit_leaves_nothing_behind(cluster):
     assert cluster.inventory() == before
 
 
+def test_bench_needs_a_temporary_folder():
+    bench = ("bench", SCENARIOS / "storm.toml", "--scale", "1/1024")
+    assert "TMPDIR" in Cli(TMPDIR="/no/such/folder").error(*bench)
+
+
 def test_an_error_is_one_json_value_too(cluster):
     assert "nowhere" in cluster.cli("host", "show", "nowhere", expect=BAD_INPUT)["error"]
     assert "--colour" in cluster.cli("host", "list", "--colour", expect=BAD_INPUT)["error"]

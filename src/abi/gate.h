@@ -11,7 +11,8 @@ namespace caravan {
 // it with one atomic instruction and no round trip between processes. A guest that is outside is
 // between two steps, and so its memory and CPU state are consistent.
 //
-// Where a method says "ring", the caller must ring the other side's Doorbell if it returns true.
+// If a method whose name ends in `_and_ring` returns true, the caller must ring the other side's
+// Doorbell.
 class Gate {
  public:
   // The guest's side. After a failed entry, it is rung when the gate opens.
@@ -27,7 +28,6 @@ class Gate {
   // The agent's side. If the guest is inside when the gate closes, it rings once it has left.
   void close() { state_.fetch_or(kClosed); }
   bool stopped() const { return (state_.load() & (kClosed | kInside)) == kClosed; }
-  bool occupied() const { return (state_.load() & kInside) != 0; }
   [[nodiscard]] bool open_and_ring() { return (state_.fetch_and(kInside) & kWaiting) != 0; }
 
  private:

@@ -1,6 +1,6 @@
 #pragma once
 
-// Numbers that must not be mixed up.
+// What things are known by: numbers that must not be mixed up, and names.
 
 #include <cstddef>
 #include <cstdint>

@@ -29,8 +29,7 @@ Status serve(const std::array<std::string, 2>& devices, const std::string& round
 int main(int argc, char** argv) {
   CLI::App app(
       "Makes two network devices joined by a long cable, prints \"ready\", and serves them until "
-      "it "
-      "is killed. Move and configure them like the ends of a veth pair.");
+      "it is killed. Move and configure them like the ends of a veth pair.");
   std::array<std::string, 2> devices;
   std::string round_trip = "0ms";
   double loss_percent = 0;

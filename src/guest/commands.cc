@@ -12,7 +12,6 @@
 namespace caravan {
 namespace {
 
-using Outcome = std::variant<Reply, Fault>;
 using Words = std::span<const std::string>;
 
 constexpr int64_t kLength = kPageBytes;  // Of every value.
@@ -38,7 +37,7 @@ bool is_word(std::string_view word, std::string_view capitals) {
                             [](unsigned char a, char b) { return std::toupper(a) == b; });
 }
 
-Outcome read_range(Mmu& memory, std::string_view key, int64_t first, int64_t last) {
+ReplyOrFault read_range(Mmu& memory, std::string_view key, int64_t first, int64_t last) {
   const std::optional<uint32_t> page = parse_number<uint32_t>(key);
   if (!page || *page >= memory.pages()) {
     return refusal("'{}' is not a page: try 0 to {}", printable(key), memory.pages() - 1);
@@ -52,8 +51,8 @@ Outcome read_range(Mmu& memory, std::string_view key, int64_t first, int64_t las
 }
 
 // Never Access::kReplace: the guest could be moved after it was given zeros and before it wrote.
-Outcome write_range(Mmu& memory, std::string_view key, size_t offset, std::string_view value,
-                    Reply done) {
+ReplyOrFault write_range(Mmu& memory, std::string_view key, size_t offset, std::string_view value,
+                         Reply done) {
   const std::optional<uint32_t> number = parse_number<uint32_t>(key);
   if (!number || *number >= kClientPages) {
     return refusal("'{}' is not a client page: try 0 to {}", printable(key), kClientPages - 1);
@@ -66,9 +65,9 @@ Outcome write_range(Mmu& memory, std::string_view key, size_t offset, std::strin
   return done;
 }
 
-Outcome get(Words words, Mmu& memory) { return read_range(memory, words[1], 0, kLength - 1); }
+ReplyOrFault get(Words words, Mmu& memory) { return read_range(memory, words[1], 0, kLength - 1); }
 
-Outcome get_range(Words words, Mmu& memory) {
+ReplyOrFault get_range(Words words, Mmu& memory) {
   const std::optional<int64_t> first = parse_number<int64_t>(words[2]);
   const std::optional<int64_t> last = parse_number<int64_t>(words[3]);
   if (!first || !last) return refusal("value is not an integer or out of range");
@@ -77,13 +76,13 @@ Outcome get_range(Words words, Mmu& memory) {
   return read_range(memory, words[1], from_start(*first), std::min(from_start(*last), kLength - 1));
 }
 
-Outcome set(Words words, Mmu& memory) {
+ReplyOrFault set(Words words, Mmu& memory) {
   std::string padded = words[2];
   padded.resize(kPageBytes);
   return write_range(memory, words[1], 0, padded, {kOk});
 }
 
-Outcome set_range(Words words, Mmu& memory) {
+ReplyOrFault set_range(Words words, Mmu& memory) {
   const std::optional<size_t> offset = parse_number<size_t>(words[2]);
   if (!offset || *offset > kPageBytes - words[3].size()) {
     return refusal("offset '{}' is out of range: {} bytes fit a page at 0 to {}",
@@ -92,22 +91,24 @@ Outcome set_range(Words words, Mmu& memory) {
   return write_range(memory, words[1], *offset, words[3], {fmt::format(":{}\r\n", kLength)});
 }
 
-Outcome ping(Words words, Mmu&) { return words.size() == 1 ? Reply{"+PONG\r\n"} : bulk(words[1]); }
+ReplyOrFault ping(Words words, Mmu&) {
+  return words.size() == 1 ? Reply{"+PONG\r\n"} : bulk(words[1]);
+}
 
-Outcome quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
+ReplyOrFault quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
 
 // Redis' tools and libraries send the rest when they connect.
 
-Outcome select(Words words, Mmu&) {
+ReplyOrFault select(Words words, Mmu&) {
   return words[1] == "0" ? Reply{kOk} : refusal("a guest has only database 0");
 }
 
-Outcome client(Words words, Mmu&) {
+ReplyOrFault client(Words words, Mmu&) {
   if (is_word(words[1], "SETNAME") || is_word(words[1], "SETINFO")) return Reply{kOk};
   return refusal("unknown subcommand '{}'", printable(words[1]));
 }
 
-Outcome config(Words words, Mmu&) {
+ReplyOrFault config(Words words, Mmu&) {
   if (!is_word(words[1], "GET")) return refusal("a guest has no settings");
   return Reply{"*2\r\n" + bulk(words[2]).bytes + bulk("").bytes};
 }
@@ -116,7 +117,7 @@ struct Command {
   std::string_view name;
   size_t least_words;
   size_t most_words;
-  Outcome (*run)(Words, Mmu&);
+  ReplyOrFault (*run)(Words, Mmu&);
 };
 
 constexpr Command kCommands[] = {
@@ -133,7 +134,7 @@ Reply reject(const Request& request) {
 
 }  // namespace
 
-std::variant<Reply, Fault> execute(const Request& request, Mmu& memory) {
+ReplyOrFault execute(const Request& request, Mmu& memory) {
   if (!request.violation.empty()) return reject(request);
   if (request.oversized) return refusal("a value has at most {} bytes, one page", kPageBytes);
   const Words words = request.words;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a guest does for its clients: "A guest's port" in INTERFACE.md.
+// What a guest does for its clients: "A guest's port" in docs/api.md.
 
 #include <string>
 #include <variant>
@@ -17,7 +17,9 @@ struct Reply {
 };
 
 // A request that faults has changed nothing, and is to be executed again.
-std::variant<Reply, Fault> execute(const Request& request, Mmu& memory);
+using ReplyOrFault = std::variant<Reply, Fault>;
+
+ReplyOrFault execute(const Request& request, Mmu& memory);
 
 // The reply of a guest that is now at `address`.
 Reply redirect(const Request& request, Endpoint address);

@@ -133,12 +133,12 @@ void Guest::serve_clients() {
       effects_.wake_at = now_;
       return false;
     }
-    std::variant<Reply, Fault> outcome = execute(*client.request(), memory_);
-    if (const Fault* const fault = std::get_if<Fault>(&outcome)) {
+    ReplyOrFault result = execute(*client.request(), memory_);
+    if (const Fault* const fault = std::get_if<Fault>(&result)) {
       post(control_.client_faults, fault->access, {&fault->page, 1});
       return false;
     }
-    client.answer(std::get<Reply>(std::move(outcome)), hold_for);
+    client.answer(std::get<Reply>(std::move(result)), hold_for);
     if (hold_for > control_.checkpoint_wanted) {
       control_.checkpoint_wanted = hold_for;
       effects_.ring_agent |= !control_.polled;

@@ -160,7 +160,9 @@ TEST(Guest, SleepsOnAnUnansweredFaultAndStillServesClients) {
   const Guest::Effects effects = rig.run();
   EXPECT_FALSE(effects.ring_agent);
   EXPECT_EQ(effects.wake_at, kNever);
-  EXPECT_FALSE(rig.control.gate.occupied());
+  rig.control.gate.close();
+  EXPECT_TRUE(rig.control.gate.stopped());
+  rig.open_gate();
 
   rig.run_for(0s);
   EXPECT_THAT(rig.take_output(1), testing::EndsWith(kPong));

@@ -1,9 +1,20 @@
+// caravan-guest. It runs one of four things:
+//
+//   --vm      a guest (process.h)
+//   --replay  a guest's twin (replay.h)
+//   --anchor  a process that only keeps the arena's descriptors open, and so the memory in being
+//   --tether  see tether.h
+//
+// The last two are here because this program is tiny, and like guests they outlive their agent.
+
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 #include <iostream>
 
-#include "guest/helpers.h"
 #include "guest/process.h"
+#include "guest/tether.h"
 #include "guest/twin.h"
 
 namespace caravan {
@@ -22,12 +33,10 @@ struct ReplayOptions {
 };
 
 CLI::Option* add_replay_options(CLI::App& app, ReplayOptions& options) {
-  CLI::Option* const replay =
-      app.add_flag("--replay")
-          ->description(
-              "Work out a guest's memory after some steps, with no agent. Prints two u64 a page: "
-              "its "
-              "XXH3, and the step that first wrote it (0 while preparing, all ones if none did)");
+  CLI::Option* const replay = app.add_flag("--replay");
+  replay->description(
+      "Work out a guest's memory after some steps, with no agent. Prints two u64 a page: its XXH3, "
+      "and the step that first wrote it (0 while preparing, all ones if none did)");
   const auto add = [&](const char* name, auto& value, const char* help) {
     return app.add_option(name, value, help)->needs(replay)->group("Replay");
   };
@@ -70,6 +79,10 @@ Status replay(const ReplayOptions& options) {
     image.write(reinterpret_cast<const char*>(twin.read(PageNumber{page}).data()), kPageBytes);
   }
   return image.flush() ? ok() : os_error("cannot write {}", options.image_path);
+}
+
+[[noreturn]] void run_anchor() {
+  while (true) ::pause();
 }
 
 int run(int argc, char** argv) {

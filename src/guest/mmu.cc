@@ -26,7 +26,7 @@ bool Mmu::copy(PageNumber page, MutablePageView out) const {
     std::memcpy(out.data(), arena_.read(frame).data(), kPageBytes);
     // Once the page has left a frame, another guest may write there. Reading the mapping again,
     // after the bytes, shows whether they were still ours.
-    __sync_synchronize();
+    __sync_synchronize();  // GCC will not build std::atomic_thread_fence for ThreadSanitizer.
     if (table_.get(page).frame == frame) return true;
   }
 }

@@ -1,9 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
-#include "abi/guest_region.h"
 #include "base/socket.h"
 #include "base/status.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,6 +26,9 @@ class Tenant {
 };
 
 // The VMs of one host and the frames under them. It does no I/O of its own.
+//
+// Call it, and its VMs, only with the host's lock (base/environment.h). The environment and the
+// launcher must outlive it, and a tenant must remove itself before it is destroyed.
 class Hypervisor {
  public:
   struct Birth {
@@ -38,9 +41,9 @@ class Hypervisor {
   };
 
   struct Recount {
-    uint64_t mapped = 0;
-    uint64_t leaked = 0;
-    uint64_t wrong = 0;
+    uint64_t mapped = 0;  // Frames that a page table or a held template maps.
+    uint64_t leaked = 0;  // Frames in use that nothing maps or pins.
+    uint64_t wrong = 0;   // Reference counts that differ, and writable pages that share a frame.
   };
 
   Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Launcher& launcher)
@@ -75,11 +78,12 @@ class Hypervisor {
 
   // Events.
 
-  void guest_rang(Vm& vm);
-  // It may release the lock.
-  void guest_exited(Vm& vm);
   static constexpr Duration kTickInterval = 100ms;
-  // Also ends the VMs whose processes have died, unless they are busy.
+
+  void guest_rang(Vm& vm);
+  void guest_exited(Vm& vm);  // It may release the lock.
+  // Samples rates, retries guests that wait for memory, and ends the VMs whose processes have
+  // died, unless they are busy.
   void tick();
   // Does a slice of housekeeping, and returns whether more can be done right now.
   bool tidy_some();

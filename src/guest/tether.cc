@@ -1,4 +1,4 @@
-#include "guest/helpers.h"
+#include "guest/tether.h"
 
 #include <poll.h>
 #include <sys/prctl.h>
@@ -13,10 +13,6 @@
 #include "base/socket.h"
 
 namespace caravan {
-
-void run_anchor() {
-  while (true) ::pause();
-}
 
 // SIGSTOP and SIGKILL cannot be caught, but a parent is told of them. So a child stays in the group
 // to take its signals, and the parent leaves the group and passes them on.

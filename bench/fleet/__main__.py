@@ -22,7 +22,9 @@ def main():
     commands = parser.add_subparsers(required=True)
 
     def add(function, **options):
-        command = commands.add_parser(function.__name__, help=function.__doc__.splitlines()[0])
+        command = commands.add_parser(
+            function.__name__.replace("_", "-"), help=function.__doc__.splitlines()[0]
+        )
         command.set_defaults(function=function)
         for name, default in options.items():
             flag = "--" + name.replace("_", "-")
@@ -35,7 +37,8 @@ def main():
     add(machine.etcd, member=int, directory=Path)
     add(machine.hosts, numbers=numbers, ip=str, directory=Path, guests=50, site_size=50)
     add(machine.usage, directory=Path)
-    add(machine.kill, numbers=numbers, directory=Path)
+    add(machine.kill, role=str, directory=Path)
+    add(machine.kill_leader, member=int, directory=Path)
     add(machine.stop, directory=Path)
     add(clients.write, numbers=numbers, until=Path)
     add(measure.idle, bandwidth="16mbit")

@@ -6,6 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 BIN = Path(os.environ.get("CARAVAN_BIN", Path(__file__).resolve().parents[2] / "build/bin"))
 CARAVAN = BIN / "caravan"
@@ -35,6 +36,10 @@ def etcd_members():
     return [
         (url.hostname, url.port) for url in map(urlsplit, os.environ["CARAVAN_ETCD"].split(","))
     ]
+
+
+def etcd_metrics(ip, port):
+    return urlopen(f"http://{ip}:{port + 2}/metrics").read().decode()
 
 
 def spread(values):

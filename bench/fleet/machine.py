@@ -14,6 +14,7 @@ from common import (
     TEMPLATE_PAGES,
     caravan,
     etcd_members,
+    etcd_metrics,
     host_name,
     in_parallel,
 )
@@ -123,10 +124,21 @@ def usage(directory):
     return {"agent": average(agents), "guest": average(guests)}
 
 
-def kill(numbers, directory):
-    """Kills those of these hosts that run here, with their guests."""
-    for number in numbers:
-        _kill(directory, host_name(number))
+def kill(role, directory):
+    """Kills a host here, with its guests, while it is the source or the destination of a drain."""
+    while True:
+        for drain in caravan("migration", "list", "--limit", 200):
+            if drain["state"] in ("copying", "lent") and _leaders(directory, drain[role]):
+                _kill(directory, drain[role])
+                return {"host": drain[role], "migration": drain["id"], "state": drain["state"]}
+
+
+def kill_leader(member, directory):
+    """Kills this member of etcd if it is the leader, and says whether it was."""
+    leads = "etcd_server_is_leader 1" in etcd_metrics(*etcd_members()[member])
+    if leads:
+        _kill(directory, f"e{member}")
+    return leads
 
 
 def stop(directory):

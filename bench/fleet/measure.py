@@ -3,21 +3,22 @@
 import re
 import time
 from collections import Counter
-from urllib.request import urlopen
 
-from common import TEMPLATE_PAGES, caravan, etcd_members, in_parallel, spread
+from common import TEMPLATE_PAGES, caravan, etcd_members, etcd_metrics, in_parallel, spread
+
+LONE_DRAINS = 5
 
 
 def idle(bandwidth):
     """etcd's load, how long commands take, and drains on their own."""
     hosts = caravan("host", "list")
     before, start = _etcd_requests(), time.monotonic()
-    time.sleep(20)
+    time.sleep(30)  # The longest period of an idle agent.
     rate = (_etcd_requests() - before) / (time.monotonic() - start)
 
     full = [host["name"] for host in hosts if host["vms"] > 0]
     placements, drains = [], []
-    for name in full[:: len(full) // 3][:3]:
+    for name in full[:: len(full) // LONE_DRAINS][:LONE_DRAINS]:
         seconds, started = _timed("drain", name, "--bandwidth", bandwidth, "--detach")
         placements.append(seconds)
         drains.append(caravan("migration", "watch", started["id"]))
@@ -34,22 +35,13 @@ def idle(bandwidth):
 
 def roll(parallel, bandwidth, hook):
     """Rolls the whole fleet, and says how busy its drains were."""
-    flags = (
-        "--max-parallel",
-        parallel,
-        "--max-unavailable",
-        2 * parallel,
-        "--bandwidth",
-        bandwidth,
-    )
+    flags = ["--max-parallel", parallel, "--max-unavailable", 2 * parallel]
+    flags += ["--bandwidth", bandwidth, "--return-timeout", "30s"]
     service = hook.removeprefix("sleep ") + "s"
     planning_s, plan = _timed("fleet", "roll", *flags, "--dry-run", "--service-time", service)
     seconds, done = _timed("fleet", "roll", *flags, "--exec", hook, check=False)
-    drains = [
-        migration
-        for migration in caravan("migration", "list")
-        if migration["started_unix_ms"] >= done["started_unix_ms"]
-    ]
+    listing_s, migrations = _timed("migration", "list")
+    drains = [each for each in migrations if each["started_unix_ms"] >= done["started_unix_ms"]]
     committed = [drain for drain in drains if drain["state"] == "committed"]
     return {
         "state": done["state"],
@@ -58,6 +50,10 @@ def roll(parallel, bandwidth, hook):
         "seconds": round(seconds, 1),
         "forecast_s": plan["seconds"],
         "forecast_took_s": round(planning_s, 2),
+        "migration_list_s": {
+            f"all {len(migrations)}": round(listing_s, 2),
+            "newest 20": round(_timed("migration", "list", "--limit", 20)[0], 2),
+        },
         "drains": Counter(drain["state"] for drain in drains),
         "busy": _busy_shares(committed, parallel, done),
     } | _drain_figures(committed)
@@ -107,9 +103,7 @@ def _timed(*words, **options):
 
 
 def _etcd_requests():
-    pages = (
-        urlopen(f"http://{ip}:{port + 2}/metrics").read().decode() for ip, port in etcd_members()
-    )
+    pages = (etcd_metrics(*member) for member in etcd_members())
     pattern = re.compile(r"^grpc_server_msg_received_total\S+ (\S+)$", re.MULTILINE)
     return sum(float(count) for page in pages for count in pattern.findall(page))
 

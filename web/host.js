@@ -8,7 +8,8 @@ import { sharingPicture } from "./sharing.js";
 export const load = (get, name) => get(`hosts/${name}`);
 
 export function draw({ host, vms, census }) {
-  const top = heading(host.name, host.state, [host.address, ...labelsOf(host)].join("  "));
+  const cordon = host.cordoned_by && `cordoned by ${host.cordoned_by}`;
+  const top = heading(host.name, host.state, [host.address, ...labelsOf(host), cordon].join("  "));
   if (host.state === "unreachable") return [top, h("p.notice.bad", "Its agent does not answer.")];
 
   const warn = (amount, text) => amount > 0 && h("p.notice.bad", text);

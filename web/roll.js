@@ -7,13 +7,14 @@ import { bar, card, hostLink, legend, pill, table } from "./parts.js";
 const STEPS = ["done", "returning", "servicing", "draining", "failed", "interrupted", "pending"];
 const SHOWN_AFTER_END_MS = 24 * 3600 * 1000;
 
-export function rollCard({ state, reason, hosts, runner_alive, started_unix_ms, ended_unix_ms }) {
+export function rollCard(roll) {
+  const { state, reason, hosts, runner_alive, started_by, started_unix_ms, ended_unix_ms } = roll;
   if (ended_unix_ms > 0 && Date.now() - ended_unix_ms > SHOWN_AFTER_END_MS) return null;
   const at = Object.groupBy(hosts, (host) => host.step);
   const counts = STEPS.map((step) => [step, at[step]?.length ?? 0]);
   const notable = hosts.filter(({ step }) => step !== "done" && step !== "pending");
   const row = (host) => [hostLink(host.name), pill(host.step), h("p.reason", host.reason)];
-  const about = `${count(hosts.length, "host")}, since ${time(started_unix_ms)}`;
+  const about = `${count(hosts.length, "host")}, since ${time(started_unix_ms)}, by ${started_by}`;
   const orphaned = state === "running" && !runner_alive;
   return card(
     ["Roll ", pill(state)],

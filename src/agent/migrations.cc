@@ -89,7 +89,7 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
   status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
   status.set_reason("there was nothing to move");
   if (dry_run) return status;
-  RETURN_IF_ERROR(host_.registry.set_cordoned(host_.name(), true));
+  RETURN_IF_ERROR(host_.registry.cordon(host_.name(), status.started_by()));
   RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   return status;
 }

@@ -99,7 +99,7 @@ void Outbound::attend() {
   std::unique_lock locked(host_.lock);
   if (!cordon_settled_ && source_->admitted()) {
     locked.unlock();
-    const Status cordoned = host_.registry.set_cordoned(host_.name(), true);
+    const Status cordoned = host_.registry.cordon(host_.name(), record_.status().started_by());
     locked.lock();
     cordon_settled_ = cordoned.ok();
   }

@@ -96,7 +96,8 @@ Result<Report> status(const Client& client) {
 }
 
 Result<Report> pause(const Client& client) {
-  return report(change_roll(client.store(), pause_roll));
+  return report(change_roll(client.store(),
+                            [&](Roll& roll) { return pause_roll(roll, client.operator_name()); }));
 }
 
 Result<Report> resume(const Client& client, const bool& detach) {
@@ -114,7 +115,9 @@ Result<Report> resume(const Client& client, const bool& detach) {
 }
 
 Result<Report> cancel(const Client& client) {
-  ASSIGN_OR_RETURN(const Roll roll, change_roll(client.store(), cancel_roll));
+  ASSIGN_OR_RETURN(const Roll roll, change_roll(client.store(), [&](Roll& stored) {
+                     return cancel_roll(stored, client.operator_name());
+                   }));
   return run(client, roll, std::nullopt, Roll::CANCELLED);
 }
 

@@ -70,6 +70,7 @@ std::string format_details(const api::Roll& roll) {
   std::vector<Row> rows = {{"roll", roll.id()},
                            {"state", enum_name(roll.state())},
                            {"reason", roll.reason()},
+                           {"started by", roll.started_by()},
                            {"hosts", absl::StrJoin(counts, ", ")},
                            {"time", format_duration((until_ms - roll.started_unix_ms()) * 1ms)},
                            {"runner", is_over(roll)         ? ""

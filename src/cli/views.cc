@@ -72,6 +72,7 @@ std::string format_details(const api::Host& host) {
                            {"address", host.address()},
                            {"labels", labels_of(host)},
                            {"cap", format_bytes(host.memory_cap_bytes())}};
+  if (!host.cordoned_by().empty()) rows.push_back({"cordoned by", host.cordoned_by()});
   if (host.pid() == 0) return format_table(rows);
   rows.insert(rows.end(), {{"used", frames_and_bytes(host.frames_used())},
                            {"reserved", frames_and_bytes(host.frames_reserved())},

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "base/check.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
 
@@ -12,6 +13,13 @@ Result<Client> Client::connect(const Settings& settings) {
   }
   ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
   return Client(std::move(store), std::move(security));
+}
+
+std::string Client::operator_name() const {
+  if (!security_) return kAnonymous;
+  const Result<Principal> self = principal_of(security_->certificate);
+  CHECK(self.ok());
+  return self->name;
 }
 
 Result<AgentClient> Client::agent(const std::string& host) const {

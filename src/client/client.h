@@ -29,6 +29,8 @@ class Client {
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
   const Security& security() const { return security_; }
+  // As agents would log it.
+  std::string operator_name() const;
 
   // Each of these is a new connection: keep it to make many calls.
   Result<AgentClient> agent(const std::string& host) const;

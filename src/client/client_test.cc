@@ -88,7 +88,7 @@ class ClientTest : public testing::Test {
 TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
   add_vm(a_, "db");
   add_vm(b_, "web");
-  must(registry_.set_cordoned("b", true));
+  must(registry_.cordon("b", "ada"));
   a_.server->Shutdown();
 
   const auto hosts = must(list_hosts(client_));

@@ -12,6 +12,7 @@ namespace {
 api::Host with_figures(const api::Host& known, api::Host figures) {
   figures.set_name(known.name());
   figures.set_state(known.state());
+  figures.set_cordoned_by(known.cordoned_by());
   figures.set_address(known.address());
   *figures.mutable_labels() = known.labels();
   figures.set_memory_cap_bytes(known.memory_cap_bytes());
@@ -25,6 +26,7 @@ api::Host as_published(const HostEntry& entry) {
   host.set_state(!entry.alive     ? api::Host::UNREACHABLE
                  : entry.cordoned ? api::Host::CORDONED
                                   : api::Host::READY);
+  host.set_cordoned_by(entry.cordoned_by);
   host.set_address(entry.record.api_address());
   *host.mutable_labels() = entry.record.labels();
   host.set_memory_cap_bytes(entry.record.memory_cap_bytes());

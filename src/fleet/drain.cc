@@ -65,6 +65,7 @@ Result<Migration> refuse(const Client& client, const DrainOrder& order, const ap
   status.set_reason(why_none_fits(order.source, placement));
   status.set_source(order.source);
   status.set_mode(order.options.mode());
+  status.set_started_by(client.operator_name());
   status.set_started_unix_ms(unix_ms());
   status.set_footprint_bytes(need_bytes(group, api::Host()));
   for (const api::Census::Guest& guest : group.guests()) {
@@ -93,7 +94,7 @@ Result<std::vector<Migration>> start_split(const Client& client, const DrainOrde
     ASSIGN_OR_RETURN(status, await_admission(client, status));
     admitted |= status.state() != Migration::REFUSED && !whole.options.dry_run();
   }
-  if (admitted) RETURN_IF_ERROR(client.registry().set_cordoned(whole.source, true));
+  if (admitted) RETURN_IF_ERROR(client.registry().cordon(whole.source, client.operator_name()));
   return migrations;
 }
 

@@ -176,9 +176,11 @@ void advance(Roll& roll, const Fleet& fleet, int64_t now_ms) {
   end_if_over(roll, now_ms);
 }
 
-Status pause_roll(Roll& roll) {
+Status pause_roll(Roll& roll, const std::string& by) {
   RETURN_IF_ERROR(check_not_ended(roll));
-  if (!is_over(roll)) roll.set_state(Roll::PAUSED);
+  if (is_over(roll)) return ok();
+  roll.set_state(Roll::PAUSED);
+  roll.set_reason("paused by " + by);
   return ok();
 }
 
@@ -190,9 +192,10 @@ Status resume_roll(Roll& roll) {
   return ok();
 }
 
-Status cancel_roll(Roll& roll) {
+Status cancel_roll(Roll& roll, const std::string& by) {
   if (roll.state() == Roll::DONE) return check_not_ended(roll);
   roll.set_state(is_over(roll) ? Roll::CANCELLED : Roll::CANCELLING);
+  roll.set_reason("cancelled by " + by);
   return ok();
 }
 

@@ -43,9 +43,9 @@ void advance(api::Roll& roll, const Fleet& fleet, int64_t now_ms);
 // What an operator does. Hosts that are under way finish in spite of a pause. After a cancel,
 // drains are aborted and no further hook starts.
 
-Status pause_roll(api::Roll& roll);
+Status pause_roll(api::Roll& roll, const std::string& by);
 Status resume_roll(api::Roll& roll);
-Status cancel_roll(api::Roll& roll);
+Status cancel_roll(api::Roll& roll, const std::string& by);
 // Gives failed or interrupted hosts a new turn, hook included. No names means all that failed.
 Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names);
 // Takes their hooks as done, and goes on to wait for their return.

@@ -29,6 +29,16 @@ Condition unchanged(const StoredRoll& stored) {
   return Condition::not_written_since(KeyRange::only(kHead), stored.revision);
 }
 
+// A cordon that is somebody else's stays in their name.
+Transaction change_of_cordon(const api::Roll& roll, const api::RollHost& host) {
+  const std::string key = keys::cordoned(host.name());
+  const std::string ours =
+      fmt::format("{}{}, for roll {}", keys::kBy, roll.started_by(), roll.id());
+  Transaction change{.writes = {{key, host.cordoned() ? ours : keys::kNo}}};
+  if (host.was_cordoned()) change.conditions = {Condition::equals(key, keys::kNo)};
+  return change;
+}
+
 std::vector<Transaction> changes_of_hosts(const api::Roll& before, const api::Roll& after) {
   std::vector<Transaction> parts;
   for (int i = 0; i < after.hosts_size(); ++i) {
@@ -37,10 +47,8 @@ std::vector<Transaction> changes_of_hosts(const api::Roll& before, const api::Ro
     if (value == before.hosts(i).SerializeAsString()) continue;
     parts.push_back({.writes = {{host_key(host.name()), std::move(value)}}});
     const bool begins = host.step() == api::RollHost::DRAINING;
-    if (begins || (host.cordoned() != before.hosts(i).cordoned() && !host.was_cordoned())) {
-      parts.back().writes.push_back(
-          {keys::cordoned(host.name()), host.cordoned() ? keys::kYes : keys::kNo});
-    }
+    if (begins || (host.cordoned() != before.hosts(i).cordoned() && !host.was_cordoned()))
+      parts.back().parts.push_back(change_of_cordon(after, host));
   }
   return parts;
 }

@@ -43,15 +43,16 @@ class RollStore : public RegistryFixture {
 ON_BOTH_STORES(RollStore);
 
 TEST_P(RollStore, CordonsWithTheStepAndLeavesAnOperatorsCordon) {
+  must(registry_.cordon("b", "bo"));
   fleet_["b"].set_state(api::Host::CORDONED);
   must(start_with("r1", ""));
   step();
-  EXPECT_TRUE(cordoned("a"));
+  EXPECT_EQ(must(registry_.host("a")).cordoned_by, "anonymous, for roll r1");
   step();
   step();
   EXPECT_EQ(must(read_roll_head(*store_)).state(), api::Roll::DONE);
   EXPECT_FALSE(cordoned("a"));
-  EXPECT_TRUE(cordoned("b"));
+  EXPECT_EQ(must(registry_.host("b")).cordoned_by, "bo");
 
   must(start_with("r2", ""));
   EXPECT_EQ(count_hosts(must(read_roll(*store_)).roll, RollHost::PENDING), 2);
@@ -61,7 +62,7 @@ TEST_P(RollStore, ARunnerThatMissedAChangeWritesNothing) {
   must(start_with("r1", "patch"));
   const StoredRoll stale = must(read_roll(*store_));
   EXPECT_FALSE(must(has_changed(*store_, stale)));
-  must(change_roll(*store_, pause_roll));
+  must(change_roll(*store_, [](api::Roll& roll) { return pause_roll(roll, "ada"); }));
   EXPECT_TRUE(must(has_changed(*store_, stale)));
   EXPECT_EQ(must(write_roll(*store_, stale, stepped(stale.roll))), Revision::kNone);
   EXPECT_FALSE(cordoned("a"));

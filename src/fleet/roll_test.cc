@@ -174,12 +174,13 @@ TEST_F(RollTest, APauseBeginsNothingAndACancelStartsNoHook) {
   add_site("a", 0, 4);
   set_limits(3, 3);
   start();
-  must(pause_roll(roll_));
+  must(pause_roll(roll_, "ada"));
   complete("a0");
   end("a1");
   EXPECT_THAT(under_way(), ElementsAre("a1", "a2"));
 
-  must(cancel_roll(roll_));
+  must(cancel_roll(roll_, "bo"));
+  EXPECT_EQ(roll_.reason(), "cancelled by bo");
   end("a2");
   EXPECT_FALSE(member("a2").cordoned());
   EXPECT_EQ(roll_.state(), Roll::CANCELLING);

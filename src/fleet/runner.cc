@@ -245,6 +245,7 @@ Result<Fleet> read_fleet(const Client& client, bool live) {
 }
 
 Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
+  roll.set_started_by(client.operator_name());
   roll.set_seal(seal_of(roll, client.security()));
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     const Result<StoredRoll> found = read_roll(client.store());

@@ -3,6 +3,8 @@
 // A name changes hands only while its `alive` key is absent, and that key goes only with its lease.
 // So an agent that can renew the key's lease has not been replaced, and one request tells it so.
 
+#include <absl/strings/strip.h>
+
 #include <map>
 #include <mutex>
 
@@ -25,9 +27,13 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
     return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
   }
   ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
+  const Snapshot::Entry* const cordon = snapshot.find(keys::cordoned(name));
+  absl::string_view by = cordon != nullptr ? cordon->value : absl::string_view();
+  const bool cordoned = absl::ConsumePrefix(&by, keys::kBy);
   return HostEntry{.record = std::move(record),
                    .alive = snapshot.find(keys::alive(name)) != nullptr,
-                   .cordoned = snapshot.has(keys::cordoned(name), keys::kYes),
+                   .cordoned = cordoned,
+                   .cordoned_by = std::string(cordoned ? by : ""),
                    .figures = figures_in(snapshot, name)};
 }
 
@@ -60,6 +66,23 @@ Transaction revival(const std::string& host, LeaseId lease) {
 LeaseId lease_in(const Snapshot& snapshot, const std::string& host) {
   const Snapshot::Entry* const alive = snapshot.find(keys::alive(host));
   return alive == nullptr ? LeaseId::kNone : alive->lease;
+}
+
+Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by) {
+  const std::string key = keys::cordoned(host);
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, store.read({KeyRange::under(keys::host(host))}));
+    ASSIGN_OR_RETURN(const HostEntry entry, host_in(before, host));
+    const std::string value =
+        by ? keys::kBy + (entry.cordoned ? entry.cordoned_by : *by) : keys::kNo;
+    // Written even if it is no change, to void an earlier write that is still in flight.
+    const Transaction write{
+        .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
+        .writes = {{key, value}},
+        .reads = {{KeyRange::only(key)}}};
+    ASSIGN_OR_RETURN(const auto after, store.transact(write));
+    return after.has(key, value);
+  });
 }
 
 }  // namespace
@@ -150,20 +173,12 @@ Result<std::vector<HostEntry>> Registry::hosts() {
   return hosts;
 }
 
-Status Registry::set_cordoned(const std::string& host, bool cordoned) {
-  const std::string key = keys::cordoned(host);
-  const std::string value = cordoned ? keys::kYes : keys::kNo;
-  return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(host))}));
-    RETURN_IF_ERROR(host_in(before, host).status());
-    // Written even if it is no change, to void an earlier write that is still in flight.
-    const Transaction write{
-        .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
-        .writes = {{key, value}},
-        .reads = {{KeyRange::only(key)}}};
-    ASSIGN_OR_RETURN(const auto after, store_->transact(write));
-    return after.has(key, value);
-  });
+Status Registry::cordon(const std::string& host, const std::string& by) {
+  return set_cordon(*store_, host, by);
+}
+
+Status Registry::uncordon(const std::string& host) {
+  return set_cordon(*store_, host, std::nullopt);
 }
 
 }  // namespace caravan

@@ -20,7 +20,7 @@ TEST_P(HostsTest, ListsHostsByName) {
   unruly_->repeats = true;
   start("a-1");
   must(registry_.sign_off(b_));
-  must(registry_.set_cordoned("c", true));
+  must(registry_.cordon("c", "ada"));
   std::vector<std::string> seen;
   for (const HostEntry& host : must(registry_.hosts())) {
     seen.push_back(fmt::format("{} {} {}", host.record.name(), host.alive, host.cordoned));
@@ -29,11 +29,19 @@ TEST_P(HostsTest, ListsHostsByName) {
 
   const auto unknown = FailsWith(Code::kNotFound, "no host is named 'x'; see `caravan host list`");
   EXPECT_THAT(registry_.host("x"), unknown);
-  EXPECT_THAT(registry_.set_cordoned("x", true), unknown);
+  EXPECT_THAT(registry_.cordon("x", "ada"), unknown);
+}
+
+TEST_P(HostsTest, ACordonIsInTheNameOfTheFirstToOrderIt) {
+  must(registry_.cordon("a", "ada"));
+  must(registry_.cordon("a", "bo"));
+  EXPECT_EQ(must(registry_.host("a")).cordoned_by, "ada");
+  must(registry_.uncordon("a"));
+  EXPECT_EQ(must(registry_.host("a")).cordoned_by, "");
 }
 
 TEST_P(HostsTest, ARestartAtTheSameAddressTakesOverAtOnce) {
-  must(registry_.set_cordoned("a", true));
+  must(registry_.cordon("a", "ada"));
   unruly_->repeats = true;
   const Incarnation next = start("a");
   EXPECT_EQ(next.number, a_.number + 1);
@@ -89,8 +97,8 @@ TEST_P(HostsTest, StayingAliveTakesOneRequestAlsoAfterALostReply) {
 
 TEST_P(HostsTest, ALateCordonDoesNotUndoALaterWord) {
   unruly_->delay_next_write();
-  EXPECT_THAT(registry_.set_cordoned("a", true), kTimedOut);
-  must(registry_.set_cordoned("a", false));
+  EXPECT_THAT(registry_.cordon("a", "ada"), kTimedOut);
+  must(registry_.uncordon("a"));
   unruly_->deliver();
   EXPECT_FALSE(must(registry_.host("a")).cordoned);
 }

@@ -5,7 +5,7 @@
 //   hosts/HOST/record         records::Host
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
-//   hosts/HOST/cordoned       "yes" or "no"
+//   hosts/HOST/cordoned       "no", or "by " and who ordered it
 //   hosts/HOST/struck/UID     the name of a VM that was deleted, until the agent has seen it ended
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
@@ -68,7 +68,7 @@ inline std::string open(Name host, Name id = "") { return "/caravan/open/" + hos
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
 inline std::string claim(Name host, Name id = "") { return "/caravan/claims/" + host + "/" + id; }
 
-inline constexpr const char* kYes = "yes";
+inline constexpr const char* kBy = "by ";
 inline constexpr const char* kNo = "no";
 inline constexpr const char* kCommit = "commit";
 inline constexpr const char* kAbort = "abort";

@@ -19,6 +19,7 @@ struct HostEntry {
   records::Host record;
   bool alive = false;  // A sign of life. It never decides who owns anything.
   bool cordoned = false;
+  std::string cordoned_by;
   api::Host figures;  // As its agent last published them.
 };
 
@@ -60,7 +61,9 @@ class Registry {
   Status publish_figures(const Incarnation& self, const api::Host& figures);
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
-  Status set_cordoned(const std::string& host, bool cordoned);
+  // A host that is cordoned already stays in the name of whoever did that.
+  Status cordon(const std::string& host, const std::string& by);
+  Status uncordon(const std::string& host);
 
   // Templates. A name means one thing for as long as any host holds it.
 

@@ -29,6 +29,7 @@ struct Credentials {
 
 // Plain text, asked for with --insecure, is the absence of credentials.
 using Security = std::optional<Credentials>;
+inline constexpr const char* kAnonymous = "anonymous";  // Every operator's name, without them.
 
 // These fail, saying what to do, unless the files in `directory` are a current identity of the
 // right role and name, signed by the authority beside them and matching their key.

@@ -161,7 +161,7 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
 }
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {
-  if (!security) return "anonymous";
+  if (!security) return kAnonymous;
   const Result<std::string> name = operator_of(*context.auth_context());
   CHECK(name.ok());
   return *name;

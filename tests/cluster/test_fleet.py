@@ -184,7 +184,9 @@ def test_a_roll_is_paused_resumed_and_cancelled(cluster, fleet):
 
     cluster.cli("fleet", "resume", "--detach")
     drain = fleet.wait_for_drain()
-    assert cluster.cli("fleet", "cancel")["state"] == "cancelled"
+    assert cluster.cli("host", "show", drain["source"])["cordoned_by"].startswith("operator, for")
+    roll = cluster.cli("fleet", "cancel")
+    assert (roll["state"], roll["started_by"]) == ("cancelled", "operator")
     assert cluster.migration(drain["id"])["state"] == "aborted"
     assert cluster.placement() == before and not fleet.hosts_that_are("cordoned")
     cluster.hosts["oslo2"].wait_for_frames(0)

@@ -203,8 +203,7 @@ class Story {
     Machine& source = *dice_.pick(sources);
     Machine* destination = &source;
     while (destination == &source) destination = &any_machine();
-    if (dice_.chance(0.95))
-      CHECK(world_.etcd.truth().set_cordoned(destination->name(), false).ok());
+    if (dice_.chance(0.95)) CHECK(world_.etcd.truth().uncordon(destination->name()).ok());
 
     const bool drain = dice_.chance(0.5);
     Names named = idle_vms(source);

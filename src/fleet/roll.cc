@@ -64,16 +64,33 @@ void begin(RollHost& host, const std::string& destination, const Fleet& fleet, i
   host.clear_reason();
 }
 
-// Hosts that are down come last, so they have the whole roll's length in which to return.
-void give_up_on_the_unreachable(Roll& roll, const Fleet& fleet, int64_t now_ms) {
-  std::vector<RollHost*> due;
+void note_absences(Roll& roll, const Fleet& fleet, int64_t now_ms) {
   for (RollHost& host : *roll.mutable_hosts()) {
-    if (host.step() == RollHost::DRAINING) return;
     if (host.step() != RollHost::PENDING) continue;
-    if (fleet.at(host.name()).state() != api::Host::UNREACHABLE) return;
-    if (host.retry_unix_ms() <= now_ms) due.push_back(&host);
+    if (fleet.at(host.name()).state() != api::Host::UNREACHABLE) {
+      host.clear_absent_since_unix_ms();
+    } else if (host.absent_since_unix_ms() == 0) {
+      host.set_absent_since_unix_ms(now_ms);
+    }
   }
-  for (RollHost* host : due) fail_attempt(roll.options(), *host, "it is unreachable", now_ms);
+}
+
+// Hosts that are down come last, so they have the whole roll's length in which to return. The waits
+// before their retries count from when they went, or every such roll would end by sitting them out.
+void give_up_on_the_absent(Roll& roll, int64_t now_ms) {
+  const auto holds_the_roll = [](const RollHost& host) {
+    return host.step() == RollHost::DRAINING ||
+           (host.step() == RollHost::PENDING && host.absent_since_unix_ms() == 0);
+  };
+  if (std::ranges::any_of(roll.hosts(), holds_the_roll)) return;
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::PENDING) continue;
+    int64_t attempt_ms = std::max(host.retry_unix_ms(), host.absent_since_unix_ms());
+    for (; host.step() == RollHost::PENDING && attempt_ms <= now_ms;
+         attempt_ms = host.retry_unix_ms()) {
+      fail_attempt(roll.options(), host, "it is unreachable", attempt_ms);
+    }
+  }
 }
 
 void end_if_over(Roll& roll, int64_t now_ms) {
@@ -168,10 +185,11 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
 void advance(Roll& roll, const Fleet& fleet, int64_t now_ms) {
   if (is_over(roll)) return;
   if (roll.state() == Roll::RUNNING && !too_many_failed(roll)) {
+    note_absences(roll, fleet, now_ms);
     for (const Turn& turn : next_turns(roll, fleet, now_ms)) {
       begin(*find_host(roll, turn.host), turn.destination, fleet, now_ms);
     }
-    give_up_on_the_unreachable(roll, fleet, now_ms);
+    give_up_on_the_absent(roll, now_ms);
   }
   end_if_over(roll, now_ms);
 }
@@ -212,6 +230,7 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
     finish(*host, RollHost::PENDING, "", 0);
     host->clear_failed_attempts();
     host->clear_retry_unix_ms();
+    host->clear_absent_since_unix_ms();
   }
   reopen(roll);
   return ok();

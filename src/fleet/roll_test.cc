@@ -201,6 +201,24 @@ TEST_F(RollTest, WaitsForAnUnreachableHostUntilLast) {
   EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
 }
 
+TEST_F(RollTest, CountsTheWaitsForAnUnreachableHostFromWhenItWent) {
+  add_site("a", 0, 3);
+  options_.set_retries(2);  // After 1 s, and 2 s more.
+  options_.set_max_failures(2);
+  fleet_["a0"].set_state(api::Host::UNREACHABLE);
+  start();
+  tick(2000);
+  fleet_["a2"].set_state(api::Host::UNREACHABLE);
+  tick();
+  tick(1500);
+  EXPECT_EQ(member("a0").failed_attempts(), 0);
+  complete("a1");
+  EXPECT_EQ(member("a0").step(), RollHost::FAILED);
+  EXPECT_EQ(member("a2").step(), RollHost::PENDING);
+  tick(1500);
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+}
+
 TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
   options_.set_max_per_site(2);
   options_.set_max_failures(100);

@@ -15,5 +15,6 @@ enum class Outcome { kCommit, kAbort };
 inline std::string round_id(const std::string& migration, uint32_t round) {
   return round == 0 ? migration : fmt::format("{}.{}", migration, round);
 }
+inline bool is_round(const std::string& id) { return id.find('.') != std::string::npos; }
 
 }  // namespace caravan

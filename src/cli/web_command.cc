@@ -41,7 +41,8 @@ class FleetOutlook final : public Outlook {
   Result<Overview> read_overview() const {
     Overview overview;
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
-    ASSIGN_OR_RETURN(overview.migrations, list_migrations(client_));
+    ASSIGN_OR_RETURN(overview.migrations,
+                     list_migrations(client_, {.limit = Overview::kMostEnded, .all_open = true}));
     if (Result<StoredRoll> stored = read_roll(client_.store()); stored.ok())
       overview.roll = std::move(stored->roll);
     return overview;

@@ -1,6 +1,5 @@
 #include "client/migrations.h"
 
-#include <algorithm>
 #include <thread>
 
 #include "base/units.h"
@@ -60,21 +59,10 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
 
 Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter) {
-  ASSIGN_OR_RETURN(std::vector<MigrationEntry> entries, client.registry().migrations());
-  std::erase_if(entries, [&](const MigrationEntry& entry) {
-    const api::Migration& status = entry.record.status();
-    return !status.round_of().empty() || (!filter.host.empty() && status.source() != filter.host &&
-                                          status.destination() != filter.host);
+  ASSIGN_OR_RETURN(const auto entries, client.registry().migrations(filter));
+  return map_in_parallel(entries, [&](const MigrationEntry& entry) {
+    return entry.open ? current_status(client, entry) : entry.record.status();
   });
-  if (filter.limit > 0 && entries.size() > filter.limit) {
-    entries.erase(entries.begin(), entries.end() - static_cast<ptrdiff_t>(filter.limit));
-  }
-  std::vector<api::Migration> migrations =
-      map_in_parallel(entries, [&](const MigrationEntry& entry) {
-        return entry.open ? current_status(client, entry) : entry.record.status();
-      });
-  std::ranges::stable_sort(migrations, {}, &api::Migration::started_unix_ms);
-  return migrations;
 }
 
 Result<api::Migration> show_migration(const Client& client, const std::string& id) {

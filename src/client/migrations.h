@@ -10,11 +10,6 @@
 
 namespace caravan {
 
-struct MigrationFilter {
-  std::string host;  // At either end. Empty is any.
-  size_t limit = 0;  // The newest so many. 0 is all.
-};
-
 // Oldest first.
 Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter = {});

@@ -64,9 +64,11 @@ inline std::string group(Name id) { return migration(id) + "group"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
-inline std::string open(Name host, Name id = "") { return "/caravan/open/" + host + "/" + id; }
+inline std::string open() { return "/caravan/open/"; }
+inline std::string open(Name host, Name id = "") { return open() + host + "/" + id; }
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
-inline std::string claim(Name host, Name id = "") { return "/caravan/claims/" + host + "/" + id; }
+inline std::string claims() { return "/caravan/claims/"; }
+inline std::string claim(Name host, Name id = "") { return claims() + host + "/" + id; }
 
 inline constexpr const char* kBy = "by ";
 inline constexpr const char* kNo = "no";

@@ -1,6 +1,9 @@
 // A migration's life in the registry: opened, decided once, and closed.
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
+#include <set>
 
 #include "base/ids.h"
 #include "registry/access.h"
@@ -42,17 +45,41 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
 }
 
 // Oldest first.
-Result<std::vector<MigrationEntry>> migrations_in(const Snapshot& snapshot) {
+Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revision,
+                                                    const std::vector<std::string>& ids) {
+  constexpr size_t kAtOnce = 250;
   std::vector<MigrationEntry> entries;
-  for (const std::string& id : names_under(snapshot, keys::migrations())) {
-    Result<MigrationEntry> entry = migration_in(snapshot, id);
-    if (absl::IsNotFound(entry.status())) continue;
-    ASSIGN_OR_RETURN(entries.emplace_back(), std::move(entry));
+  for (size_t start = 0; start < ids.size(); start += kAtOnce) {
+    const auto some = std::span(ids).subspan(start, std::min(kAtOnce, ids.size() - start));
+    std::vector<KeyRange> ranges(some.size());
+    std::ranges::transform(some, ranges.begin(), keys_of);
+    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read_at(revision, ranges));
+    for (const std::string& id : some) {
+      Result<MigrationEntry> entry = migration_in(snapshot, id);
+      if (absl::IsNotFound(entry.status())) continue;
+      ASSIGN_OR_RETURN(entries.emplace_back(), std::move(entry));
+    }
   }
   std::ranges::stable_sort(entries, {}, [](const MigrationEntry& entry) {
     return entry.record.status().started_unix_ms();
   });
   return entries;
+}
+
+std::string id_in(const std::string& key) { return key.substr(key.rfind('/') + 1); }
+
+// Every migration has a claim for as long as it has a record, and a claim says when it started.
+std::set<std::string> newest_claimed(const Snapshot& index, const KeyRange& claims, size_t limit) {
+  std::set<std::pair<int64_t, std::string>, std::greater<>> by_age;
+  for (const auto& [key, claim] : index.within(claims)) {
+    if (int64_t started = 0; !is_round(id_in(key)) && absl::SimpleAtoi(claim.value, &started))
+      by_age.emplace(started, id_in(key));
+  }
+  std::set<std::string> ids;
+  for (const auto& [started, id] : by_age) {
+    if (limit == 0 || ids.size() < limit) ids.insert(id);
+  }
+  return ids;
 }
 
 // Writes the outcome if there is none, and reads the one that stands.
@@ -175,17 +202,22 @@ Result<MigrationEntry> Registry::settle_rounds(const Incarnation& self, const st
   return entry;
 }
 
-Result<std::vector<MigrationEntry>> Registry::migrations() {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::migrations())}));
-  return migrations_in(snapshot);
+Result<std::vector<MigrationEntry>> Registry::migrations(const MigrationFilter& filter) {
+  const bool any = filter.host.empty();
+  const KeyRange claims = KeyRange::under(any ? keys::claims() : keys::claim(filter.host));
+  const KeyRange open = KeyRange::under(any ? keys::open() : keys::open(filter.host));
+  ASSIGN_OR_RETURN(const Snapshot index, store_->glance({claims, open}));
+  std::set<std::string> ids = newest_claimed(index, claims, filter.limit);
+  if (filter.all_open) {
+    for (const auto& [key, role] : index.within(open)) ids.insert(id_in(key));
+    std::erase_if(ids, is_round);
+  }
+  return read_migrations(*store_, index.revision, {ids.begin(), ids.end()});
 }
 
 Result<std::vector<MigrationEntry>> Registry::open_migrations_of(const std::string& host) {
   ASSIGN_OR_RETURN(const Snapshot index, store_->read({KeyRange::under(keys::open(host))}));
-  std::vector<KeyRange> ranges;
-  for (const std::string& id : names_under(index, keys::open(host))) ranges.push_back(keys_of(id));
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read_at(index.revision, ranges));
-  return migrations_in(snapshot);
+  return read_migrations(*store_, index.revision, names_under(index, keys::open(host)));
 }
 
 }  // namespace caravan

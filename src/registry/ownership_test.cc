@@ -8,6 +8,7 @@
 namespace caravan {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
@@ -289,6 +290,28 @@ TEST_P(OwnershipTest, TheLargestGroupMovesInFourRoundTrips) {
   EXPECT_THAT(arrived, SizeIs(vms.size()));
   must(registry_.remove_vms(arrived));
   EXPECT_THAT(must(registry_.vms()), SizeIs(vms_.size()));
+}
+
+TEST_P(OwnershipTest, ListsTheNewestMigrationsOfAHostOrOfAll) {
+  const std::vector<records::Vm> vms = group_on(a_, 1);
+  must(registry_.add_vms(a_, vms));
+  int64_t now_ms = 0;
+  for (const std::string id : {"old", "to-c", "new", "new.1"}) {
+    records::Migration move = move_of(vms, id, id == "to-c" ? c_ : b_);
+    move.mutable_status()->set_started_unix_ms(now_ms += 400);
+    must(registry_.open_migration(a_, move));
+    if (id == "to-c") must(registry_.close_migration(move.status(), /*overwrite=*/true));
+  }
+  const auto listed = [&](const MigrationFilter& filter) {
+    std::vector<std::string> ids;
+    for (const MigrationEntry& entry : must(registry_.migrations(filter)))
+      ids.push_back(entry.record.status().id());
+    return ids;
+  };
+  EXPECT_THAT(listed({}), ElementsAre("old", "to-c", "new"));
+  EXPECT_THAT(listed({.host = "b"}), ElementsAre("old", "new"));
+  EXPECT_THAT(listed({.limit = 2}), ElementsAre("to-c", "new"));
+  EXPECT_THAT(listed({.limit = 1, .all_open = true}), ElementsAre("old", "new"));
 }
 
 }  // namespace

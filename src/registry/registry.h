@@ -40,6 +40,12 @@ struct MigrationEntry {
   bool open = false;  // Not closed yet: `record.status` is not final.
 };
 
+struct MigrationFilter {
+  std::string host;       // At either end, and not yet past that host's history. Empty is any.
+  size_t limit = 0;       // The newest so many. 0 is all.
+  bool all_open = false;  // Beyond the limit, too.
+};
+
 // The fleet's durable truth: hosts, template names, who owns each VM, and how migrations ended.
 //
 // Thread-safe. Calls block, for a few seconds at most. After UNAVAILABLE a write may or may not
@@ -122,7 +128,8 @@ class Registry {
   // The same, for an agent that has restarted and forgotten the migration's rounds. It aborts one
   // that is undecided, and adds the VMs of those that committed to the status.
   Result<MigrationEntry> settle_rounds(const Incarnation& self, const std::string& id);
-  Result<std::vector<MigrationEntry>> migrations();
+  // Oldest first, without their rounds. It reads the records of only those that it gives.
+  Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});
   // The open migrations that have `host` at either end.
   Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
   // Gives up this host's claim on the migrations that were closed before then, except for those

@@ -23,12 +23,11 @@ Reply json_reply(const Json& json) { return {to_line(json), "application/json"};
 
 // The newest first: all that are under way, and the last of the others. None has its lists of VMs.
 Json summaries_of(std::vector<api::Migration> migrations) {
-  constexpr size_t kMostEnded = 200;
   std::ranges::sort(migrations, std::greater(), &api::Migration::started_unix_ms);
   Json summaries = Json::array();
   size_t ended = 0;
   for (api::Migration& status : migrations) {
-    if (status.state() >= api::Migration::COMMITTED && ++ended > kMostEnded) continue;
+    if (status.state() >= api::Migration::COMMITTED && ++ended > Overview::kMostEnded) continue;
     const int vms = status.vms_size();
     status.clear_vms();
     status.clear_committed_vms();

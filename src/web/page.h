@@ -13,6 +13,8 @@
 namespace caravan {
 
 struct Overview {
+  static constexpr size_t kMostEnded = 200;  // Older migrations are shown only while under way.
+
   std::vector<api::Host> hosts;
   std::vector<api::Migration> migrations;
   std::optional<api::Roll> roll;

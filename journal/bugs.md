@@ -268,3 +268,14 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The system reports an exit only once it has torn down the process's memory.
 - **Fix:** After the commit each guest must answer a roll call. The system answers for one that is
   frozen, which a killed process never is.
+
+## A VM that was deleted by force during a migration came back
+
+- **Symptom:** It ran on the destination, which recorded it again within 30 s. If the commit came just
+  before the deletion, the command said `Deleted` and had done nothing.
+- **Found:** By reading; `Commit.AGuestThatWasDeletedByForceOnTheWayDoesNotArrive` and
+  `ClientTest.ForceFollowsAVmThatMovesBeforeItIsStruck`. Seeds now delete by force too.
+- **Cause:** The word of a deletion is left for the owner, who was the source. And a record is struck
+  only as it was read.
+- **Fix:** As it confirms arrivals, the destination ends those that the commit did not give it. The
+  command looks again, and follows a VM that has moved.

@@ -144,12 +144,11 @@ void Inbound::attend() {
   const records::Migration round = record_of_round(*record_, destination_->round());
   locked.unlock();
   fault_point("won");
-  const Result<std::vector<std::string>> arrivals =
-      host_.registry.confirm_arrivals(host_.self, round, survivors);
+  const Result<Arrivals> arrivals = host_.registry.confirm_arrivals(host_.self, round, survivors);
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
   fault_point("confirmed");
   locked.lock();
-  destination_->confirmed(*arrivals);
+  destination_->confirmed(arrivals->listed, arrivals->deleted);
 }
 
 // In case the source is gone. If it is not, its own account takes the place of this one.

@@ -34,6 +34,7 @@ class ScriptedAgent : public api::Agent::Service {
   }
   grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
     if (before_listing) before_listing();
+    if (silent) return {grpc::UNAVAILABLE, "gone"};
     for (const std::string& name : vms) list->add_vms()->set_name(name);
     return {};
   }
@@ -51,6 +52,7 @@ class ScriptedAgent : public api::Agent::Service {
   std::vector<std::string> vms;
   std::vector<api::Migration> statuses;
   std::function<void()> before_listing;
+  bool silent = false;
   std::unique_ptr<grpc::Server> server;
 };
 
@@ -121,6 +123,20 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
   must(delete_vms(client_, {"web", "db"}, true));
   EXPECT_EQ(b_.vms.size(), 0);
   EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
+}
+
+TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
+  open_migration();
+  a_.silent = true;
+  int looks = 0;
+  a_.before_listing = [&] {
+    if (++looks < 2) return;
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    std::swap(a_.vms, b_.vms);
+  };
+  must(delete_vms(client_, {"web"}, true));
+  EXPECT_EQ(looks, 2);
+  EXPECT_EQ(b_.vms.size(), 0);
 }
 
 TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {

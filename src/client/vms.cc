@@ -157,6 +157,18 @@ Result<Vms> change_state(const Client& client, const Names& names,
   return after;
 }
 
+// A record is struck only as it was read, so one that a commit has changed since is still there.
+Result<Names> still_recorded(const Client& client, const std::vector<records::Vm>& struck) {
+  Names names;
+  for (const records::Vm& before : struck) {
+    const Result<records::Vm> now = client.registry().vm(before.name());
+    if (absl::IsNotFound(now.status())) continue;
+    RETURN_IF_ERROR(now.status());
+    if (now->uid() == before.uid()) names.push_back(before.name());
+  }
+  return names;
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -220,7 +232,10 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
     RETURN_IF_ERROR(deleted);
   }
-  return struck.empty() ? ok() : client.registry().strike_vms(struck);
+  if (struck.empty()) return ok();
+  RETURN_IF_ERROR(client.registry().strike_vms(struck));
+  ASSIGN_OR_RETURN(const Names moved, still_recorded(client, struck));
+  return delete_vms(client, moved, force);
 }
 
 }  // namespace caravan

@@ -258,13 +258,16 @@ std::vector<std::string> Destination::committed_vms() const {
   return names;
 }
 
-void Destination::confirmed(std::span<const std::string> running) {
+void Destination::confirmed(std::span<const std::string> running,
+                            std::span<const std::string> deleted) {
   CHECK(confirming());
   wire::Committed committed;
   committed.mutable_running()->Add(running.begin(), running.end());
   tally(*committed.mutable_tally());
   for (const GuestIndex guest : round_guests_) {
-    take_over(guest, std::ranges::count(running, group_[guest]->name()) > 0);
+    const std::string& name = group_[guest]->name();
+    take_over(guest,
+              std::ranges::count(running, name) > 0 && std::ranges::count(deleted, name) == 0);
     committed.add_longest_hold_us(borrower_ ? borrower_->longest_hold(guest) / 1us : 0);
   }
   *send().mutable_committed() = std::move(committed);

@@ -57,7 +57,7 @@ class Destination final : public Party, public Tenant {
   // the source back any guest that is not on the list.
   bool confirming() const { return phase_ == Phase::kConfirming; }
   std::vector<std::string> survivors() const;
-  void confirmed(std::span<const std::string> running);
+  void confirmed(std::span<const std::string> running, std::span<const std::string> deleted = {});
 
   bool committed() const { return phase_ == Phase::kCommitted; }
   std::vector<std::string> committed_vms() const;

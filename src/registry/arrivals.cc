@@ -14,29 +14,39 @@ namespace caravan {
 namespace {
 
 // Proposes a list, and returns the one that stands. The VMs' own keys are up to date afterwards.
-Result<std::vector<std::string>> settle_arrivals(Store& store, const Incarnation& self,
-                                                 const records::Migration& move,
-                                                 std::span<const std::string> names) {
+Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
+                                 const records::Migration& move,
+                                 std::span<const std::string> names) {
   const std::string& id = move.status().id();
+  const std::string& destination = move.status().destination();
   RETURN_IF_ERROR(transfer(store, move));
   records::Arrivals proposal;
   proposal.mutable_vms()->Add(names.begin(), names.end());
   const KeyRange key = KeyRange::only(keys::arrivals(id));
-  ASSIGN_OR_RETURN(
-      const auto after,
-      store.transact({.conditions = {is_current(self), Condition::absent(key)},
-                      .writes = {{key.begin, proposal.SerializeAsString()}},
-                      .reads = {{key}, {KeyRange::only(keys::incarnation(self.host))}}}));
+  ASSIGN_OR_RETURN(const auto after,
+                   store.transact({.conditions = {is_current(self), Condition::absent(key)},
+                                   .writes = {{key.begin, proposal.SerializeAsString()}},
+                                   .reads = {{key},
+                                             {KeyRange::only(keys::incarnation(self.host))},
+                                             {KeyRange::under(keys::vm_on(destination))}}}));
   RETURN_IF_ERROR(check_current(self, after));
   ASSIGN_OR_RETURN(const auto standing, decode<records::Arrivals>(after, key.begin));
-  return std::vector(standing.vms().begin(), standing.vms().end());
+
+  // The word of a deletion before the commit went to the source, so the destination learns of it
+  // here.
+  Arrivals arrivals{.listed = {standing.vms().begin(), standing.vms().end()}};
+  for (const records::Vm& vm : move.vms()) {
+    if (std::ranges::count(arrivals.listed, vm.name()) > 0 &&
+        !after.has(keys::vm_on(destination, vm.name()), after_move(vm, move).SerializeAsString()))
+      arrivals.deleted.push_back(vm.name());
+  }
+  return arrivals;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> Registry::confirm_arrivals(const Incarnation& self,
-                                                            const records::Migration& move,
-                                                            std::span<const std::string> alive) {
+Result<Arrivals> Registry::confirm_arrivals(const Incarnation& self, const records::Migration& move,
+                                            std::span<const std::string> alive) {
   return settle_arrivals(*store_, self, move, alive);
 }
 
@@ -49,14 +59,13 @@ Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, cons
   for (const records::Vm& vm : move.vms()) {
     if (std::ranges::count(kept, vm.name()) == 0) ceded.push_back(vm.name());
   }
-  ASSIGN_OR_RETURN(const std::vector<std::string> arrivals,
-                   settle_arrivals(*store_, self, move, ceded));
+  ASSIGN_OR_RETURN(const Arrivals arrivals, settle_arrivals(*store_, self, move, ceded));
 
   std::vector<records::Vm> wanted;
   std::vector<Transaction> parts;
   for (const records::Vm& before : move.vms()) {
     if (std::ranges::count(kept, before.name()) == 0 ||
-        std::ranges::count(arrivals, before.name()) > 0)
+        std::ranges::count(arrivals.listed, before.name()) > 0)
       continue;
     const records::Vm there = after_move(before, move);
     records::Vm& back = wanted.emplace_back(before);

@@ -33,6 +33,12 @@ inline bool is_final(const api::Migration& status) {
   return status.state() >= api::Migration::COMMITTED;
 }
 
+// What becomes of the VMs of a migration that has committed.
+struct Arrivals {
+  std::vector<std::string> listed;   // They are the destination's, and the source may free them.
+  std::vector<std::string> deleted;  // Those of them that an operator has deleted on the way.
+};
+
 struct MigrationEntry {
   records::Migration record;
   std::optional<Outcome> outcome;
@@ -112,9 +118,8 @@ class Registry {
   Status transfer_ownership(const records::Migration& record);
   // After a commit: transfers ownership, and records which VMs the destination takes over. That is
   // written once, and the list that stands is returned. No other may run there beyond its loan.
-  Result<std::vector<std::string>> confirm_arrivals(const Incarnation& self,
-                                                    const records::Migration& move,
-                                                    std::span<const std::string> alive);
+  Result<Arrivals> confirm_arrivals(const Incarnation& self, const records::Migration& move,
+                                    std::span<const std::string> alive);
   // Gives the source back those of `kept` that the destination has not taken over, and now never
   // will. Returns their new records. The round's other VMs are left to the destination.
   Result<std::vector<records::Vm>> reclaim(const Incarnation& self, const std::string& id,

@@ -113,6 +113,15 @@ Status remove(Machine& machine, const std::string& vm) {
                [&](Agent& agent) { return delete_vms(agent.host(), only(vm)); });
 }
 
+void remove_by_force(World& world, const std::string& vm) {
+  Life& life = world.oracle.lives().at(vm);
+  if (!life.record) return;
+  world.chronicle.trace("operator: delete {} by force", vm);
+  life.promised = false;
+  CHECK(world.etcd.truth().strike_vms({&*life.record, 1}).ok());
+  world.etcd.on_change();
+}
+
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
                       const api::MigrationOptions& options, bool drain) {
   api::StartMigrationRequest request;

@@ -28,6 +28,8 @@ Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpe
 
 Status pause(Machine& machine, const std::string& vm, bool paused);
 Status remove(Machine& machine, const std::string& vm);
+// Straight from etcd, as if its owner did not answer the operator.
+void remove_by_force(World& world, const std::string& vm);
 
 // For a drain, `vms` are those that stay. It is an error if that leaves nothing to move.
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,

@@ -54,5 +54,19 @@ TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
   world.scheduler.thaw(frozen.process());
 }
 
+TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  remove_by_force(world, vms[0]);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+
+  world.scheduler.sleep(1min);
+  EXPECT_EQ(world.etcd.truth().vm(vms[0]).status().code(), Code::kNotFound);
+  EXPECT_FALSE(copy(vms[0], destination).alive());
+  EXPECT_TRUE(source.agent().hypervisor().vms().empty());
+  EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -40,7 +40,10 @@ void settle(World& world) {
         return vm && vm->notes().migration.str().starts_with(move.id);
       };
       if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
-        reclaim(move).IgnoreError();
+        const auto wanted = [&](const Move::Member& each) {
+          return kept(each) && each.life->record;
+        };
+        (std::ranges::any_of(move.members, wanted) ? reclaim(move) : discard(move)).IgnoreError();
       }
     }
     return find_unsettled(world).empty();

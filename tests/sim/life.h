@@ -45,6 +45,7 @@ struct Life {
   std::pair<const Copy*, Standing> last_compared{};
   uint64_t steps = 0;  // When it last executed.
 
+  bool erased = false;              // It has had a record, and lost it.
   bool promised = false;            // An operator was told that it exists, and has not given it up.
   std::set<std::string> struck_on;  // The hosts where a fault has killed its latest copy.
 };

@@ -77,6 +77,11 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   }
 
   check_owner(life);
+  if (life.erased &&
+      std::ranges::count(*world_.etcd.truth().vms_struck_from(host), copy.notes().id) == 0) {
+    world_.chronicle.violation("{} was deleted, but lives on {}, which has no word of that",
+                               copy.name(), host);
+  }
   for (uint32_t page = 0; page < copy.region().pages(); ++page) {
     if (!copy.arena().absent(copy.frame(page))) continue;
     world_.chronicle.violation("P3: {} lives on {} without its page {}", copy.name(), host, page);
@@ -122,8 +127,10 @@ void Oracle::etcd_changed() {
   for (auto& [name, life] : lives_) {
     const auto found = std::ranges::find(records, name, &records::Vm::name);
     if (found == records.end()) {
+      life.erased |= life.record.has_value();
       life.record.reset();
     } else {
+      if (life.erased) world_.chronicle.violation("{} was deleted, and is back in etcd", name);
       if (life.record && life.record->epoch() != found->epoch()) moved.insert(&life);
       life.record = *found;
     }

@@ -142,6 +142,8 @@ class Story {
       pause(machine, dice_.pick(vms), paused).IgnoreError();
     } else if (whim == 4) {
       drop_template(machine, dice_.pick(images_).name).IgnoreError();
+    } else if (whim == 8 && dice_.chance(0.3) && !world_.oracle.moves().empty()) {
+      remove_by_force(world_, dice_.pick(world_.oracle.moves().back().members).life->spec.name);
     } else if (whim == 9 && dice_.chance(0.2)) {
       fill(machine, 0);
     } else if (whim > 4 && !world_.oracle.moves().empty()) {

@@ -279,3 +279,15 @@ Each one that a test or a check found in code that had landed.
   only as it was read.
 - **Fix:** As it confirms arrivals, the destination ends those that the commit did not give it. The
   command looks again, and follows a VM that has moved.
+
+## A resident of a full destination waited for etcd
+
+- **Symptom:** Its first write to a shared page stalled for as long as a drain was in doubt, even with
+  the source in reach, against P6. So it did while a new agent had yet to reach etcd.
+- **Found:** By reading; `GivingWay.*`. The oracle had excused it.
+- **Cause:** A destination with leave kept every guest, also those outside the round, and a new agent
+  ended guests that had no leave only after it had read etcd.
+- **Fix:** Guests outside the round end at once. Those in it end once the source answers that it still
+  has them. If the commit turns out to have won, the source reclaims them without an operator, since
+  they will never be confirmed, and reports an abort. More headroom would only have put the stall off,
+  and the leave cannot simply be returned, because a write that timed out may still apply.

@@ -55,7 +55,7 @@ the moments that matter, so each one waits for a message of some kind, and strik
 | P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. |
 | P4 | A lent guest is home within 5 s of a crash or a cut that lasts, and of the latest fault of any kind on its link, unless its source says that it is in doubt and cannot reach etcd. A VM is lost only if a fault killed it where it was owned, or killed both its copies. |
 | P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
-| P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for an inbound drain, or 2 s once etcd answers if that drain is in doubt. |
+| P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for an inbound drain, unless its commit has won, or it is in doubt with a broken link: then 2 s once etcd answers. |
 | P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them or `--no-sharing` moved them. |
 | P8 | One write to etcd moves the whole group, unless each was to commit on its own. The status lists exactly the VMs that moved. |
 

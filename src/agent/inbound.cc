@@ -34,14 +34,8 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
 }
 
 void Inbound::recover(Group adopted) {
-  driver_
-      .insist([&]() -> Status {
-        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
-        record_ = entry.record;
-        return ok();
-      })
-      .IgnoreError();
-  if (adopted.empty()) return settle_record();
+  if (adopted.empty()) return settle_record(fmt::format("the agent on {} restarted", host_.name()));
+  read_record();
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
@@ -51,17 +45,30 @@ void Inbound::recover(Group adopted) {
   finish();
 }
 
-// With no guests, as after a crash, nothing on this host waits for the outcome.
-void Inbound::settle_record() {
+void Inbound::read_record() {
+  driver_
+      .insist([&]() -> Status {
+        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
+        record_ = entry.record;
+        return ok();
+      })
+      .IgnoreError();
+}
+
+// With no guests, as after a crash or a hand-back, only the record waits for the outcome.
+void Inbound::settle_record(const std::string& reason) {
+  read_record();
   Result<Outcome> outcome;
   const auto abort = [&] {
     return (outcome = host_.registry.decide(host_.self, id_, Outcome::kAbort)).status();
   };
   if (!record_ || !driver_.insist(abort).ok()) return;
   api::Migration last = record_->status();
-  last.set_state(api::Migration::ABORTED);
-  last.set_reason(fmt::format("the agent on {} restarted", host_.name()));
-  complete(last, *outcome == Outcome::kCommit);
+  if (!is_final(last)) {
+    last.set_state(api::Migration::ABORTED);
+    last.set_reason(reason);
+    complete(last, *outcome == Outcome::kCommit);
+  }
   spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), last.reason());
   {
     const std::lock_guard lock(mutex_);
@@ -104,9 +111,11 @@ void Inbound::finish() {
   std::unique_lock locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
+  const bool handed_back = destination_->handed_back();
   destination_.reset();
   locked.unlock();
-  if (const std::optional<api::Migration> last = status()) close_record(*last);
+  const std::optional<api::Migration> last = status();
+  if (last) handed_back ? settle_record(last->reason()) : close_record(*last);
 }
 
 api::Migration::State Inbound::state() const {

@@ -26,7 +26,8 @@ class Inbound {
 
  private:
   Destination::Ticket fetch_ticket();
-  void settle_record();
+  void read_record();
+  void settle_record(const std::string& reason);
   void finish();
   void attend();
   void close_record(const api::Migration& status);

@@ -36,8 +36,6 @@ Status Migrations::recover() {
       const Standing standing = vm->notes().standing;
       if (awaits_outcome(*vm)) ids.insert(vm->notes().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
-      // Without leave, no commit can have been written.
-      if (standing == Standing::kArriving) host_.hypervisor.destroy(*vm);
     }
   }
   for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));

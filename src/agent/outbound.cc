@@ -106,6 +106,7 @@ void Outbound::attend() {
   publish();
   attend_round();
   if (!source_->keeping()) return;
+  if (source_->handed_back()) return take_back();
   const std::string round = source_->round().id;
 
   // The destination's word may have been lost with the link, but it leaves it in the registry too.
@@ -195,7 +196,8 @@ void Outbound::locate(const Vm& vm, api::Vm& description) const {
 }
 
 Status Outbound::check_keeping() const {
-  if (source_ && source_->keeping() && source_->lease_over()) return ok();
+  if (source_ && source_->keeping() && source_->lease_over() && !source_->handed_back())
+    return ok();
   return error(Code::kFailedPrecondition, "host {} keeps no copies from migration {}", host_.name(),
                id_);
 }
@@ -203,6 +205,15 @@ Status Outbound::check_keeping() const {
 Result<api::Names> Outbound::reclaim() {
   const Locked locked(host_.lock);
   RETURN_IF_ERROR(check_keeping());
+  return reclaim_kept();
+}
+
+// Any that the registry does not give back have been deleted.
+void Outbound::take_back() {
+  if (reclaim_kept().ok()) source_->release(names_of(source_->kept()));
+}
+
+Result<api::Names> Outbound::reclaim_kept() {
   const std::vector<std::shared_ptr<Vm>> kept = source_->kept();
   Result<std::vector<records::Vm>> reclaimed;
   host_.lock.unlocked([&, names = names_of(kept), round = source_->round().id] {

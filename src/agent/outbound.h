@@ -44,6 +44,8 @@ class Outbound {
   void publish();
   void pass_fault_point();
   Status check_keeping() const;
+  Result<api::Names> reclaim_kept();
+  void take_back();
 
   Host& host_;
   const std::string id_;

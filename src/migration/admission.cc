@@ -28,6 +28,10 @@ double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
 
 uint64_t headroom(double frames_per_s) { return static_cast<uint64_t>(2 * frames_per_s) + 64; }
 
+std::string reason_for_giving_way(const std::string& host) {
+  return fmt::format("{} is full, and the drain gave way to the growth of its own guests", host);
+}
+
 Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameStore& store,
                        const std::string& host) {
   const uint64_t needed = offer.frames() - std::min(offer.frames(), linked);

@@ -21,6 +21,8 @@ Result<uint64_t> admit(const wire::Offer& offer, uint64_t linked, const FrameSto
 // The spare frames to keep in hand while the group grows at this rate.
 uint64_t headroom(double frames_per_s);
 
+std::string reason_for_giving_way(const std::string& host);
+
 // What checkpoints can hope for on the way back, if the way there carries this. They have one
 // stream, which by default can have only a few megabytes under way.
 double return_pages_per_s(double link_pages_per_s, Duration round_trip);

@@ -63,6 +63,7 @@ Status Destination::handle(Lane lane, const Parcel& parcel) {
     if (kind == Kind::kHandover) return on_handover(message.handover());
     if (kind == Kind::kApplied) return borrower_->acknowledge(message.applied());
     if (kind == Kind::kLeave) return on_leave(message.leave());
+    if (kind == Kind::kHandBack) return on_hand_back();
   }
   return protocol_error("message {} came out of turn", static_cast<int>(kind));
 }
@@ -102,7 +103,7 @@ bool Destination::work() {
     wake_(Duty::kAttend);
   }
   if (receiver_->unlink_some()) return true;
-  return receiving() ? audit_some() : host_.dismantling() && host_.tidy_some();
+  return auditing() ? audit_some() : host_.dismantling() && host_.tidy_some();
 }
 
 void Destination::on_tick() {
@@ -152,10 +153,21 @@ bool Destination::spare_frames() {
 }
 
 bool Destination::give_way() {
-  if (phase_ != Phase::kBuilding && phase_ != Phase::kReceiving) return false;
-  abort(fmt::format("{} is full, and the drain gave way to the growth of its own guests",
-                    ticket_.destination));
-  return true;
+  if (phase_ < Phase::kBuilding || phase_ > Phase::kConfirming || giving_way_) return false;
+  give_up(reason_for_giving_way(ticket_.destination));
+  if (!receiving()) return true;
+  giving_way_ = true;
+  end_guests_before(Stage::kInRound);
+  if (phase_ == Phase::kInDoubt) send().mutable_hand_back();
+  return !before(Stage::kInRound).empty();
+}
+
+Status Destination::on_hand_back() {
+  if (!giving_way_) return protocol_error("nobody asked to hand guests back");
+  if (phase_ != Phase::kInDoubt) return ok();  // The commit has won, so they are residents too.
+  handed_back_ = true;
+  abort(reason_);
+  return ok();
 }
 
 Status Destination::on_leave(const wire::Leave& leave) {
@@ -223,14 +235,19 @@ void Destination::confirm_if_answered() {
 void Destination::abort(const std::string& reason) {
   phase_ = Phase::kStopping;
   reason_ = tidy_text(reason);
-  for (const GuestIndex guest : before(Stage::kCommitted)) {
-    host_.destroy(*group_[guest]);
-    if (borrower_) borrower_->end(guest);
-  }
+  end_guests_before(Stage::kCommitted);
   reservation_.shrink_to(0);
   templates_to_index_ = receiver_ && !committed_vms().empty();
   confirm_if_stopped();
   wake_(Duty::kWork);
+}
+
+void Destination::end_guests_before(Stage stage) {
+  for (const GuestIndex guest : before(stage)) {
+    host_.destroy(*group_[guest]);
+    if (receiver_) receiver_->finish(guest);
+    if (borrower_) borrower_->end(guest);
+  }
 }
 
 void Destination::confirm_if_stopped() {
@@ -238,7 +255,9 @@ void Destination::confirm_if_stopped() {
     if (!group_[guest]->inert()) return;
   }
   phase_ = Phase::kAborted;
-  send().mutable_abort()->set_reason(reason_);
+  wire::Abort& last_word = *send().mutable_abort();
+  last_word.set_reason(reason_);
+  last_word.set_handed_back(handed_back_);
   wake_(Duty::kAttend);
 }
 

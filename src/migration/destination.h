@@ -24,6 +24,9 @@ namespace caravan {
 // Until it has leave it aborts on its own, and that is final: only it could ever write `commit`.
 // With leave it is in doubt, and does only what etcd or the source says. It goes back to receiving
 // if a round commits and guests are left.
+//
+// Even in doubt it gives way to its residents, if the source answers that it still has the guests.
+// Otherwise they may have no other copy.
 class Destination final : public Party, public Tenant {
  public:
   struct Guest {
@@ -60,6 +63,8 @@ class Destination final : public Party, public Tenant {
   void confirmed(std::span<const std::string> running, std::span<const std::string> deleted = {});
 
   bool committed() const { return phase_ == Phase::kCommitted; }
+  // It has ended the guests of a round without knowing the outcome.
+  bool handed_back() const { return handed_back_; }
   std::vector<std::string> committed_vms() const;
   const std::string& reason() const { return reason_; }
 
@@ -107,13 +112,17 @@ class Destination final : public Party, public Tenant {
   // destination.cc: the ending.
   Status on_leave(const wire::Leave& leave);
   void on_abort(const wire::Abort& message);
+  Status on_hand_back();
   void confirm_if_answered();
   void abort(const std::string& reason);
+  void end_guests_before(Stage stage);
   void confirm_if_stopped();
   void take_over(GuestIndex guest, bool runs);
   void tally(wire::Tally& tally) const;
 
   bool receiving() const { return phase_ >= Phase::kReceiving && phase_ <= Phase::kConfirming; }
+
+  bool auditing() const { return receiving() && !giving_way_; }
 
   std::vector<GuestIndex> before(Stage stage) const {
     return stages_.where([stage](Stage reached) { return reached < stage; });
@@ -123,6 +132,9 @@ class Destination final : public Party, public Tenant {
   Phase phase_ = Phase::kWaiting;
   uint32_t rounds_ = 0;
   std::string reason_;  // For aborting. In the middle of a round, that waits for the outcome.
+
+  bool giving_way_ = false;  // In the middle of a round. The guests outside it are gone.
+  bool handed_back_ = false;
 
   Reservation reservation_{host_.store()};
   std::optional<Receiver> receiver_;

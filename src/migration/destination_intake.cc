@@ -180,7 +180,7 @@ void Destination::serve_faults(GuestIndex guest) {
 
 bool Destination::audit_some() {
   const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
-  if (!sweep || !receiving()) return false;
+  if (!sweep || !auditing()) return false;
   if (stages_[sweep->guest] == Stage::kCommitted) return true;
   for (uint32_t page = sweep->first_page; page < sweep->end_page; ++page) {
     receiver_->unprotect(sweep->guest, PageNumber{page});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "migration/admission.h"
 
 namespace caravan {
 namespace {
@@ -59,10 +60,8 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
     return protocol_error("message {} is on the wrong lane", static_cast<int>(kind));
   }
 
-  if (kind == Kind::kAbort && phase_ != Phase::kKeeping) {
-    destination_stopped_ = true;
-    end(api::Migration::ABORTED, wants_abort_ ? status_.reason() : message.abort().reason());
-    recall_if_safe();
+  if (kind == Kind::kAbort) {
+    on_abort(message.abort());
     return ok();
   }
   if (kind == Kind::kCommitted && (phase_ == Phase::kInDoubt || count(Stage::kKept) > 0)) {
@@ -73,6 +72,10 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
 
   if (kind == Kind::kPulse) {
     on_pulse(message.pulse());
+    return ok();
+  }
+  if (phase_ == Phase::kInDoubt && kind == Kind::kHandBack) {
+    on_hand_back();
     return ok();
   }
   if (phase_ == Phase::kOffering && kind == Kind::kRefuse) {
@@ -148,6 +151,23 @@ void Source::give_leave() {
     group_[guest]->notes().migration = round_.id;
     leave.add_guests(raw(guest));
   }
+}
+
+void Source::on_abort(const wire::Abort& abort) {
+  if (abort.handed_back()) {
+    destination_stopped_ = handed_back_ = true;
+    wake_(Duty::kAttend);
+    return give_up(reason_for_giving_way(peer()));
+  }
+  if (keeping()) return;
+  destination_stopped_ = true;
+  end(api::Migration::ABORTED, wants_abort_ ? status_.reason() : abort.reason());
+  recall_if_safe();
+}
+
+void Source::on_hand_back() {
+  give_up(reason_for_giving_way(peer()));
+  send().mutable_hand_back();
 }
 
 std::optional<Outcome> Source::proposal() const {
@@ -236,7 +256,7 @@ void Source::end(api::Migration::State state, const std::string& reason) {
 
 void Source::recall_if_safe() {
   if (phase_ != Phase::kRecalling) return;
-  if (!destination_stopped_ && !lease_over() && count_away() > 0) return;
+  if (!lease_over() && count_away() > 0) return;
   for (const GuestIndex guest : not_committed()) {
     if (group_[guest]->notes().standing == Standing::kLent) group_[guest]->take_residence();
   }
@@ -265,8 +285,21 @@ void Source::release(std::span<const std::string> names) {
   for (const auto& vm : kept()) {
     if (std::ranges::count(names, vm->name()) > 0) settle(index_of(*vm), false);
   }
-  if (keeping() && kept().empty()) phase_ = Phase::kReleasing;
+  if (keeping() && kept().empty()) {
+    phase_ = Phase::kReleasing;
+    if (handed_back_ && round_committed_) report_round_aborted();
+  }
   wake_(Duty::kWork);
+}
+
+void Source::report_round_aborted() {
+  const auto in_round = [&](const std::string& vm) {
+    return std::ranges::count(round_.vms, vm) > 0;
+  };
+  auto& listed = *status_.mutable_committed_vms();
+  listed.erase(std::remove_if(listed.begin(), listed.end(), in_round), listed.end());
+  status_.set_state(api::Migration::ABORTED);
+  status_.set_reason(reason_for_giving_way(peer()));
 }
 
 void Source::reclaim(Vm& vm, Epoch epoch) {

@@ -72,7 +72,10 @@ class Source final : public Party {
   void release(std::span<const std::string> names);
   // The registry says that a kept guest is this host's again. The lease must be over.
   void reclaim(Vm& vm, Epoch epoch);
-  bool lease_over() const { return now() >= last_grant_ + kLeaseWait; }
+  bool lease_over() const { return destination_stopped_ || now() >= last_grant_ + kLeaseWait; }
+  // The destination has ended its copies to make room, so those that are kept need no operator:
+  // reclaim them, and the migration ends as if the round had aborted.
+  bool handed_back() const { return handed_back_; }
 
   api::Migration::State phase_for_operator() const;
   api::Migration status() const;
@@ -135,11 +138,14 @@ class Source final : public Party {
   void recover();
   void begin_round_if_due();
   void give_leave();
+  void on_abort(const wire::Abort& abort);
+  void on_hand_back();
   void end(api::Migration::State state, const std::string& reason);
   void recall_if_safe();
   void keep_round();
   void go_on();
   void await_confirmation();
+  void report_round_aborted();
   void on_committed(const wire::Committed& committed);
   void settle(GuestIndex guest, bool stays);
   void finish();
@@ -172,6 +178,7 @@ class Source final : public Party {
   bool round_committed_ = false;
   bool wants_abort_ = false;
   bool destination_stopped_ = false;
+  bool handed_back_ = false;
 
   Sender sender_;
   Audit audit_;

@@ -32,7 +32,8 @@ api::Migration::State Source::phase_for_operator() const {
         return api::Migration::AUDITING;
       return lent ? api::Migration::LENT : api::Migration::COPYING;
     case Phase::kKeeping:
-      return now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING : status_.state();
+      return handed_back_ || now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING
+                                                                      : status_.state();
     case Phase::kReleasing:
       return api::Migration::RELEASING;
     case Phase::kRecalling:

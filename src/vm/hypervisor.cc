@@ -47,8 +47,9 @@ std::shared_ptr<Vm> Hypervisor::adopt(GuestRegion region) {
 
 void Hypervisor::finish_adoption() {
   store_->finish_recovery();
-  for (const auto& [name, vm] : vms_) {
+  for (const auto& vm : copies()) {
     if (vm->notes().standing == Standing::kResident) vm->take_residence();
+    if (vm->notes().standing == Standing::kArriving) destroy(*vm);
   }
 }
 

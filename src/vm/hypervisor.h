@@ -21,7 +21,7 @@ class Tenant {
 
   // Gives back frames that it can do without. False if it has none.
   virtual bool spare_frames() = 0;
-  // Gives up altogether, unless it is too late for that.
+  // Gives up all that it can. False if that frees nothing at once.
   virtual bool give_way() = 0;
 };
 
@@ -66,7 +66,7 @@ class Hypervisor {
   // Takes over a guest that an earlier agent left in this store's arena. Null if it is gone.
   std::shared_ptr<Vm> adopt(GuestRegion region);
   // Call it after the last `adopt`. Residents run on at once: no other host can have a claim to
-  // them.
+  // them. Arriving guests end: without leave, no commit can have been written.
   void finish_adoption();
 
   // Ends a copy. Its frames are freed by `tidy_some`, once its process can no longer touch them.

@@ -36,6 +36,27 @@ bool source_in_doubt(const Move& move) {
   });
 }
 
+// Empty if the host has no guest that it could give up: they are its own by a commit, or they may
+// be, and it has nobody to ask.
+std::optional<Duration> time_to_give_way(Machine& machine) {
+  if (count(machine, Standing::kArriving) > 0) return kGiveWayWithin;
+  World& world = machine.world();
+  std::optional<Duration> limit;
+  for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
+    if (vm->notes().standing != Standing::kInDoubt) continue;
+    if (world.etcd.reliable_for(machine.name())) limit = kLeaveDoubtWithin;
+    const std::string round = vm->notes().migration.str();
+    const auto reaches_source = [&](const Circuit& circuit) {
+      return round.starts_with(circuit.migration()) && !circuit.severed();
+    };
+    if (std::ranges::any_of(world.network.circuits(), reaches_source) &&
+        world.etcd.truth().migration(round)->outcome != Outcome::kCommit) {
+      return kGiveWayWithin;
+    }
+  }
+  return limit;
+}
+
 }  // namespace
 
 Deadlines::Deadlines(World& world) : world_(world) {
@@ -135,12 +156,9 @@ void Deadlines::watch_residents(Machine& machine) {
       continue;
     }
     world_.chronicle.reach("a resident waited for a frame");
-    // A host in doubt cannot give way until etcd has answered.
-    const bool stalled = count(machine, Standing::kInDoubt) > 0
-                             ? world_.etcd.reliable_for(machine.name()) &&
-                                   has_lasted(name + " waits for a commit", kLeaveDoubtWithin)
-                             : count(machine, Standing::kArriving) > 0 &&
-                                   has_lasted(name + " starves", kGiveWayWithin);
+    const std::optional<Duration> limit = time_to_give_way(machine);
+    const bool stalled =
+        limit && has_lasted(fmt::format("{} starves for {} ms", name, *limit / 1ms), *limit);
     if (stalled) {
       world_.chronicle.violation("P6: {} stalls for a drain into {}", name, machine.name());
     }

@@ -43,6 +43,7 @@ struct Move {
   // From the wire.
   bool accepted = false;
   bool leave_sent = false;
+  bool handed_back = false;
   std::set<const Life*> given_leave;  // As the destination has heard.
   std::set<uint32_t> shares_sent;
   std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.
@@ -50,6 +51,7 @@ struct Move {
 
   // From etcd, the source's status, and the operator.
   std::set<std::string> committed;
+  std::set<std::string> taken_back;  // After they had committed, and were handed back.
   std::optional<api::Migration> ending;
   bool reclaim_ordered = false;
 };

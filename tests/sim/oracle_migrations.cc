@@ -86,6 +86,8 @@ void Oracle::sent(const Crossing& crossing) {
   if (message.has_frames()) check_frames(move, message.frames());
   if (message.has_fetch()) check_fetch(move, message.fetch());
   if (message.has_refuse()) check_reason(move, message.refuse().reason());
+  if (message.abort().handed_back())
+    chronicle.reach("a destination in doubt handed its guests back");
   if (message.has_abort()) check_reason(move, message.abort().reason());
   move.leave_sent |= message.has_leave();
 }
@@ -96,6 +98,15 @@ void Oracle::delivered(const Crossing& crossing) {
   Move& move = this->move(crossing.migration);
   for (const uint32_t guest : message.leave().guests())
     move.given_leave.insert(move.members.at(guest).life);
+
+  // With the source's word that it has them, the destination's copies are as good as killed.
+  if (message.has_hand_back() && crossing.forward) {
+    move.handed_back = true;
+    for (const Life* const life : move.given_leave) {
+      if (life->latest_on(*move.destination).is(Standing::kInDoubt))
+        move.struck_before_commit.insert(life);
+    }
+  }
 
   const uint32_t stamp = std::max(message.frames().stamp(), message.stale().stamp());
   if (stamp > 0 && stamp < move.newest_stamp) {
@@ -160,7 +171,10 @@ void Oracle::check_ending(const Move& move) {
   std::set<std::string> committed = move.committed;
   // A deletion that reached etcd late has left no record for the commit to change.
   for (const Life* const life : move.given_leave) {
-    if (life->deleted() && listed.contains(life->spec.name)) committed.insert(life->spec.name);
+    const std::string& name = life->spec.name;
+    if (life->deleted() && listed.contains(name)) committed.insert(name);
+    const bool undone = move.taken_back.contains(name) || (move.handed_back && life->deleted());
+    if (undone && !listed.contains(name)) committed.erase(name);
   }
   const bool any_committed = !committed.empty();
   const bool all_committed = committed.size() == move.members.size();

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/flags.h"
 
 namespace caravan {
 namespace {

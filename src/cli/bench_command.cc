@@ -7,9 +7,10 @@
 #include "bench/keeper.h"
 #include "cli/bench_report.h"
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/migration_flags.h"
 #include "cli/progress.h"
-#include "cli/scenario_commands.h"
+#include "cli/scenario_flags.h"
 #include "client/migrations.h"
 
 namespace caravan {

@@ -6,7 +6,7 @@
 
 #include "bench/options.h"
 #include "bench/result.h"
-#include "cli/scenario_commands.h"
+#include "cli/scenario_flags.h"
 #include "json/json.h"
 
 namespace caravan {

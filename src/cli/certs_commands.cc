@@ -1,6 +1,7 @@
 // caravan certs.
 
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "security/authority.h"
 
 namespace caravan {

@@ -8,10 +8,6 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/ids.h"
-#include "base/number.h"
-#include "base/units.h"
-
 namespace caravan {
 namespace {
 
@@ -143,49 +139,6 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   const std::string indented = absl::StrReplaceAll("\n" + examples, {{"\n", "\n  "}});
   return *parent.add_subcommand(name, summary)
               ->footer(examples.empty() ? "" : kExamples + indented);
-}
-
-void reject_unless_ok(const std::string& flag, const Status& status) {
-  if (!status.ok()) throw CLI::ValidationError(flag, message_of(status));
-}
-
-Status give(CLI::Option& option, const std::vector<std::string>& values) {
-  try {
-    option.add_result(values)->run_callback();
-    return ok();
-  } catch (const CLI::ParseError& failure) {
-    return invalid("{}", failure.what());
-  }
-}
-
-CLI::Validator valid_name(const std::string& kind) {
-  return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, "", kind};
-}
-
-void add_labels(CLI::App& command, const std::string& flag,
-                std::map<std::string, std::string>& labels, const std::string& help) {
-  const auto store = [&labels, flag](const std::vector<std::string>& pairs) {
-    for (const std::string& pair : pairs) {
-      const size_t equals = pair.find('=');
-      if (equals == 0 || equals == std::string::npos) {
-        reject_unless_ok(flag, invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
-      }
-      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
-    }
-  };
-  command.add_option_function<std::vector<std::string>>(flag, store, help)->type_name("KEY=VALUE");
-}
-
-Result<uint64_t> parse_memory_size(std::string_view text) {
-  ASSIGN_OR_RETURN(const uint64_t bytes, parse_bytes(text));
-  if (bytes > 0 && bytes % kPageBytes == 0) return bytes;
-  return invalid("{} is {} bytes, which is not a whole number of {}-byte pages: try {}KiB", text,
-                 bytes, kPageBytes, (bytes / kPageBytes + 1) * kPageBytes / kKiB);
-}
-
-Result<uint64_t> parse_seed(std::string_view text) {
-  if (const std::optional<uint64_t> seed = parse_number<uint64_t>(text)) return *seed;
-  return invalid("'{}' is not a seed: try a whole number, such as 7", text);
 }
 
 void on_interrupt(void (*handler)(int)) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "cli/flags.h"
 
 namespace caravan {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "cli/command.h"
+#include "cli/flags.h"
 #include "scenario/table_reader.h"
 
 namespace caravan {

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/fleet_views.h"
 #include "cli/migration_flags.h"
 #include "fleet/forecast.h"

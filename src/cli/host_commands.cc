@@ -1,6 +1,7 @@
 // caravan host.
 
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/views.h"
 #include "client/hosts.h"
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/fleet_views.h"
 #include "cli/migration_flags.h"
 #include "cli/migration_views.h"

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/units.h"
-#include "cli/command.h"
+#include "cli/flags.h"
 
 namespace caravan {
 namespace {

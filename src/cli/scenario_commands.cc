@@ -1,11 +1,11 @@
 // caravan scenario.
 
-#include "cli/scenario_commands.h"
-
 #include <fmt/format.h>
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/flags.h"
+#include "cli/scenario_flags.h"
 #include "cli/table.h"
 #include "client/apply.h"
 
@@ -54,16 +54,6 @@ Result<Report> apply(const Program& program, ApplyFlags flags) {
 }
 
 }  // namespace
-
-void add_scenario_flags(CLI::App& command, ScenarioFlags& flags) {
-  command.add_option("file", flags.file, "A scenario: see scenarios/README.md")->required();
-  add_parsed(command, "--scale", "FRACTION", flags.options.scale, parse_scale,
-             "Multiplies every size, such as 1/16");
-  add_parsed(command, "--seed", "N", flags.options.seed, parse_seed, "Overrides the file's");
-  command
-      .add_option("--content-file", flags.content_file, "A memory image, for content = \"file\"")
-      ->type_name("FILE");
-}
 
 void add_scenario_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "scenario", "Set hosts up as a scenario describes");

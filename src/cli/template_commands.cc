@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/views.h"
 #include "client/apply.h"
 #include "client/hosts.h"

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "cli/table.h"
 #include "cli/views.h"
 #include "client/apply.h"

@@ -3,6 +3,7 @@
 #include "base/cached.h"
 #include "base/signals.h"
 #include "cli/command.h"
+#include "cli/flags.h"
 #include "client/hosts.h"
 #include "client/migrations.h"
 #include "fleet/roll_store.h"

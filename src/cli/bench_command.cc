@@ -80,14 +80,12 @@ Result<Report> bench(const Program& program, const BenchFlags& flags) {
 }
 
 void add_network_flags(CLI::App& command, BenchFlags& flags) {
-  command.add_option("--mbit", flags.mbit, "The link's rate each way; 0 is unshaped")
-      ->check(CLI::Range(0.0, 1e6).description(""))
-      ->type_name("N");
+  add_parsed(command, "--mbit", "N", flags.mbit, number_between(0.0, 1e6),
+             "The link's rate each way; 0 is unshaped");
   add_parsed(command, "--rtt", "TIME", flags.round_trip, parse_duration,
              "The link's added round trip, such as 30ms");
-  command.add_option("--loss", flags.loss_percent, "The link's packet loss each way")
-      ->check(CLI::Range(0.0, 100.0).description(""))
-      ->type_name("PERCENT");
+  add_parsed(command, "--loss", "PERCENT", flags.loss_percent, number_between(0.0, 100.0),
+             "The link's packet loss each way");
   add_parsed(command, "--etcd-rtt", "TIME", flags.options.etcd_round_trip, parse_duration,
              "The round trip from each host to etcd");
 }

@@ -73,8 +73,8 @@ void add_cluster_commands(Program& program) {
                   "CARAVAN_HOME=/tmp/second caravan up --hosts 2 --memory 1GiB");
   UpFlags& flags = program.on<UpFlags>(
       command, [&](const UpFlags& given) { return up(given, program.given_settings().insecure); });
-  command.add_option("--hosts", flags.hosts, "How many hosts: h1, h2 and so on (default: 3)")
-      ->check(CLI::Range(1, kMostLocalHosts));
+  add_parsed(command, "--hosts", "N", flags.hosts, number_between(1, kMostLocalHosts),
+             "How many hosts: h1, h2 and so on (default: 3)");
   add_parsed(command, "--memory", "SIZE[,SIZE]", flags.memory_bytes, parse_memory_sizes,
              "Every host's cap on frames, or each one's in turn (default: 8GiB)");
 

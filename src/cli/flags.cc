@@ -1,8 +1,10 @@
 #include "cli/flags.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/ids.h"
-#include "base/number.h"
 #include "base/units.h"
+#include "json/json.h"
 
 namespace caravan {
 
@@ -27,6 +29,7 @@ void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help) {
   const auto store = [&labels, flag](const std::vector<std::string>& pairs) {
     for (const std::string& pair : pairs) {
+      reject_unless_ok(flag, parse_text(pair).status());
       const size_t equals = pair.find('=');
       if (equals == 0 || equals == std::string::npos) {
         reject_unless_ok(flag, invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
@@ -45,8 +48,16 @@ Result<uint64_t> parse_memory_size(std::string_view text) {
 }
 
 Result<uint64_t> parse_seed(std::string_view text) {
-  if (const std::optional<uint64_t> seed = parse_number<uint64_t>(text)) return *seed;
-  return invalid("'{}' is not a seed: try a whole number, such as 7", text);
+  return number_between<uint64_t>(0, UINT64_MAX)(text);
+}
+
+Result<std::string> parse_text(const std::string& text) {
+  try {
+    Json(text).dump();
+    return text;
+  } catch (const Json::type_error&) {
+    return invalid("'{}' is not UTF-8", absl::CHexEscape(text));
+  }
 }
 
 }  // namespace caravan

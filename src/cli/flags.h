@@ -6,10 +6,13 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
+#include "base/number.h"
 #include "base/status.h"
 
 namespace caravan {
@@ -44,19 +47,30 @@ CLI::Option* add_name(CLI::App& command, const std::string& flag, const std::str
 void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help);
 
+// A parser of decimal numbers in a range. CLI11's own would take "nan", read "010" as 8, and wrap
+// "-1" around.
+template <typename Number>
+auto number_between(Number least, Number most) {
+  return [=](std::string_view text) -> Result<Number> {
+    const std::optional<Number> number = parse_number<Number>(text);
+    if (number && *number >= least && *number <= most) return *number;
+    return invalid("'{}' is not a {}number from {} to {}", text,
+                   std::is_integral_v<Number> ? "whole " : "", least, most);
+  };
+}
+
 // An option that takes a whole number, `least` or more.
 template <typename Target>
-CLI::Option* add_count(CLI::App& command, const std::string& flag, Target& target, int least,
+CLI::Option* add_count(CLI::App& command, const std::string& flag, Target& target, uint32_t least,
                        const std::string& help) {
-  constexpr int kMost = 1'000'000;
-  return command.add_option(flag, target, help)
-      ->check(CLI::Range(least, kMost).description(""))
-      ->type_name("N");
+  constexpr uint32_t kMost = 1'000'000;
+  return add_parsed(command, flag, "N", target, number_between(least, kMost), help);
 }
 
 // A size that is a whole number of pages, and at least one.
 Result<uint64_t> parse_memory_size(std::string_view text);
-// A decimal number that fits, with no sign: CLI11 would wrap "-1" around.
 Result<uint64_t> parse_seed(std::string_view text);
+// Any text that is UTF-8. Nothing could read back a record in etcd that held other bytes.
+Result<std::string> parse_text(const std::string& text);
 
 }  // namespace caravan

@@ -134,10 +134,8 @@ void add_roll(Program& program, CLI::App& group) {
       "caravan fleet roll --selector site=oslo --exec 'ssh \"$1\" ./patch'");
   RollFlags& flags = program.on<RollFlags>(command, roll);
   add_labels(command, "--selector", flags.selector, "Only hosts with this label");
-  command
-      .add_option("--exec", flags.exec,
-                  "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST")
-      ->type_name("CMD");
+  add_parsed(command, "--exec", "CMD", flags.exec, parse_text,
+             "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST");
   add_count(command, "--max-parallel", flags.max_parallel, 1, "Drains at once (default: 1)");
   add_count(command, "--max-per-site", flags.max_per_site, 1, "Drains at once in one site");
   add_count(command, "--max-unavailable", flags.max_unavailable, 1,

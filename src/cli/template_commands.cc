@@ -66,8 +66,8 @@ void add_create(Program& program, CLI::App& group) {
                                        "Import these bytes; a last partial page is padded");
   add_parsed(command, "--seed", "N", flags.seed, parse_seed, "Default: from the name")
       ->excludes(from);
-  command.add_option("--zero-fraction", flags.zero_fraction, "The share of pages that are zero")
-      ->check(CLI::Range(0.0, 1.0))
+  add_parsed(command, "--zero-fraction", "FRACTION", flags.zero_fraction, number_between(0.0, 1.0),
+             "The share of pages that are zero")
       ->excludes(from);
 }
 

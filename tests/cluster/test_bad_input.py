@@ -78,6 +78,7 @@ BAD_COMMANDS = {
     "scenario apply {storm} --source a --destination b --scale 1/1024": "web",
     "bench /no/such.toml": "/no/such.toml",
     "bench {storm} --scale 1/1024 --mode teleport": "teleport",
+    "bench {storm} --scale 1/1024 --loss nan": "nan",
     "certs issue {certs} --host a/b": "a/b",
     "certs issue /no/such/folder --host c": "/no/such/folder",
     "certs init {certs}": "exists",
@@ -87,6 +88,8 @@ BAD_COMMANDS = {
     "agent --name a --memory 1GiB --listen nowhere --state-dir {state}": "nowhere",
     "agent --name a --memory 1GiB --listen {address} --state-dir {state} --label x": "KEY=VALUE",
     "agent --name unissued --memory 1GiB --listen {address} --state-dir {state}": "unissued",
+    "agent --name a --memory 1GiB --listen {address} --state-dir {state} --label x=\udcff": "UTF-8",
+    "fleet roll --exec \udcff": "UTF-8",
     "up --hosts 0": "--hosts",
 }
 

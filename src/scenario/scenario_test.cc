@@ -62,6 +62,11 @@ TEST(Scenario, ScaleChangesSizesAndTimesOnly) {
                                         .max_steps = 100}));
 }
 
+TEST(Scenario, AWholeNumberMayHaveAnExponent) {
+  EXPECT_EQ(parse_scenario(kSmall + "max_steps = 2e6").value().sets[0].workload.max_steps,
+            2'000'000);
+}
+
 TEST(Scenario, AResidentBringsItsTemplateToTheDestination) {
   EXPECT_FALSE(parse_scenario(kSmall).value().templates[0].on_destination);
   EXPECT_TRUE(parse_scenario(kSmall + "host = 'destination'").value().templates[0].on_destination);
@@ -75,6 +80,8 @@ TEST(Scenario, ErrorsSayWhereAndWhat) {
       {"zipf = '1'", "line 8: zipf must be a number from 0 to 16, not '1'"},
       {"zipf = nan", "line 8: zipf must be"},
       {"write_bytes = 1.5", "line 8: write_bytes must be a whole number from 1 to 4096"},
+      {"max_steps = true", "line 8: max_steps must be a whole number"},
+      {"max_steps = 1e300", "line 8: max_steps must be a whole number"},
       {"stays = 1", "line 8: stays must be true or false"},
       {"host = 'x'", R"(line 8: host must be "source" or "destination")"},
       {"stays = true\nhost = 'destination'", "line 8: only guests on the source can stay"},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <sstream>
 
@@ -22,6 +23,12 @@ std::string describe(const toml::node& node) {
   std::ostringstream text;
   text << toml::toml_formatter(node);
   return text.str();
+}
+
+// To TOML, 1e6 is not an integer. toml++ converts it, but does not first check that it fits.
+std::optional<int64_t> whole_number(const toml::node& node) {
+  const bool fits = node.is_floating_point() && std::abs(node.as_floating_point()->get()) < 0x1p63;
+  return node.is_integer() || fits ? node.value<int64_t>() : std::nullopt;
 }
 
 Status error_at(const toml::source_region& place, std::string_view message) {
@@ -55,10 +62,10 @@ double TableReader::number(std::string_view key, double fallback, double least, 
 int64_t TableReader::integer(std::string_view key, int64_t fallback, int64_t least, int64_t most) {
   const auto* const node = take(key, fmt::format("a whole number from {} to {}", least, most),
                                 [&](const toml::node& node) {
-                                  const std::optional<int64_t> value = node.value_exact<int64_t>();
+                                  const std::optional<int64_t> value = whole_number(node);
                                   return value && *value >= least && *value <= most;
                                 });
-  return node != nullptr ? node->as_integer()->get() : fallback;
+  return node != nullptr ? *whole_number(*node) : fallback;
 }
 
 bool TableReader::boolean(std::string_view key, bool fallback) {

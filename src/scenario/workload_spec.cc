@@ -15,10 +15,11 @@ using Spec = WorkloadSpec;
 
 constexpr double kMaxRate = 1e9;
 constexpr double kMaxSeconds = 1e9;
+constexpr double kAnyWholeNumber = 0x1p64;
 
-constexpr size_t kIdentityKeys = 4;
+constexpr size_t kIdentityKeys = 4;  // The first ones, which only a boot string has.
 constexpr WorkloadKey kKeys[] = {
-    {"seed", "", &Spec::seed, 0, 0x1p64},
+    {"seed", "", &Spec::seed, 0, kAnyWholeNumber},
     {"name", "", &Spec::name},
     {"set", "", &Spec::set},
     {"file_content", "", &Spec::file_content},
@@ -44,7 +45,7 @@ constexpr WorkloadKey kKeys[] = {
     {"burst", "Multiply the write rate for a while, as in every_s=60,for_s=10,factor=8",
      &Spec::burst},
     {"max_steps", "Go idle after this many reads and writes; 0 is never", &Spec::max_steps, 0,
-     0x1p64},
+     kAnyWholeNumber},
 };
 
 // Splits "a=1,b=2" into its pairs. An item with no '=' has an empty value.
@@ -80,10 +81,14 @@ bool read(std::string_view text, std::string& value) {
   return true;
 }
 
+// It may also be written as in a scenario, with spaces and braces.
 bool read(std::string_view text, Burst& burst) {
   burst = {};
   if (text == "none") return true;
-  const auto pairs = split_pairs(text, ',');
+  if (text.starts_with('{') && text.ends_with('}')) text = text.substr(1, text.size() - 2);
+  std::string packed(text);
+  std::erase(packed, ' ');
+  const auto pairs = split_pairs(packed, ',');
   const auto part = [&](std::string_view name, double& value) {
     return std::any_of(pairs.begin(), pairs.end(),
                        [&](auto pair) { return pair.first == name && read(pair.second, value); });
@@ -122,6 +127,7 @@ std::string expected(const WorkloadKey& key) {
     return "like every_s=60,for_s=10,factor=8, with every_s above 0, for_s at most every_s, and "
            "factor from 0.001 to 1000000";
   }
+  if (key.most == kAnyWholeNumber) return "a whole number";
   return fmt::format("a {}number from {:.0f} to {:.0f}", key.holds<double>() ? "" : "whole ",
                      key.least, key.most);
 }

@@ -38,6 +38,13 @@ TEST(WorkloadSpec, FlagsAreKeysWithDashes) {
   EXPECT_EQ(key->flag(), "--writes-per-s");
 }
 
+TEST(WorkloadSpec, ABurstMayBeWrittenAsInAScenario) {
+  const auto key = std::ranges::find(workload_keys(), "burst", &WorkloadKey::name);
+  WorkloadSpec spec;
+  EXPECT_EQ(key->parse("{ every_s = 60, for_s = 10, factor = 8 }", spec), ok());
+  EXPECT_EQ(spec.burst, (Burst{60, 10, 8}));
+}
+
 TEST(WorkloadSpec, ErrorsNameTheKey) {
   for (const std::string_view boot :
        {"zipf=nan", "zipf=-1", "zipf", "reads_per_s=inf", "reads_per_s=5x", "write_bytes=0",

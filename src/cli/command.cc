@@ -42,6 +42,8 @@ Status usage_error(const CLI::App& root, const CLI::ParseError& failure) {
       path_of_chosen(root));
 }
 
+void complain(const Status& failure) { tell(fmt::format("caravan: {}\n", message_of(failure))); }
+
 }  // namespace
 
 Exit exit_for(const Status& failure) {
@@ -60,6 +62,8 @@ Program::Program()
       .add_option("--etcd", settings_.etcd_urls,
                   "Default: that of `caravan up`, or of operator.toml")
       ->envname("CARAVAN_ETCD")
+      // A script's unset variable must not lead it to whichever cluster is the default.
+      ->check([](const std::string& urls) { return urls.empty() ? "it is empty" : ""; })
       ->type_name("URL[,URL]")
       ->take_last();
   root_.add_option("--certs", settings_.certs, "The folder of certificates")
@@ -112,14 +116,16 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
 int Program::run(int argc, const char* const* argv) {
   Result<Report> report = parse_and_act(argc, argv);
   if (!report.ok()) {
-    const std::string message = message_of(report.status());
-    tell(fmt::format("caravan: {}\n", message));
-    report = Report{Json{{"error", message}}, "", exit_for(report.status())};
+    complain(report.status());
+    report = Report{Json{{"error", message_of(report.status())}}, "", exit_for(report.status())};
   }
   const std::string output =
       report->json && wants_json(argc, argv) ? to_text(*report->json) : report->text;
-  const bool printed = std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0;
-  return static_cast<int>(printed || report->exit != Exit::kDone ? report->exit : Exit::kFailed);
+  if (std::fputs(output.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
+    if (report->exit == Exit::kDone) report->exit = Exit::kFailed;
+    complain(os_error("cannot write to standard output"));
+  }
+  return static_cast<int>(report->exit);
 }
 
 CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string& summary) {

@@ -84,6 +84,7 @@ BAD_COMMANDS = {
     "certs init {certs}": "exists",
     "--certs /no/such/folder host list": "/no/such/folder",
     "--etcd nonsense host list": "nonsense",
+    "--etcd '' host list": "--etcd",
     "agent --name a --memory lots --listen {address} --state-dir {state}": "lots",
     "agent --name a --memory 1GiB --listen nowhere --state-dir {state}": "nowhere",
     "agent --name a --memory 1GiB --listen {address} --state-dir {state} --label x": "KEY=VALUE",

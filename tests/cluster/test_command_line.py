@@ -6,7 +6,7 @@ import re
 import subprocess
 
 import pytest
-from harness import BIN, ROOT, Cli
+from harness import BIN, FAILED, ROOT, Cli
 from harness.documents import assert_understood, command_tree
 
 
@@ -19,6 +19,11 @@ def test_every_commands_help_has_examples_that_it_understands():
         assert any(command in example for example in examples), command
         for example in examples:
             assert_understood(example)
+
+
+def test_output_that_cannot_be_written_is_a_failure_that_is_explained():
+    cli = Cli(prefix=("sh", "-c", 'exec "$@" >/dev/full', "sh"))
+    assert "No space left" in cli.error("--version", expect=FAILED)
 
 
 def press_tab(lines, environment, folder):

@@ -1,4 +1,5 @@
-caravan_library(bench USES caravan::cluster absl::strings absl::synchronization PkgConfig::hiredis)
+caravan_library(bench
+  USES caravan::cluster caravan::json absl::strings absl::synchronization PkgConfig::hiredis)
 
 add_executable(caravan-delay-line main.cc)
 target_link_libraries(caravan-delay-line PRIVATE caravan::bench CLI11::CLI11)

@@ -1,11 +1,11 @@
 #include "bench/drain_meter.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "bench/process_stats.h"
+#include "json/json.h"
 
 namespace caravan {
 
@@ -55,7 +55,7 @@ void DrainMeter::write_row(const api::Migration& status, Duration longest_wait) 
     values.push_back(fmt::to_string(value));
   };
   add("seconds", to_seconds(last_.at - first_.at));
-  add("state", absl::AsciiStrToLower(api::Migration::State_Name(status.state())));
+  add("state", enum_name(status.state()));
   add("wire_bytes", traffic().sent_bytes);
   add("reverse_wire_bytes", traffic().received_bytes);
   add("remaining_bytes", status.remaining_bytes());

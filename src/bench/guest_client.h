@@ -29,7 +29,7 @@ bool page_holds(std::string_view page, std::string_view value);
 // the guest's first address after a broken connection. So every write ends up acknowledged, and
 // there is exactly one right answer to each read.
 //
-// It never waits: its owner calls `advance` whenever the epoll set reports this client's address.
+// It never waits: its owner calls `advance` whenever the epoll set gives a pointer to it.
 class GuestClient {
  public:
   struct Reply {

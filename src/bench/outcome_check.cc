@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "json/json.h"
 
 namespace caravan {
 namespace {
@@ -88,8 +89,8 @@ void check_outcome(const BenchOptions& options, BenchResult& result) {
   const Migration& status = result.migration;
   result.note(require(ended_as_expected(options, result),
                       "the drain was {}, which the scenario does not expect{}{}",
-                      absl::AsciiStrToLower(Migration::State_Name(status.state())),
-                      status.reason().empty() ? "" : ": ", status.reason()));
+                      enum_name(status.state()), status.reason().empty() ? "" : ": ",
+                      status.reason()));
   if (status.state() == Migration::REFUSED) result.note(check_nothing_was_sent(result));
   if (!options.migration.no_sharing()) result.note(check_footprint(options.scenario, result));
   result.note(require(status.shared_frames_resent() == 0, "{} shared frames were sent again",

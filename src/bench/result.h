@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "bench/census.h"
 #include "bench/client_crowd.h"
 #include "bench/drain_meter.h"
+#include "bench/page_maps.h"
 #include "bench/work_kept.h"
 #include "proto/model.pb.h"
 
@@ -21,13 +21,13 @@ struct Experience {
 
 struct HostFigures {
   AgentUsage usage;
-  api::Host before;  // The drain.
-  api::Host after;
+  api::Host before;  // As the drain starts.
+  api::Host after;   // Once all is verified.
 };
 
 struct BenchResult {
   api::Migration migration;  // Its final status.
-  // Otherwise there was no real link: the migration paced itself, and counted its own traffic.
+  // False if there was no real link: then the migration paced itself, and counted its own traffic.
   bool shaped_by_kernel = false;
 
   Footprint footprint;
@@ -39,7 +39,7 @@ struct BenchResult {
   Duration think_time{};
   Experience at_rest;
   Experience in_drain;
-  std::array<HostFigures, 2> hosts;
+  std::array<HostFigures, 2> hosts;  // By Testbed::kSource and kDestination.
 
   uint64_t pages_checked = 0;
   Duration verification_time{};

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "bench/census.h"
 #include "bench/client_crowd.h"
+#include "bench/page_maps.h"
 #include "bench/result.h"
 #include "bench/testbed.h"
 

@@ -32,6 +32,7 @@ struct BenchGuest {
 };
 
 // A scenario brought to life: the network, etcd, two hosts, and their templates and guests.
+// Destroying it ends them all. Its const methods are thread-safe.
 class Testbed {
  public:
   static constexpr size_t kSource = 0;

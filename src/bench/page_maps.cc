@@ -1,4 +1,4 @@
-#include "bench/census.h"
+#include "bench/page_maps.h"
 
 #include <cstring>
 

@@ -72,6 +72,7 @@ Program::Program()
       ->take_last();
   root_.add_flag("--insecure", settings_.insecure, "Plain text, with no certificates");
   root_.add_option("-o,--output", "With json, exactly one JSON value on standard output")
+      ->type_name("TEXT")
       ->check(CLI::IsMember({"text", "json"}))
       ->take_last();
   root_.footer(R"(These options may also follow the command.

@@ -6,7 +6,7 @@ import subprocess
 import grpc
 import pytest
 from harness import ROOT
-from harness.intruder import api_channel
+from harness.intruder import API_CALLS, api_channel
 
 
 def run_example(cluster, destination):
@@ -46,6 +46,5 @@ def test_reflection_is_for_operators_only(cluster):
 
 
 def test_every_call_is_documented():
-    calls = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
     table = re.findall(r"^\| (`.*?) \|", (ROOT / "docs/api.md").read_text(), re.MULTILINE)
-    assert set(re.findall(r"`([A-Z][a-z]\w+)`", " ".join(table))) == set(calls)
+    assert set(re.findall(r"`([A-Z][a-z]\w+)`", " ".join(table))) == set(API_CALLS)

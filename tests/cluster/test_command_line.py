@@ -6,7 +6,7 @@ import re
 import subprocess
 
 import pytest
-from harness import BIN, FAILED, ROOT, Cli
+from harness import FAILED, PATH, ROOT, Cli
 from harness.documents import assert_understood, command_tree
 
 
@@ -32,7 +32,7 @@ def press_tab(lines, environment, folder):
     keys += "".join(f"{line}\t\x01echo >>lines \n" for line in lines) + "exit\n"  # Ctrl-A is Home.
     keyboard, terminal = pty.openpty()
     os.write(keyboard, keys.encode())
-    environment = environment | {"PATH": f"{BIN}:{os.environ['PATH']}", "HOME": str(folder)}
+    environment = environment | {"PATH": PATH, "HOME": str(folder)}
     shell = ["bash", "--norc", "-i"]
     subprocess.run(shell, stdin=terminal, env=environment, cwd=folder, start_new_session=True)
     os.close(keyboard)

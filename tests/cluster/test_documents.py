@@ -3,13 +3,11 @@
 test_etcd.py runs docs/etcd.md, and test_package.py the installation in docs/operating.md.
 """
 
-import os
 import re
 
 import pytest
-from harness import BIN, ROOT, SCENARIOS, Cli
+from harness import BIN, PATH, ROOT, SCENARIOS, Cli, output_of
 from harness.documents import assert_understood, commands_by_heading
-from harness.package import output_of
 
 DOCUMENTS = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("*.md"))]
 DOCUMENTS += [f"docs/{path.name}" for path in sorted(ROOT.glob("docs/*.md"))]
@@ -20,7 +18,7 @@ def follow(script, folder):
     (folder / "build").mkdir()
     (folder / "build/bin").symlink_to(BIN)
     (folder / "scenarios").symlink_to(SCENARIOS)
-    cli = Cli(CARAVAN_HOME=folder / "home", PATH=f"{BIN}:{os.environ['PATH']}")
+    cli = Cli(CARAVAN_HOME=folder / "home", PATH=PATH)
     try:
         return output_of("bash", "-exo", "pipefail", "-c", script, env=cli.environment, cwd=folder)
     finally:

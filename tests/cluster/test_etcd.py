@@ -1,6 +1,5 @@
 """etcd over TLS, down, and with a member replaced, all as docs/etcd.md describes it."""
 
-import contextlib
 import json
 
 import pytest
@@ -66,8 +65,7 @@ def test_a_destination_that_alone_has_lost_etcd_refuses_and_says_so(cluster):
     address = free_address()
     member = cluster.etcd.settings["one"]["CLIENT_URL"].removeprefix("https://")
     command = ["etcd", "gateway", "start", "--endpoints", member, "--listen-addr", address]
-    with contextlib.closing(Daemon(command, cluster.directory / "gateway")) as gateway:
-        gateway.start()
+    with Daemon(command, cluster.directory / "gateway"):
         cluster.add_host("a")
         cluster.add_host("b", flags=("--etcd", f"https://{address}"))
         apply_herd(cluster)

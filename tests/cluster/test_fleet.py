@@ -4,7 +4,7 @@ import contextlib
 import itertools
 
 import pytest
-from harness import FAILED, Daemon, Writers, wait_until, write_scenario
+from harness import FAILED, Writers, wait_until, write_scenario
 
 
 class Fleet:
@@ -39,11 +39,9 @@ class Fleet:
 
     def start(self, *words):
         """Runs `caravan fleet WORDS` in the background."""
-        cli = self.cluster.cli
         directory = self.cluster.directory / f"runner-{next(self._numbers)}"
-        runner = Daemon(cli.command("fleet", *words), directory, cli.environment)
-        self._closing.callback(lambda: (print(runner.log()), runner.close()))
-        runner.start()
+        runner = self._closing.enter_context(self.cluster.cli.daemon(directory, "fleet", *words))
+        self._closing.callback(lambda: print(runner.log()))  # Shown if the test has failed.
         return runner
 
     def roll(self, *flags):

@@ -1,6 +1,5 @@
 """Metrics, health and logs, against docs/monitoring.md and a real Prometheus."""
 
-import contextlib
 import json
 import re
 import shlex
@@ -51,8 +50,7 @@ def test_the_alert_rules():
 
 
 def test_prometheus_follows_a_drain(cluster, http, tmp_path):
-    with contextlib.closing(Prometheus(tmp_path / "prometheus", [*http.values()])) as prometheus:
-        prometheus.start()
+    with Prometheus(tmp_path / "prometheus", [*http.values()]) as prometheus:
         id = cluster.begin_slow_drain()
         remaining = f'caravan_migration_remaining_bytes{{migration="{id}",destination="b"}}'
         prometheus.wait_for(f"delta({remaining}[1m]) < 0")
@@ -114,7 +112,7 @@ def test_an_agent_without_etcd_is_healthy_but_not_ready(cluster):
     assert fetch(address, "/healthz")[0] == 200 and metrics(address)["etcd_up"] == 0
 
     a.kill_agent()
-    Daemon.start(a)
+    a.begin_start()
     wait_until(lambda: fetch(address, "/healthz")[0] == 200, "the next agent")
     assert "is starting" in fetch(address, "/readyz")[1]
     cluster.etcd.start()

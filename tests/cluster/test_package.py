@@ -1,6 +1,5 @@
 """The Debian package, its unit, and the installation that docs/operating.md describes."""
 
-import contextlib
 import os
 import re
 import shlex
@@ -8,9 +7,10 @@ import shutil
 import signal
 
 import pytest
-from harness import Cli, Daemon, GuestClient, Writers, apply_herd, free_address, wait_until
+from harness import Cli, Daemon, GuestClient, Writers
+from harness import apply_herd, free_address, output_of, wait_until
 from harness.documents import commands_by_heading
-from harness.package import UNIT, build_package, output_of, service_of
+from harness.package import UNIT, build_package, service_of
 
 
 @pytest.fixture(scope="module")
@@ -55,12 +55,11 @@ def stop_as_systemd_would(agent, service):
     wait_until(lambda: not agent.running(), "the agent to end")
 
 
-def start_and_wait(agent, cluster):
+def wait_until_it_answers(agent, cluster):
     def answers():
         assert agent.running(), agent.log()
         return cluster.cli("host", "show", "a", expect=None).get("pid") == agent.pid
 
-    agent.start()
     wait_until(answers, "the agent")
 
 
@@ -77,15 +76,16 @@ def test_the_units_agent_leaves_its_guests_to_the_next(cluster, unpacked):
     service = service_of(unpacked)
     command = shlex.split(re.sub(r"(^| )/", rf"\1{unpacked}/", service["ExecStart"]))
 
-    with contextlib.closing(Daemon(command, unpacked / "run", Cli().environment)) as agent:
-        start_and_wait(agent, cluster)
+    with Daemon(command, unpacked / "run", Cli().environment) as agent:
+        wait_until_it_answers(agent, cluster)
         herd = apply_herd(cluster)
         before = cluster.vms()
         with Writers(cluster, herd) as writers:
             stop_as_systemd_would(agent, service)
             for vm in before.values():
                 assert os.readlink(f"/proc/{vm['pid']}/exe").startswith(str(unpacked))
-            start_and_wait(agent, cluster)
+            agent.start()
+            wait_until_it_answers(agent, cluster)
             assert [vm["pid"] for vm in cluster.vms().values()] == [
                 vm["pid"] for vm in before.values()
             ]
@@ -123,8 +123,8 @@ def test_the_guides_installation_gives_an_unprivileged_agent(cluster, deb, unpac
     environment = Cli(CERTS="/root/new-certs", **variables).environment
     command = ("unshare", "--mount", "bash", "-exc", script)
 
-    with contextlib.closing(Daemon(command, unpacked / "run", environment)) as agent:
-        start_and_wait(agent, cluster)
+    with Daemon(command, unpacked / "run", environment) as agent:
+        wait_until_it_answers(agent, cluster)
         cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
         vm = cluster.cli("vm", "create", "web-0", "--host", "a", "--template", "web")
         assert GuestClient(vm["address"])("PING")

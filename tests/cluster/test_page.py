@@ -1,11 +1,10 @@
 """The web page, in a real browser."""
 
-import contextlib
 import json
 import socket
 
 import pytest
-from harness import REFUSED, SCENARIOS, Daemon, fetch, free_address, wait_until
+from harness import REFUSED, SCENARIOS, fetch, free_address, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
@@ -55,11 +54,9 @@ def browser(tmp_path):
 def web(cluster):
     """`caravan web`, with its `address`."""
     address = free_address()
-    command = cluster.cli.command("web", "--listen", address, "--server-name", "ops.example")
-    server = Daemon(command, cluster.directory / "web", cluster.cli.environment)
-    server.address = address
-    with contextlib.closing(server):
-        server.start()
+    words = ("web", "--listen", address, "--server-name", "ops.example")
+    with cluster.cli.daemon(cluster.directory / "web", *words) as server:
+        server.address = address
         wait_until(lambda: fetch(address, "/")[0] == 200, "the page")
         yield server
 
@@ -124,10 +121,8 @@ def test_a_thousand_hosts_are_tiles_that_can_be_searched(cluster, web, browser):
 def test_a_roll_shows_its_progress_but_not_its_hook(cluster, web, browser):
     cluster.add_hosts("a", "b", "c")
     hook = 'while test "$1" != a && kill -0 $PPID; do sleep 0.1; done # secret'
-    command = cluster.cli.command("fleet", "roll", "--max-unavailable", 1, "--exec", hook)
-    runner = Daemon(command, cluster.directory / "runner", cluster.cli.environment)
-    with contextlib.closing(runner):
-        runner.start()
+    roll = ("fleet", "roll", "--max-unavailable", 1, "--exec", hook)
+    with cluster.cli.daemon(cluster.directory / "runner", *roll):
         browser.open(web.address)
         browser.wait_for(".brief tr", "bservicing")
         assert browser.texts(".bar + .legend li") == ["1 done", "1 servicing", "1 pending"]

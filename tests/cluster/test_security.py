@@ -10,10 +10,10 @@ import time
 
 import grpc
 import pytest
-from harness import CLIENT_PAGES, MIB, PAGE, ROOT, GuestClient, apply_herd, page_map
+from harness import CLIENT_PAGES, MIB, PAGE, GuestClient, apply_herd, page_map
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
-from harness.intruder import WIRE_VERSION, WireStream, api_channel, connect, data_address
+from harness.intruder import API_CALLS, WIRE_VERSION, WireStream, api_channel, connect, data_address
 
 HTTP2_GREETING = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
 HTTP2_SETTINGS = b"\x04\x00\x00\x00\x00\x00"  # A frame's header, after its length.
@@ -77,10 +77,9 @@ def test_the_command_line_refuses_a_hosts_identity(cluster, herd, tmp_path):
 @pytest.mark.parametrize("identity", ["host-c", "etcd"])
 def test_every_call_of_the_api_refuses_all_but_an_operator(cluster, identity):
     cluster.add_host("a")
-    methods = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
-    assert "DumpVm" in methods
+    assert "DumpVm" in API_CALLS
     with api_channel(cluster, "a", identity) as channel:
-        for method in methods:
+        for method in API_CALLS:
             with pytest.raises(grpc.RpcError) as refusal:
                 list(channel.unary_stream(f"/caravan.api.Agent/{method}")(b""))
             assert refusal.value.code() == grpc.StatusCode.PERMISSION_DENIED, method

@@ -2,10 +2,10 @@
 
 # flake8: noqa (the imports are this package's exports)
 
-from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, REFUSED, ROOT, Cli
+from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, PATH, REFUSED, ROOT, Cli
 from .clients import GuestClient, Writers
 from .cluster import Cluster, Etcd, Host, free_address
-from .daemon import Daemon, assert_sound, wait_until
+from .daemon import Daemon, assert_sound, output_of, wait_until
 from .http import fetch, metrics
 from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
 from .scenarios import SCENARIOS, apply_herd, write_scenario

@@ -5,10 +5,11 @@ import os
 import subprocess
 from pathlib import Path
 
-from .daemon import assert_sound
+from .daemon import Daemon, assert_sound
 
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("CARAVAN_BIN", ROOT / "build/bin")).resolve()
+PATH = f"{BIN}:{os.environ['PATH']}"  # For scripts that say just `caravan`.
 
 DONE, FAILED, BAD_INPUT, REFUSED, ABORTED = range(5)
 
@@ -53,6 +54,10 @@ class Cli:
     def error(self, *words, expect=BAD_INPUT):
         """Returns what a command that must fail says about it."""
         return self.run(*words, expect=expect).stderr
+
+    def daemon(self, directory, *words):
+        """The command as a Daemon that is not started yet, with its log in `directory`."""
+        return Daemon(self.command(*words), directory, self.environment)
 
     def command(self, *words):
         return [str(word) for word in (*self._program, *words)]

@@ -29,23 +29,37 @@ def assert_sound(log, origin):
         raise AssertionError(f"{origin}:\n{log[max(0, found.start() - 500):][:8000]}")
 
 
+def output_of(*command, **options):
+    """What a command that must succeed prints, on either stream."""
+    done = subprocess.run(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, **options
+    )
+    assert done.returncode == 0, done.stdout
+    return done.stdout
+
+
+def _state_and_group(pid):
+    try:
+        state, _, group = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:3]
+    except OSError:  # It may end at any moment.
+        return None, None
+    return state, int(group)
+
+
 def process_state(pid):
     """Its letter in `ps`, or None if it is gone."""
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    return _state_and_group(pid)[0]
 
 
 def _living_groups():
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError):  # It may end at any moment.
-            stat = Path("/proc", pid, "stat").read_text()
-            state, _, group = stat.rpartition(")")[2].split()[:3]
-            if state != "Z":
-                yield int(group)
+    processes = map(_state_and_group, filter(str.isdigit, os.listdir("/proc")))
+    return {group for state, group in processes if state not in (None, "Z")}
 
 
 class Daemon:
     """A command in a process group of its own. Each `start` makes a new group.
+
+    A `with` block starts it, and closes it at the end.
 
     Leaders are not reaped before `close`, so a group's number cannot come to mean another's.
     """
@@ -57,6 +71,16 @@ class Daemon:
         self._environment = environment
         self._leaders = []
         directory.mkdir(parents=True, exist_ok=True)
+
+    def __enter__(self):
+        with contextlib.ExitStack() as stack:
+            stack.callback(self.close)
+            self.start()
+            stack.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self.close()
 
     def start(self):
         with self.log_path.open("ab") as log:

@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 
-from .cli import BIN
+from .cli import PATH
 from .cluster import free_address
 from .daemon import PATIENCE_S, Daemon, wait_until
 from .documents import commands_by_heading
@@ -31,7 +31,7 @@ class DocumentedEtcd:
         }
         self.url = ",".join(member["CLIENT_URL"] for member in self.settings.values())
         self._environment = os.environ | {
-            "PATH": f"{BIN}:{os.environ['PATH']}",
+            "PATH": PATH,
             "CERTS": str(cluster.certs),
             "CARAVAN_ETCD": self.url,
             "MEMBERS": ",".join(f"{name}={self.settings[name]['PEER_URL']}" for name in names),

@@ -16,6 +16,7 @@ from .daemon import PATIENCE_S
 WIRE_VERSION = int(
     re.search(r"kWireVersion = (\d+)", (ROOT / "src/link/greeting.h").read_text())[1]
 )
+API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
 
 
 def _protoc(action, data):

@@ -1,20 +1,11 @@
 """The Debian package, and what its systemd unit says."""
 
 import configparser
-import subprocess
 
 from .cli import BIN, ROOT
+from .daemon import output_of
 
 UNIT = "lib/systemd/system/caravan-agent.service"
-
-
-def output_of(*command, **options):
-    """What a command that must succeed prints, on either stream."""
-    done = subprocess.run(
-        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, **options
-    )
-    assert done.returncode == 0, done.stdout
-    return done.stdout
 
 
 def build_package(folder):

@@ -81,8 +81,9 @@ Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
   // A refusal must reach the source before it takes this host's silence for a broken link.
   const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
-  const Errand<Status> checking(host_.platform, [&host = host_] { return host.check_open(); });
-  const Errand<Result<MigrationEntry>> reading(
+  const BackgroundCall<Status> checking(host_.platform,
+                                        [&host = host_] { return host.check_open(); });
+  const BackgroundCall<Result<MigrationEntry>> reading(
       host_.platform, [&host = host_, id = id_] { return host.registry.migration(id); });
   const Status late =
       error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",

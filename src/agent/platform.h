@@ -62,9 +62,9 @@ class Thread {
 // A call in a thread of its own, which the caller may stop waiting for. So the call must own
 // whatever could end before it does.
 template <typename T>
-class Errand {
+class BackgroundCall {
  public:
-  Errand(Platform& platform, std::function<T()> call) : done_(platform.make_wakeup()) {
+  BackgroundCall(Platform& platform, std::function<T()> call) : done_(platform.make_wakeup()) {
     platform.spawn("errand", [done = done_, result = result_, call = std::move(call)] {
       *result = call();
       done->close();

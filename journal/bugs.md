@@ -291,3 +291,13 @@ Each one that a test or a check found in code that had landed.
   has them. If the commit turns out to have won, the source reclaims them without an operator, since
   they will never be confirmed, and reports an abort. More headroom would only have put the stall off,
   and the leave cannot simply be returned, because a write that timed out may still apply.
+
+## A cut could hide a stalled stream from the source
+
+- **Symptom:** One stream of frames stalled, the hosts were cut apart just short of 3 s later, and the
+  guests were home some 6 s after the stall (P4).
+- **Found:** By the simulator, in one seed of 100,000, whose check had then been eased;
+  `Loan.AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict`.
+- **Cause:** Only the destination could see the stall, and it said nothing until it gave up.
+- **Fix:** Each pulse says how long the quietest stream has been silent, and the peer counts its own
+  silence from then. The oracle gives every stream a clock of its own again.

@@ -45,14 +45,16 @@ Party::Wake Driver::wake() {
 void Driver::start(Party& party, std::function<void()> on_tick) {
   party_ = &party;
   threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
-    while (ending_->wait(kTickInterval)) {
+    for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
+      const Duration silence = link ? link->longest_silence() : Duration();
       std::unique_lock locked(host_.lock);
-      party_->tick();
+      party_->tick(silence);
       on_tick();
-      // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
-      const std::shared_ptr<Carrier> failed = party_->link_up() ? nullptr : link_;
+      link = link_;
+      const bool failed = link && !party_->link_up();
       locked.unlock();
-      if (failed) failed->close();
+      // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
+      if (failed) link->close();
     }
   });
   const unsigned workers = std::clamp(host_.platform.processors() / 4, 1U, 8U);

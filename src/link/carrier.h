@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/clock.h"
 #include "base/status.h"
 #include "transfer/parcel.h"
 
@@ -29,6 +30,8 @@ class Carrier {
     uint64_t received;
   };
   virtual std::optional<Traffic> traffic() const { return std::nullopt; }
+  // How long the quietest incoming stream has brought nothing. Not with the lock that ports take.
+  virtual Duration longest_silence() = 0;
   // Once this returns, the ports are not called again. It may be called more than once.
   virtual void close() = 0;
 };

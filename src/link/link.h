@@ -36,6 +36,7 @@ class Link final : public Carrier {
     (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal();
   }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
+  Duration longest_silence() override;
   void close() override;
 
  private:

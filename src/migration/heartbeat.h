@@ -13,12 +13,15 @@ namespace caravan {
 // lease. Neither end ever reads the other's clock: it only hands its readings back.
 class Heartbeat {
  public:
-  explicit Heartbeat(Instant now) : began_at_(now), heard_at_(now) {}
+  explicit Heartbeat(Instant now) : working_at_(now), heard_at_(now) {}
+
+  void note_silence(Duration of_quietest_stream) { silence_ = of_quietest_stream; }
 
   void fill(wire::Pulse& pulse, Instant now) const {
     pulse.set_sent_ns(now.time_since_epoch().count());
     pulse.set_echo_ns(peer_sent_ns_);
     pulse.set_held_ns((now - heard_at_).count());
+    pulse.set_silence_ns(silence_.count());
   }
 
   void hear(const wire::Pulse& pulse, Instant now) {
@@ -27,12 +30,16 @@ class Heartbeat {
     const Instant echoed{Duration(pulse.echo_ns())};
     if (echoed <= echoed_ || echoed > now) return;
     echoed_ = echoed;
+    const Duration stalled = std::max(Duration(pulse.silence_ns()), kIdleStream) - kIdleStream;
+    if (stalled < echoed - working_at_) working_at_ = echoed - stalled;
     const Duration held = std::clamp(Duration(pulse.held_ns()), Duration::zero(), now - echoed);
     round_trip_ = std::min(round_trip_.value_or(Duration::max()), now - echoed - held);
   }
 
   // Only an answer shows life. A pulse may have been held up on its way, and outlived its sender.
-  bool silent(Instant now) const { return now - std::max(began_at_, echoed_) > kSilenceLimit; }
+  // And it shows the link to work only until one of its streams stalled: a cut may come before the
+  // peer has given up on that.
+  bool silent(Instant now) const { return now - working_at_ > kSilenceLimit; }
   // When the peer's newest pulse arrived: no earlier than it was sent.
   Instant heard_at() const { return heard_at_; }
   // When our newest pulse that the peer has answered was sent: no later than the peer heard it.
@@ -41,10 +48,11 @@ class Heartbeat {
   Duration round_trip() const { return round_trip_.value_or(Duration::zero()); }
 
  private:
-  Instant began_at_;
+  Instant working_at_;
   Instant heard_at_;
   Instant echoed_{};
   int64_t peer_sent_ns_ = 0;
+  Duration silence_{};
   std::optional<Duration> round_trip_;
 };
 

@@ -29,7 +29,8 @@ void Party::consume(Lane lane, const Parcel& parcel) {
   if (control_.size() > kMostQueued) link_failed("it does not read what it is sent");
 }
 
-void Party::tick() {
+void Party::tick(Duration longest_silence) {
+  heartbeat_.note_silence(longest_silence);
   if (link_up_ && heartbeat_.silent(now())) {
     link_failed(fmt::format("nothing was heard for {}", format_duration(kSilenceLimit)));
   }

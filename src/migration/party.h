@@ -39,8 +39,8 @@ class Party : public Supervisor {
   void consume(Lane lane, const Parcel& parcel);
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
-  // Every kTickInterval.
-  void tick();
+  // Every kTickInterval, with how long the quietest incoming stream has brought nothing.
+  void tick(Duration longest_silence = {});
   // Nothing more will be sent or received.
   void link_failed(const std::string& why);
   bool link_up() const { return link_up_; }

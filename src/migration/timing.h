@@ -12,6 +12,9 @@ inline constexpr Duration kTickInterval = 10ms;
 // A peer, or any one stream from it, that says nothing for this long is given up.
 inline constexpr Duration kSilenceLimit = 3s;
 
+// A sound stream may bring nothing for this long, between two empty parcels.
+inline constexpr Duration kIdleStream = 1s;
+
 // A lent guest may execute for this long after the destination asked for a renewal that was
 // granted.
 inline constexpr Duration kLease = 1500ms;
@@ -22,6 +25,7 @@ inline constexpr Duration kLeaseWait = kLease + 200ms;
 
 // If only one stream falls silent, renewals go on until that is noticed.
 static_assert(kSilenceLimit + kLeaseWait < 5s, "P4: a guest runs on the source again within 5 s");
+static_assert(kIdleStream <= kLeaseWait, "P4 again, if a cut hides that from the source");
 
 // A guest stops within microseconds and boots within milliseconds. One that holds a migration up
 // for this long is frozen, and the others should not stay on loan for it.

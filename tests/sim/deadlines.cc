@@ -99,10 +99,9 @@ void Deadlines::watch_lent(const Life& life) {
   if (!world_.etcd.reliable_for(source.name()) && source_in_doubt(move)) {
     return world_.chronicle.reach("a source in doubt had to wait for etcd");
   }
-  // A crash or a cut has a clock of its own, whatever follows it. Lesser faults count from the
-  // latest: only the destination can see them, and the next may silence it.
+  // Faults that follow each other count from the latest, but one that lasts has its own clock.
   bool late = has_lasted(copy->name() + " is lent in vain", kResumeWithin, circuit->faults());
-  for (uint32_t rest = circuit->faults() & Circuit::kCrashesAndCuts; rest != 0; rest &= rest - 1) {
+  for (uint32_t rest = circuit->faults(); rest != 0; rest &= rest - 1) {
     const int fault = std::countr_zero(rest);
     late |= has_lasted(fmt::format("{} is lent despite {}", copy->name(), fault), kResumeWithin);
   }

@@ -27,6 +27,19 @@ TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
   --etcd_cuts;
 }
 
+TEST_F(Loan, AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict) {
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  Circuit& circuit = *world.network.circuit_of(move->id);
+  ++circuit.cuts_of_stream(circuit.streams() - 1);
+  world.scheduler.sleep(2900ms);
+
+  int& cuts = world.network.wire(destination.name(), source.name()).cuts;
+  ++cuts;
+  EXPECT_TRUE(home_within(5s - 2900ms));
+  --cuts;
+}
+
 TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);

@@ -30,6 +30,7 @@ Circuit::Circuit(Scheduler& scheduler, const std::list<Tap*>& taps, const wire::
       destination_(*this, std::move(destination)) {
   const auto add = [&](End& from, End& to, Lane lane) {
     pipes_.push_back({from, to, lane, WaitList(scheduler)});
+    pipes_.back().heard_at = scheduler.now();
   };
   add(source_, destination_, Lane::kControl);
   add(destination_, source_, Lane::kControl);
@@ -73,6 +74,14 @@ void Circuit::End::start(Ports given) {
 
 void Circuit::End::wake(Lane lane) {
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
+}
+
+Duration Circuit::End::longest_silence() {
+  Duration longest{};
+  for (const Pipe& pipe : circuit.pipes_) {
+    if (&pipe.to == this) longest = std::max(longest, circuit.scheduler_.now() - pipe.heard_at);
+  }
+  return longest;
 }
 
 void Circuit::End::close() {
@@ -149,6 +158,7 @@ Status Circuit::receive(Pipe& pipe) {
     RETURN_IF_ERROR(wait_for_parcel(pipe));
     const std::unique_ptr<Parcel> parcel = std::move(pipe.queue.front().parcel);
     pipe.queue.pop_front();
+    pipe.heard_at = scheduler_.now();
     pipe.changed.wake_all();
     if (!parcel) return closed();
     if (parcel->message.kind_case() == wire::Message::KIND_NOT_SET) continue;

@@ -58,8 +58,6 @@ class Circuit {
   bool touches(const std::string& host) const;
   // A bit for each stream that is cut, and for each agent that is frozen or dead.
   uint32_t faults() const;
-  // All of those but the streams of bulk on the way to the destination.
-  static constexpr uint32_t kCrashesAndCuts = 0b11111;
   bool severed() const { return faults() != 0 || source_.closed || destination_.closed; }
 
   // The streams of bulk on the way to the destination come last.
@@ -83,12 +81,14 @@ class Circuit {
     WaitList changed;
     std::deque<InFlight> queue;
     int cuts = 0;
+    Time heard_at{};
   };
 
   struct End final : Carrier {
     End(Circuit& circuit, Side side) : circuit(circuit), side(std::move(side)) {}
     void start(Ports given) override;
     void wake(Lane lane) override;
+    Duration longest_silence() override;
     void close() override;
 
     Circuit& circuit;

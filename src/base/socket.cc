@@ -56,6 +56,7 @@ Result<Fd> listen_on(Endpoint endpoint) {
     const int yes = 1;
     ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   };
+  // Not yet for any free port, or the kernel could pick one that another such socket has bound.
   if (endpoint.port() != 0) allow_reuse();
   const sockaddr_in address = endpoint.to_sockaddr();
   if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||

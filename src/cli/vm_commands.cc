@@ -131,8 +131,9 @@ void add_create_and_clone(Program& program, CLI::App& group) {
       ->required();
   add_workload_flags(fresh, made);
 
-  CLI::App& fork = add_command(group, "clone", "Fork a VM, copy-on-write, on its host",
-                               "caravan vm clone db-0 replica-0");
+  CLI::App& fork =
+      add_command(group, "clone", "Fork a VM's memory, copy-on-write, and run a workload on it",
+                  "caravan vm clone db-0 replica-0");
   NewVmFlags& cloned = program.on<NewVmFlags>(fork, clone);
   cloned.set.workload.private_fraction = 0;  // So that it starts as an exact copy.
   add_name(fork, "parent", "VM", cloned.set.clone_of, "The VM to copy")->required();

@@ -1,6 +1,7 @@
 #pragma once
 
-// Mutual TLS 1.3 on the control path.
+// gRPC as Caravan uses it: mutual TLS 1.3, for operators only, on channels that notice a silent
+// peer.
 
 #include <grpcpp/channel.h>
 #include <grpcpp/security/server_credentials.h>

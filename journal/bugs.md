@@ -301,3 +301,14 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Only the destination could see the stall, and it said nothing until it gave up.
 - **Fix:** Each pulse says how long the quietest stream has been silent, and the peer counts its own
   silence from then. The oracle gives every stream a clock of its own again.
+
+## After etcd was restored, a VM could run twice, or never again
+
+- **Symptom:** A source that kept its copies ran them beside the destination's, if the snapshot showed
+  the migration as undecided (P3). With no record at all, they stayed stopped until the host rebooted.
+- **Found:** By reading; `test_a_commit_that_etcd_forgets_leaves_one_copy_running`, and the test before it.
+- **Cause:** An abort that won was taken as proof that there had been no commit.
+- **Fix:** A host notes beside each guest that it has seen the commit, and an abort with no record
+  settles nothing. A source that never saw the commit has no way to tell a restored etcd from a sound
+  one, so the guide's restore drops the snapshot's migrations. Such copies are set aside for
+  `caravan vm revive`, which asks every host, or `caravan vm discard`.

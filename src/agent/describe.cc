@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "agent/set_aside.h"
+
 namespace caravan {
 namespace {
 
@@ -15,6 +17,10 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
   description.set_steps(vm.control().steps);
   description.set_pages(vm.memory().pages());
   description.set_waiting_for_memory(vm.waiting_for_memory());
+  if (is_set_aside(vm)) {
+    description.set_state(api::Vm::LOST);
+    description.set_note(vm.busy);
+  }
   if (vm.supervisor != nullptr) {
     description.set_state(api::Vm::MIGRATING);
     description.set_migration(vm.notes().migration.str());
@@ -46,6 +52,8 @@ api::Host describe_host(const Host& host) {
   };
   description.set_vms_in_doubt(count(Standing::kInDoubt));
   description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
+  for (const auto& vm : host.hypervisor.select(is_set_aside))
+    description.add_vms_set_aside(vm->name());
   description.set_pid(::getpid());
   return description;
 }

@@ -127,7 +127,7 @@ void Driver::settle_proposal() {
   const Instant asked_at = host_.lock.now();
   locked.unlock();
   if (*proposal == Outcome::kCommit) fault_point("proposing");
-  const Result<Outcome> outcome = host_.registry.decide(host_.self, round, *proposal);
+  const Result<Outcome> outcome = host_.registry.settle_doubt(host_.self, round, *proposal);
   if (!outcome.ok())
     return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));
   spdlog::info("migration={} etcd says {} after {:.1f} ms", round,

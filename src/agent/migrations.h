@@ -50,7 +50,7 @@ class Migrations {
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status);  // With `mutex_`.
-  void take_up(const api::Migration& status);   // With the lock.
+  void take_up(const MigrationEntry& entry);    // With the lock.
 
   Host& host_;
   mutable std::mutex mutex_;  // Taken after the host's lock.

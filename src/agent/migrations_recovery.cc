@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/migrations.h"
+#include "agent/set_aside.h"
 
 namespace caravan {
 namespace {
@@ -14,10 +15,10 @@ bool awaits_outcome(const Vm& vm) {
   return vm.notes().standing == Standing::kLent || vm.notes().standing == Standing::kInDoubt;
 }
 
-// The other end may be running this guest, or this may be its only copy. Nobody can say any more.
-void set_aside(Vm& vm) {
-  vm.busy = fmt::format("in migration {}, which etcd has forgotten", vm.notes().migration.str());
-  spdlog::warn("guest {} is kept, stopped, because it is {}", vm.name(), vm.busy);
+// Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
+bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
+  return entry.record.vms().empty() ||
+         (member.notes().committed && entry.outcome != Outcome::kCommit);
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Status Migrations::recover() {
   }
 
   const Locked locked(host_.lock);
-  for (const MigrationEntry& entry : unsettled) take_up(entry.record.status());
+  for (const MigrationEntry& entry : unsettled) take_up(entry);
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
     if (vm->notes().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
     if (awaits_outcome(*vm)) set_aside(*vm);
@@ -55,11 +56,14 @@ Status Migrations::recover() {
   return ok();
 }
 
-void Migrations::take_up(const api::Migration& status) {
+void Migrations::take_up(const MigrationEntry& entry) {
+  const api::Migration& status = entry.record.status();
   const std::string& id = status.id();
   spdlog::info("migration={} was under way when the last agent ended", id);
   const std::vector<std::shared_ptr<Vm>> members =
       host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
+  const auto forgotten = [&](const auto& vm) { return has_forgotten(entry, *vm); };
+  if (std::ranges::any_of(members, forgotten)) return;
   Group group(members.begin(), members.end());
   for (const auto& vm : group) vm->busy = fmt::format("in migration {}", id);
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "agent/set_aside.h"
+
 namespace caravan {
 namespace {
 
@@ -37,7 +39,7 @@ Status Roster::end_struck() {
       return std::ranges::count(struck, vm.notes().id) > 0;
     };
     for (const auto& vm : host_.hypervisor.select(is_struck)) {
-      if (vm->busy.empty()) {
+      if (vm->busy.empty() || is_set_aside(*vm)) {
         spdlog::warn("guest {} is ended, because it has been deleted", vm->name());
         host_.hypervisor.destroy(*vm);
       } else {

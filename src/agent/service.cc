@@ -5,6 +5,7 @@
 
 #include "agent/census.h"
 #include "agent/describe.h"
+#include "agent/set_aside.h"
 #include "agent/vm_factory.h"
 #include "agent/vms.h"
 #include "security/grpc_security.h"
@@ -215,6 +216,16 @@ grpc::Status Service::DiscardMigration(Context* context, const api::Name* reques
     return outbound->discard();
   });
   return record(context, {"discard", "the kept copies", request->name()}, outcome);
+}
+
+grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
+  return record(context, {"revive", "VM " + request->name()}, outcome);
+}
+
+grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] { return discard_vm(*host_, request->name()); });
+  return record(context, {"discard", "the copy of VM " + request->name()}, outcome);
 }
 
 }  // namespace caravan

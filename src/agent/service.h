@@ -51,6 +51,8 @@ class Service final : public api::Agent::Service {
   grpc::Status CancelMigration(Context*, const api::Name*, api::Migration*) override;
   grpc::Status ReclaimMigration(Context*, const api::Name*, api::Names*) override;
   grpc::Status DiscardMigration(Context*, const api::Name*, api::Names*) override;
+  grpc::Status ReviveVm(Context*, const api::ReviveVmRequest*, api::Empty*) override;
+  grpc::Status DiscardVm(Context*, const api::Name*, api::Empty*) override;
 
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
   template <typename Reply, typename Call>

@@ -29,6 +29,12 @@ struct DeleteFlags {
   bool force = false;
 };
 
+struct SetAsideFlags {
+  std::string name;
+  std::string host;
+  bool force = false;
+};
+
 Result<Report> report_list(const Result<std::vector<api::Vm>>& vms) {
   RETURN_IF_ERROR(vms.status());
   return Report{as_json(*vms), format_list(*vms)};
@@ -89,6 +95,18 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
                 fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"))};
 }
 
+Result<Report> revive(const Client& client, const SetAsideFlags& flags) {
+  RETURN_IF_ERROR(revive_vm(client, flags.name, flags.host, flags.force));
+  return report_one(show_vms(client, {flags.name}));
+}
+
+Result<Report> discard(const Client& client, const SetAsideFlags& flags) {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+  RETURN_IF_ERROR(agent.discard_vm(flags.name));
+  return Report{Json{{"discarded", flags.name}},
+                fmt::format("Freed the copy of {} on {}.\n", flags.name, flags.host)};
+}
+
 Status write_out(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size()) return ok();
   return os_error("cannot write to standard output");
@@ -140,6 +158,23 @@ void add_create_and_clone(Program& program, CLI::App& group) {
   add_workload_flags(fork, cloned);
 }
 
+void add_revive_and_discard(Program& program, CLI::App& group) {
+  const auto bind = [&](CLI::App& command, auto action) -> SetAsideFlags& {
+    SetAsideFlags& flags = program.on<SetAsideFlags>(command, action);
+    add_name(command, "vm", "VM", flags.name, "")->required();
+    add_name(command, "--host", "host", flags.host, "The host that has the copy")->required();
+    return flags;
+  };
+  CLI::App& revival =
+      add_command(group, "revive", "Run a copy that was set aside when etcd lost data",
+                  "caravan vm revive web-0 --host h1");
+  revival.add_flag("--force", bind(revival, revive).force,
+                   "Take the hosts that do not answer to be gone for good");
+  bind(add_command(group, "discard", "Free a copy that was set aside when etcd lost data",
+                   "caravan vm discard web-0 --host h1"),
+       discard);
+}
+
 }  // namespace
 
 void add_vm_commands(Program& program) {
@@ -171,6 +206,7 @@ void add_vm_commands(Program& program) {
   DeleteFlags& flags = program.on<DeleteFlags>(deletion, remove);
   add_name(deletion, "vm", "VM", flags.names, "")->required();
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
+  add_revive_and_discard(program, group);
 }
 
 }  // namespace caravan

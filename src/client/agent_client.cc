@@ -150,6 +150,14 @@ Status AgentClient::delete_vms(const Names& names) const {
   return work(&Stub::DeleteVms, to_request(names)).status();
 }
 
+Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {
+  return work(&Stub::ReviveVm, request).status();
+}
+
+Status AgentClient::discard_vm(const std::string& name) const {
+  return work(&Stub::DiscardVm, to_request(name)).status();
+}
+
 Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
   return download(&Stub::DumpVm, name, sink);
 }

@@ -238,4 +238,36 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   return delete_vms(client, moved, force);
 }
 
+// The record is read first. Whatever makes the VM run on a host after that host has answered must
+// change the record, and then the agent refuses.
+Status revive_vm(const Client& client, const std::string& name, const std::string& host,
+                 bool force) {
+  const Result<records::Vm> record = client.registry().vm(name);
+  if (!absl::IsNotFound(record.status())) RETURN_IF_ERROR(record.status());
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  NamesByHost others;
+  for (const HostEntry& each : hosts) others[each.record.name()] = {name};
+  others.erase(host);
+  for (const auto& [other, vms] : call_each_host(client, others, &AgentClient::list_vms)) {
+    if (!vms.ok() && !force) {
+      return error(
+          Code::kUnavailable,
+          "host {} does not answer, and may be running {}: start its agent, or use --force if "
+          "it is gone for good",
+          other, name);
+    }
+    if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::LOST) {
+      return error(Code::kFailedPrecondition,
+                   "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,
+                   host);
+    }
+  }
+
+  api::ReviveVmRequest request;
+  request.set_name(name);
+  request.set_recorded_epoch(record.ok() ? record->epoch() : 0);
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
+  return agent.revive_vm(request);
+}
+
 }  // namespace caravan

@@ -220,7 +220,10 @@ void Destination::decided(Outcome outcome) {
     return abort(reason_.empty() ? "the source aborted first" : reason_);
   phase_ = Phase::kCallingRoll;
   roll_called_at_ = now();
-  for (const GuestIndex guest : round_guests_) group_[guest]->call_roll();
+  for (const GuestIndex guest : round_guests_) {
+    group_[guest]->notes().committed = true;
+    group_[guest]->call_roll();
+  }
   confirm_if_answered();
 }
 

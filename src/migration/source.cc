@@ -198,6 +198,7 @@ void Source::keep_round() {
   round_committed_ = true;
   for (const GuestIndex guest : round_guests_) {
     guests_[guest].stage = Stage::kKept;
+    group_[guest]->notes().committed = true;
     lender_.end(guest);
     status_.add_committed_vms(group_[guest]->name());
   }

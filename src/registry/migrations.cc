@@ -85,8 +85,27 @@ std::set<std::string> newest_claimed(const Snapshot& index, const KeyRange& clai
 // Writes the outcome if there is none, and reads the one that stands.
 Transaction proposal_of(const std::string& id, const char* outcome) {
   const KeyRange key = KeyRange::only(keys::outcome(id));
-  return {
-      .conditions = {Condition::absent(key)}, .writes = {{key.begin, outcome}}, .reads = {{key}}};
+  return {.conditions = {Condition::absent(key)},
+          .writes = {{key.begin, outcome}},
+          .reads = {{key}, {KeyRange::only(keys::group(id))}}};
+}
+
+// The snapshot has an outcome.
+Result<Snapshot> propose(Store& store, const Incarnation& self, const std::string& id,
+                         Outcome proposal) {
+  RETURN_IF_ERROR(check_name("migration", id));
+  if (proposal == Outcome::kCommit) {
+    Transaction commit = proposal_of(id, keys::kCommit);
+    commit.conditions.push_back(is_current(self));
+    commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
+    commit.writes.push_back({keys::moving(id), ""});
+    ASSIGN_OR_RETURN(const Snapshot after, store.transact(commit));
+    if (outcome_in(after, id)) return after;
+  }
+  // Written even with no record, since the write that opens the migration may still be in flight.
+  ASSIGN_OR_RETURN(const Snapshot after, store.transact(proposal_of(id, keys::kAbort)));
+  if (outcome_in(after, id)) return after;
+  return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
 
 Write claim_on(const api::Migration& status, const std::string& host) {
@@ -139,19 +158,16 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
-  RETURN_IF_ERROR(check_name("migration", id));
-  if (proposal == Outcome::kCommit) {
-    Transaction commit = proposal_of(id, keys::kCommit);
-    commit.conditions.push_back(is_current(self));
-    commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
-    commit.writes.push_back({keys::moving(id), ""});
-    ASSIGN_OR_RETURN(const auto after, store_->transact(commit));
-    if (const auto outcome = outcome_in(after, id)) return *outcome;
-  }
-  // Written even with no record, since the write that opens the migration may still be in flight.
-  ASSIGN_OR_RETURN(const auto after, store_->transact(proposal_of(id, keys::kAbort)));
-  if (const auto outcome = outcome_in(after, id)) return *outcome;
-  return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
+  ASSIGN_OR_RETURN(const Snapshot after, propose(*store_, self, id, proposal));
+  return *outcome_in(after, id);
+}
+
+Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
+                                       Outcome proposal) {
+  ASSIGN_OR_RETURN(const Snapshot after, propose(*store_, self, id, proposal));
+  if (after.find(keys::group(id)) != nullptr) return *outcome_in(after, id);
+  return error(Code::kDataLoss, "etcd has forgotten migration {}; restart the agent on {}", id,
+               self.host);
 }
 
 Status Registry::transfer_ownership(const records::Migration& record) {

@@ -220,6 +220,25 @@ TEST_P(OwnershipTest, ReinstatingYieldsToADeletionANamesakeAndALaterEpoch) {
   EXPECT_THAT(must(registry_.vms_on("c")), SizeIs(Registry::kMaxGroup + 1));
 }
 
+TEST_P(OwnershipTest, OfTwoRevivalsThatSawOneRecordOnlyTheFirstSucceeds) {
+  const Epoch seen{vms_[0].epoch()};
+  const auto revive_on = [&](const Incarnation& host) {
+    records::Vm copy = vms_[0];
+    copy.set_host(host.host);
+    copy.set_epoch(raw(seen) + 1);
+    return registry_.revive_vm(host, copy, seen);
+  };
+  must(revive_on(b_));
+  EXPECT_THAT(revive_on(a_), FailsWith(Code::kFailedPrecondition, "has just changed"));
+  EXPECT_THAT(must(registry_.vms_on("b")), SizeIs(1));
+  EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(vms_.size() - 1));
+}
+
+TEST_P(OwnershipTest, DoubtIsNotSettledByAnAbortThatHasNoRecord) {
+  EXPECT_THAT(registry_.settle_doubt(a_, "lost", Outcome::kAbort),
+              FailsWith(Code::kDataLoss, "forgotten"));
+}
+
 TEST_P(OwnershipTest, ANamesakeDoesNotMove) {
   must(registry_.open_migration(a_, to_b_));
   must(registry_.remove_vms(vms_));

@@ -100,6 +100,9 @@ class Registry {
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has been
   // struck, or whose name stands for another VM on another host, or for itself at a later epoch.
   Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
+  // Records a copy that an operator revives, unless the VM's record has left the epoch at which
+  // they saw it. That is 0 if there was none. So of two revivals, only one succeeds.
+  Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);
@@ -113,6 +116,9 @@ class Registry {
   // only abort, and `self` can commit only while it is the destination's latest incarnation: a
   // commit that is not allowed is taken as a proposal to abort.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
+  // The same for a host that holds guests of the migration, and so knows that it had a record.
+  // DATA_LOSS if there is none: a commit may have been lost with it.
+  Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
   Status transfer_ownership(const records::Migration& record);

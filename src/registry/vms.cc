@@ -62,21 +62,27 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
                                          : running.host() == recorded.host();
 }
 
+Transaction plan_replacement(const std::optional<records::Vm>& recorded, const records::Vm& vm) {
+  const std::string key = keys::vm(vm.name());
+  Transaction replacement{
+      .conditions = {recorded ? Condition::equals(key, recorded->SerializeAsString())
+                              : Condition::absent(KeyRange::only(key))},
+      .writes = placement_of(vm)};
+  if (recorded && recorded->host() != vm.host())
+    replacement.writes.push_back(Write::erase(keys::vm_on(recorded->host(), vm.name())));
+  return replacement;
+}
+
 Result<Transaction> plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.find(keys::struck(vm.host(), std::to_string(vm.uid()))) != nullptr) continue;
     const std::string key = keys::vm(vm.name());
-    Transaction part{.conditions = {Condition::absent(KeyRange::only(key))},
-                     .writes = placement_of(vm)};
-    if (const Snapshot::Entry* const entry = snapshot.find(key)) {
-      ASSIGN_OR_RETURN(const auto recorded, decode<records::Vm>(snapshot, key));
-      if (!supersedes(vm, recorded)) continue;
-      part.conditions = {Condition::equals(key, entry->value)};
-      if (recorded.host() != vm.host())
-        part.writes.push_back(Write::erase(keys::vm_on(recorded.host(), vm.name())));
+    std::optional<records::Vm> recorded;
+    if (snapshot.find(key) != nullptr) {
+      ASSIGN_OR_RETURN(recorded, decode<records::Vm>(snapshot, key));
     }
-    parts.push_back(std::move(part));
+    if (!recorded || supersedes(vm, *recorded)) parts.push_back(plan_replacement(recorded, vm));
   }
   Transaction all;
   all.add_parts(std::move(parts));
@@ -176,6 +182,28 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
     }));
   }
   return ok();
+}
+
+Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen) {
+  const KeyRange key = KeyRange::only(keys::vm(vm.name()));
+  ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, {key}));
+  RETURN_IF_ERROR(ownership.settle(*store_, {&vm, 1}));
+  std::optional<records::Vm> recorded;
+  if (!ownership.vms().empty()) recorded = ownership.vms().begin()->second;
+  if (recorded && recorded->uid() != vm.uid()) {
+    return error(Code::kAlreadyExists,
+                 "the name '{}' now stands for another VM, on host '{}'; delete that first",
+                 vm.name(), recorded->host());
+  }
+  if ((recorded ? recorded->epoch() : 0) == raw(seen)) {
+    Transaction revival = plan_replacement(recorded, vm);
+    revival.conditions.push_back(is_current(self));
+    revival.reads = {{key}};
+    ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
+    if (after.has(key.begin, vm.SerializeAsString())) return ok();
+  }
+  return error(Code::kFailedPrecondition,
+               "the record of VM {0} has just changed; see `caravan vm show {0}`", vm.name());
 }
 
 Result<records::Vm> Registry::vm(const std::string& name) {

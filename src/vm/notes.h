@@ -47,6 +47,8 @@ struct Notes {
   std::atomic<Standing> standing;
   FixedString<kMaxNameBytes> migration;
   Redo redo;
+  // While it is kLent or kInDoubt: this host has seen the commit, whatever etcd may say later.
+  std::atomic<bool> committed;
 };
 
 static_assert(sizeof(Notes) <= GuestRegion::kNotesBytes);

@@ -112,6 +112,7 @@ void Vm::take_residence() {
   block.dirty_limit = ControlBlock::kUnlimited;
   block.checkpoints_acknowledged = ControlBlock::kUnlimited;
   block.lease_end = kNever;
+  notes().committed = false;
   notes().standing = Standing::kResident;
   start();
   ring();

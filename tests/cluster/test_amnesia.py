@@ -1,10 +1,14 @@
 """Agents restart while etcd is down, or after it has lost data. No guest may pay for that."""
 
+import os
 import shutil
+import signal
+import subprocess
 
 import pytest
-from harness import FAILED, GuestClient, Writers, wait_until
+from harness import FAILED, GuestClient, Writers, apply_herd, wait_until
 from harness.daemon import process_state
+from harness.etcd_guide import commands_under
 
 pytestmark = pytest.mark.sanitize
 
@@ -27,11 +31,18 @@ def back_up(cluster, folder):
 def restore(cluster, backup=None):
     """Ends the agents, and gives etcd the backup's data, or none."""
     for host in cluster.hosts.values():
-        host.kill_agent()
+        if host.running():
+            host.kill_agent()
     cluster.etcd.close()
     if backup:
         shutil.copytree(backup, cluster.etcd.directory / "data")
     cluster.etcd.start()
+
+
+def forget_migrations(cluster):
+    script = commands_under("After etcd has lost data")
+    environment = os.environ | {"ETCDCTL_API": "3", "ETCDCTL_ENDPOINTS": cluster.etcd.url}
+    subprocess.run(["sh", "-ec", script], env=environment, check=True)
 
 
 def start_agents(cluster):
@@ -109,6 +120,64 @@ def test_a_lent_copy_whose_migration_is_forgotten_is_set_aside(cluster, herd):
     assert f"guest {herd[0]} is kept, stopped" in a.log()
     assert process_state(home["pid"]) not in (None, "Z")
     assert "etcd has forgotten" in cluster.cli.error("drain", "a", "--to", "b", expect=FAILED)
+
+
+def test_a_copy_that_was_set_aside_is_revived_unless_a_host_is_silent(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    home = GuestClient(cluster.vms()[herd[0]]["address"])
+    assert home("SET", 0, "before")
+    cluster.begin_slow_drain("--mode", "postcopy")
+    restore(cluster)
+    start_agents(cluster)
+    assert a.show()["vms_set_aside"] == sorted(herd)
+
+    b.kill()
+    assert "--force" in cluster.cli.error("vm", "revive", herd[0], "--host", "a", expect=FAILED)
+    cluster.cli("vm", "revive", herd[0], "--host", "a", "--force")
+    b.start()
+    cluster.each(lambda vm: cluster.cli("vm", "revive", vm, "--host", "a"), herd[1:])
+    assert home("GETRANGE", 0, 0, 5) == b"before"
+    assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
+    cluster.assert_no_leaks()
+
+
+@pytest.mark.parametrize("source_knows", [True, False], ids=["kept", "in-doubt"])
+def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, source_knows):
+    """A source that saw the commit is safe even if the operator skips the guide's first step."""
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    herd = sorted(cluster.vms())
+    for point in ("proposing", "won"):
+        (b.directory / point).touch()
+    cluster.begin("drain", "a", "--to", "b")
+    wait_until(lambda: process_state(b.pid) == "T", "b to be about to commit")
+    a.freeze_agent()
+    backup = back_up(cluster, tmp_path / "backup")
+    os.kill(b.pid, signal.SIGCONT)
+    wait_until(
+        lambda: not (b.directory / "won").exists() and process_state(b.pid) == "T", "the commit"
+    )
+    if source_knows:
+        os.kill(a.pid, signal.SIGCONT)
+        wait_until(lambda: "etcd says commit" in a.log(), "a to hear of it")
+    a.kill_agent()
+    os.kill(b.pid, signal.SIGCONT)
+    wait_until(lambda: cluster.placement() == {("b", "running")}, "b to take over")
+
+    restore(cluster, backup)
+    if not source_knows:
+        forget_migrations(cluster)
+    start_agents(cluster)
+    assert f"guest {herd[0]} is kept, stopped" in a.log()
+    assert a.show()["vms_set_aside"] == herd
+    assert cluster.placement() == {("b", "running")}
+    assert "host b has" in cluster.cli.error("vm", "revive", herd[0], "--host", "a", expect=FAILED)
+    assert "set aside" in cluster.cli.error("vm", "discard", herd[0], "--host", "b", expect=FAILED)
+    for vm in herd:
+        cluster.cli("vm", "discard", vm, "--host", "a")
+    assert a.show()["vms"] == 0
+    cluster.assert_no_leaks()
 
 
 def test_an_agent_that_restarts_without_etcd_serves_its_residents_and_nothing_else(cluster, herd):

@@ -312,3 +312,10 @@ Each one that a test or a check found in code that had landed.
   settles nothing. A source that never saw the commit has no way to tell a restored etcd from a sound
   one, so the guide's restore drops the snapshot's migrations. Such copies are set aside for
   `caravan vm revive`, which asks every host, or `caravan vm discard`.
+
+## `host check` stalled the host's guests
+
+- **Symptom:** Every fault, and every checkpoint, waited while it walked all the page tables.
+- **Found:** By reading; `RecountTest.*`.
+- **Cause:** It was exact only because it held the host's lock throughout.
+- **Fix:** It counts in slices, and a page table keeps the count right for pages that change behind it.

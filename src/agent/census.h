@@ -11,7 +11,7 @@ namespace caravan {
 //
 // Its walks yield, so they see no single instant: a frame may be mapped behind their back, and look
 // unmapped. That cannot last, so a frame counts as leaked only when two censuses in a row find it
-// unmapped in the same life. Hypervisor::recount is exact, at the price of holding the lock.
+// unmapped in the same life. A Recount is exact at once, but finds no sharing.
 class Census {
  public:
   explicit Census(Hypervisor& host) : host_(host) {}

@@ -9,6 +9,7 @@
 #include "agent/vm_factory.h"
 #include "agent/vms.h"
 #include "security/grpc_security.h"
+#include "vm/recount.h"
 
 namespace caravan {
 namespace {
@@ -78,8 +79,12 @@ grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census
 
 grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
   return serve(context, reply, [&] {
-    const Locked locked(host_->lock);
-    const Hypervisor::Recount recount = host_->hypervisor.recount();
+    const std::lock_guard one_at_a_time(recounting_);
+    Recount walk(host_->hypervisor);
+    host_->lock.lock_in_background();
+    const Locked locked(host_->lock, std::adopt_lock);
+    while (walk.count_some()) host_->lock.yield();
+    const Recount::Findings& recount = walk.findings();
     api::HostCheck check;
     check.set_frames_used(host_->store().used());
     check.set_frames_reserved(host_->store().reserved());

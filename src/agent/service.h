@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "agent/migrations.h"
 #include "agent/templates.h"
@@ -66,6 +67,7 @@ class Service final : public api::Agent::Service {
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;
+  std::mutex recounting_;  // Taken before the host's lock.
 };
 
 }  // namespace caravan

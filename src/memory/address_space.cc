@@ -15,6 +15,10 @@ void AddressSpace::install(PageNumber page, Mapping mapping) {
   CHECK(held_ == pages());
   const FrameId old = at(page).frame;
   table_.set(page, mapping);
+  if (raw(page) < counted_) [[unlikely]] {
+    --(*references_)[old];
+    ++(*references_)[mapping.frame];
+  }
   store_.release(old);
   CHECK(!mapping.writable || store_.references(mapping.frame) == 1);
 }
@@ -53,8 +57,24 @@ std::optional<FrameId> AddressSpace::vacate(PageNumber page, Reservation& reserv
 }
 
 bool AddressSpace::release_some(uint32_t most) {
-  for (; most > 0 && held_ > 0; --most) store_.release(at(PageNumber{--held_}).frame);
+  for (; most > 0 && held_ > 0; --most) {
+    const FrameId frame = at(PageNumber{--held_}).frame;
+    if (held_ < counted_) [[unlikely]]
+      --(*references_)[frame];
+    store_.release(frame);
+  }
   return held_ > 0;
+}
+
+uint32_t AddressSpace::count_some(References& references, uint32_t most) {
+  references_ = &references;
+  uint32_t wrongly_writable = 0;
+  for (; most > 0 && !counted(); --most) {
+    const Mapping mapping = at(PageNumber{counted_++});
+    ++references[mapping.frame];
+    if (mapping.writable && store_.references(mapping.frame) != 1) ++wrongly_writable;
+  }
+  return wrongly_writable;
 }
 
 }  // namespace caravan

@@ -41,6 +41,14 @@ class AddressSpace {
   // The pages below this still hold their references.
   uint32_t pages_held() const { return held_; }
 
+  // For a recount: adds up to `most` further pages to `references`, and keeps that up to date with
+  // them until `stop_counting`. Returns how many of them are writable although their frame is
+  // shared.
+  using References = SparseArray<FrameId, uint32_t>;
+  uint32_t count_some(References& references, uint32_t most);
+  bool counted() const { return counted_ >= held_; }
+  void stop_counting() { counted_ = 0; }
+
  private:
   // Like map, for a frame whose reference the caller already has.
   void install(PageNumber page, Mapping mapping);
@@ -48,6 +56,8 @@ class AddressSpace {
   FrameStore& store_;
   PageTable table_;
   uint32_t held_ = table_.pages();
+  uint32_t counted_ = 0;  // The pages below this are in `references_`.
+  References* references_ = nullptr;
 };
 
 }  // namespace caravan

@@ -23,6 +23,11 @@ class FreeList {
   // Every frame starts cold.
   explicit FreeList(const Arena& arena);
 
+  uint32_t size() const { return warm_.count() + cold_.count(); }
+  bool contains(FrameId frame) const {
+    return warm_.contains(raw(frame)) || cold_.contains(raw(frame));
+  }
+
   Frame take();
   void put(FrameId frame) { warm_.insert(raw(frame)); }
   void remove(FrameId frame);

@@ -152,31 +152,4 @@ bool Hypervisor::tidy_some() {
   return true;
 }
 
-Hypervisor::Recount Hypervisor::recount() const {
-  SparseArray<FrameId, uint32_t> counts(store_->capacity() + 1UL);
-  Recount result;
-  const auto count_table = [&](const AddressSpace& memory) {
-    for (uint32_t page = 0; page < memory.pages_held(); ++page) {
-      const Mapping mapping = memory.at(PageNumber{page});
-      ++counts[mapping.frame];
-      if (mapping.writable && store_->references(mapping.frame) != 1) ++result.wrong;
-    }
-  };
-  for (const auto& vm : copies()) count_table(vm->memory());
-  for (const auto& [slot, entry] : store_->templates().entries()) {
-    if (!store_->templates().held(slot)) continue;
-    for (const FrameId frame : entry.frames) ++counts[frame];
-  }
-
-  uint64_t only_pinned = 0;
-  for (uint32_t number = 1; number <= store_->capacity(); ++number) {
-    const FrameId frame{number};
-    if (counts[frame] > 0) ++result.mapped;
-    if (counts[frame] == 0 && store_->pinned(frame)) ++only_pinned;
-    if (counts[frame] != store_->references(frame)) ++result.wrong;
-  }
-  result.leaked = store_->used() - std::min<uint64_t>(store_->used(), result.mapped + only_pinned);
-  return result;
-}
-
 }  // namespace caravan

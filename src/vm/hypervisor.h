@@ -40,12 +40,6 @@ class Hypervisor {
     Standing standing;
   };
 
-  struct Recount {
-    uint64_t mapped = 0;  // Frames that a page table or a held template maps.
-    uint64_t leaked = 0;  // Frames in use that nothing maps or pins.
-    uint64_t wrong = 0;   // Reference counts that differ, and writable pages that share a frame.
-  };
-
   Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Launcher& launcher)
       : environment_(environment), store_(std::move(store)), launcher_(launcher) {}
 
@@ -92,9 +86,6 @@ class Hypervisor {
   void add_tenant(Tenant& tenant) { tenants_.push_front(&tenant); }
   void remove_tenant(Tenant& tenant) { tenants_.remove(&tenant); }
   bool has_tenants() const { return !tenants_.empty(); }
-
-  // Counts every reference afresh from page tables and templates, and compares.
-  Recount recount() const;
 
  private:
   std::shared_ptr<Vm> add(GuestRegion region);

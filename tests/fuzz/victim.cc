@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "guest/mmu.h"
+#include "vm/recount.h"
 
 namespace caravan {
 namespace {
@@ -125,7 +126,7 @@ void Victim::check_no_leaks() {
     host_.destroy(*vm);
   }
   while (host_.dismantling()) CHECK(host_.tidy_some());
-  const Hypervisor::Recount recount = host_.recount();
+  const Recount::Findings recount = Recount::of(host_);
   CHECK(recount.leaked == 0 && recount.wrong == 0);
   CHECK(store_.used() == frames_at_rest_ && store_.reserved() == 0 && !host_.has_tenants());
   hide_secret_in_free_frames();

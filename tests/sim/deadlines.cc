@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "sim/world.h"
+#include "vm/recount.h"
 
 namespace caravan::sim {
 namespace {
@@ -143,7 +144,7 @@ std::string Deadlines::find_leftovers(Machine& machine) {
   // Its pins on a template that is held would show in no count.
   if (hypervisor.has_tenants()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
-  if (store.used() > hypervisor.recount().mapped) return "frames that nothing maps";
+  if (store.used() > Recount::of(hypervisor).mapped) return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";
   return "";
 }
@@ -171,7 +172,7 @@ void Deadlines::check_books(Machine& machine) {
       store.peak() > machine.capacity()) {
     world_.chronicle.violation("P6: {} has passed its cap", machine.name());
   }
-  if (const Hypervisor::Recount recount = hypervisor.recount();
+  if (const Recount::Findings recount = Recount::of(hypervisor);
       recount.leaked + recount.wrong > 0) {
     world_.chronicle.violation("P2 or P5: a recount on {} finds {} frames leaked and {} wrong",
                                machine.name(), recount.leaked, recount.wrong);

@@ -319,3 +319,11 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `RecountTest.*`.
 - **Cause:** It was exact only because it held the host's lock throughout.
 - **Fix:** It counts in slices, and a page table keeps the count right for pages that change behind it.
+
+## A migration's final status could change
+
+- **Symptom:** Once, `migration list` differed from what the drain had just printed.
+- **Found by** `test_json_has_the_fields_of_the_interface`, in one run of some fifty.
+- **Cause:** Probably this, which is by reading: the status was published again after the link had
+  closed, with the bytes of any pulse that had crossed meanwhile.
+- **Fix:** The end is published once.

@@ -150,6 +150,8 @@ void Outbound::publish() {
   const api::Migration::State state = source_->phase_for_operator();
   // An operator who sees a drain end must find its host cordoned.
   if (state >= api::Migration::COMMITTED && !cordon_settled_) return;
+  // Pulses still cross until the link is closed, but the last word must not change.
+  if (source_->finished() && std::exchange(published_end_, true)) return;
   const std::lock_guard lock(mutex_);
   if (state == status_.state() && !source_->finished() &&
       host_.lock.now() - published_at_ < kPublishInterval)

@@ -53,10 +53,11 @@ class Outbound {
   const bool drain_;
   records::Migration record_;
   Driver driver_;
-  std::optional<Source> source_;  // Guarded by the host's lock, as are the next three.
+  std::optional<Source> source_;  // Guarded by the host's lock, as are the next four.
   bool cordon_settled_;
   std::optional<api::Migration::State> last_fault_point_;
   Instant published_at_{};
+  bool published_end_ = false;
   // Only the running thread uses these, which say how things stand in the registry.
   bool closed_ = false;
   std::optional<api::Migration> round_;

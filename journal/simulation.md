@@ -42,7 +42,7 @@ thread, it is left out of the thread sanitizer's build.
 `story` makes up 2 to 4 hosts, some nearly full, with guests of a few dozen pages: from templates that
 a host may hold whole, in part or not at all, as clones, and with merged pages. Clients read and write
 through old and new addresses. Up to five migrations overlap or follow each other, in modes drawn from
-the API's enum, while an operator creates, pauses, deletes, reclaims and discards.
+the API's enum, while an operator creates, pauses, deletes (by force too), reclaims and discards.
 
 `chaos` has 17 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
 the moments that matter, so each one waits for a message of some kind, and strikes that migration.
@@ -52,8 +52,8 @@ the moments that matter, so each one waits for a message of some kind, and strik
 | | how |
 | --- | --- |
 | P1, P2 | Whenever a copy takes over, every page that is present equals the guest's twin and what its clients were told. Every read by a client is checked. Between honest hosts, a failed audit or a protocol error is a failure too. |
-| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. |
-| P4 | A lent guest is home within 5 s of a crash or a cut that lasts, and of the latest fault of any kind on its link, unless its source says that it is in doubt and cannot reach etcd. A VM is lost only if a fault killed it where it was owned, or killed both its copies. |
+| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. A VM that was deleted never returns. |
+| P4 | A lent guest is home within 5 s of a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link, unless its source says that it is in doubt and cannot reach etcd. A VM is lost only if a fault killed it where it was owned, or killed both its copies. |
 | P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
 | P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for an inbound drain, unless its commit has won, or it is in doubt with a broken link: then 2 s once etcd answers. |
 | P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them or `--no-sharing` moved them. |
@@ -71,12 +71,11 @@ At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two:
 | seed | fails as | what is known |
 | --- | --- | --- |
 | 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. The pages that go with each handover were 0.4 s of such a link. Since they were scaled to its rate this seed passes, as do the first 10,000, but the million has not been run again. |
-| 923442 | P5: an inbound migration is left | Still open. The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. The check looks too broad: it excuses such a wait only until the outcome is known. |
+| 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. It passes since a new agent starts nothing for a migration of which it has no guests. |
 
 Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
-a VM. The rest were the oracle's, and each commit that mends one says why. A stricter P4 was tried too, with
-5 s from the stall of a single stream of frames. About one seed in 100,000 fails that, so
-[docs/promises.md](../docs/promises.md#where-a-deadline-does-not-apply) lists it as an exception.
+a VM. The rest were the oracle's, and each commit that mends one says why. P4 counts from the stall of
+a single stream too. One seed in 100,000 failed that until pulses told of such a stall.
 
 A seed takes 23 ms of processor time, so CI's 10,000 take 4 core-minutes, and a million 6.5 core-hours.
 The simulator has found seven bugs, which are in `bugs.md`. The worst, a guest that ran on stale pages,

@@ -90,20 +90,20 @@ Transaction proposal_of(const std::string& id, const char* outcome) {
           .reads = {{key}, {KeyRange::only(keys::group(id))}}};
 }
 
-// The snapshot has an outcome.
-Result<Snapshot> propose(Store& store, const Incarnation& self, const std::string& id,
-                         Outcome proposal) {
+// The reply has an outcome.
+Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::string& id,
+                             Outcome proposal) {
   RETURN_IF_ERROR(check_name("migration", id));
   if (proposal == Outcome::kCommit) {
     Transaction commit = proposal_of(id, keys::kCommit);
     commit.conditions.push_back(is_current(self));
     commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
     commit.writes.push_back({keys::moving(id), ""});
-    ASSIGN_OR_RETURN(const Snapshot after, store.transact(commit));
+    ASSIGN_OR_RETURN(const auto after, store.transact(commit));
     if (outcome_in(after, id)) return after;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
-  ASSIGN_OR_RETURN(const Snapshot after, store.transact(proposal_of(id, keys::kAbort)));
+  ASSIGN_OR_RETURN(const auto after, store.transact(proposal_of(id, keys::kAbort)));
   if (outcome_in(after, id)) return after;
   return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
@@ -158,13 +158,13 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
-  ASSIGN_OR_RETURN(const Snapshot after, propose(*store_, self, id, proposal));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
   return *outcome_in(after, id);
 }
 
 Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
                                        Outcome proposal) {
-  ASSIGN_OR_RETURN(const Snapshot after, propose(*store_, self, id, proposal));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
   if (after.find(keys::group(id)) != nullptr) return *outcome_in(after, id);
   return error(Code::kDataLoss, "etcd has forgotten migration {}; restart the agent on {}", id,
                self.host);

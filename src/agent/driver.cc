@@ -32,12 +32,14 @@ Party::Wake Driver::wake() {
     switch (duty) {
       case Duty::kSendControl:
       case Duty::kSendBulk:
-        if (link_) link_->wake(duty == Duty::kSendBulk ? Lane::kBulk : Lane::kControl);
-        return;
+        if (!link_) return;
+        return host_.lock.on_release([link = link_, duty] {
+          link->wake(duty == Duty::kSendBulk ? Lane::kBulk : Lane::kControl);
+        });
       case Duty::kWork:
-        return work_wanted_->signal();
+        return host_.lock.on_release([wanted = work_wanted_] { wanted->signal(); });
       case Duty::kAttend:
-        return attention_wanted_->signal();
+        return host_.lock.on_release([wanted = attention_wanted_] { wanted->signal(); });
     }
   };
 }

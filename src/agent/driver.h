@@ -48,8 +48,8 @@ class Driver {
   const std::string id_;
   Party* party_ = nullptr;
   std::shared_ptr<Carrier> link_;  // Set under the host's lock. Null until then.
-  const std::unique_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
-  const std::unique_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
+  const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
+  const std::shared_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
   const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();
   std::vector<Thread> threads_;
 };

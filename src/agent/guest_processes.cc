@@ -13,10 +13,12 @@ constexpr uint64_t kExited = 1;
 
 class Process final : public GuestProcess {
  public:
-  Process(std::shared_ptr<GuestHandles> handles, Endpoint address)
-      : handles_(std::move(handles)), address_(address) {}
+  Process(HostLock& lock, std::shared_ptr<GuestHandles> handles, Endpoint address)
+      : lock_(lock), handles_(std::move(handles)), address_(address) {}
 
-  void ring() override { handles_->to_guest.ring(); }
+  void ring() override {
+    lock_.on_release([handles = handles_] { handles->to_guest.ring(); });
+  }
   void kill() override { handles_->process.kill(); }
   bool exited() const override { return handles_->process.exited(); }
   bool frozen() const override { return handles_->process.frozen(); }
@@ -24,6 +26,7 @@ class Process final : public GuestProcess {
   Endpoint address() const override { return address_; }
 
  private:
+  HostLock& lock_;
   std::shared_ptr<GuestHandles> handles_;
   Endpoint address_;
 };
@@ -70,7 +73,7 @@ std::unique_ptr<GuestProcess> GuestProcesses::watch(const std::shared_ptr<Vm>& v
     epoll_event event{.events = EPOLLIN, .data = {.u64 = tag}};
     CHECK(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0);
   }
-  return std::make_unique<Process>(shared, address);
+  return std::make_unique<Process>(lock_, shared, address);
 }
 
 void GuestProcesses::serve(Hypervisor& hypervisor) {

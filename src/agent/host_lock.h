@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -15,6 +17,10 @@ class HostLock : public Environment {
   // For work that no guest is waiting on. It lets others go first, also after each `unlocked`.
   virtual void lock_in_background() { lock(); }
   virtual void unlock() = 0;
+  // For waking another thread or process: that takes longer than most turns at the lock, and the
+  // sleeper may be given the holder's processor. So it is put off until the lock is released.
+  using Wake = absl::AnyInvocable<void()>;
+  virtual void on_release(Wake wake) { wake(); }
 
   // For an operator's command that has to wait for a guest. False if `limit` passed first.
   bool wait_until(absl::FunctionRef<bool()> done, Duration limit) {

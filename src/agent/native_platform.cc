@@ -53,8 +53,10 @@ void NativeLock::lock_in_background() {
 }
 
 void NativeLock::unlock() {
+  std::vector<Wake> wakes = std::exchange(wakes_, {});
   held_ = false;
   mutex_.unlock();
+  for (Wake& wake : wakes) wake();
 }
 
 void NativeLock::unlocked(absl::FunctionRef<void()> work) {
@@ -67,10 +69,10 @@ void NativeLock::unlocked(absl::FunctionRef<void()> work) {
 // A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
 void NativeLock::yield() {
   constexpr Duration kFairTurn = 50us;
-  if (waiters_ == 0 || Clock::now() - held_since_ < kFairTurn) return;
+  if ((waiters_ == 0 && wakes_.empty()) || Clock::now() - held_since_ < kFairTurn) return;
   const uint64_t turn = turns_;
   unlocked([&] {
-    while (turns_ == turn) std::this_thread::yield();
+    while (waiters_ > 0 && turns_ == turn) std::this_thread::yield();
   });
 }
 

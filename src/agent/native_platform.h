@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <vector>
 
 #include "agent/host_lock.h"
 #include "agent/platform.h"
@@ -17,6 +18,7 @@ class NativeLock final : public HostLock {
   void lock() override { acquire(/*background=*/false); }
   void lock_in_background() override;
   void unlock() override;
+  void on_release(Wake wake) override { wakes_.push_back(std::move(wake)); }
   Instant now() const override { return Clock::now(); }
   void unlocked(absl::FunctionRef<void()> work) override;
   void yield() override;
@@ -29,8 +31,9 @@ class NativeLock final : public HostLock {
   std::mutex mutex_;
   // Background threads wait their turn here, so that only one at a time competes for `mutex_`.
   std::mutex background_line_;
-  Instant held_since_;  // Guarded by `mutex_`, as is the next.
+  Instant held_since_;  // Guarded by `mutex_`, as are the next two.
   bool held_in_background_ = false;
+  std::vector<Wake> wakes_;
   std::atomic<bool> held_ = false;
   std::atomic<uint32_t> waiters_ = 0;
   std::atomic<uint32_t> urgent_waiters_ = 0;

@@ -37,6 +37,7 @@ class Arena {
   void set_absent(FrameId frame, bool absent) const {
     flag(frame).store(absent, std::memory_order_release);
   }
+  void prefetch_flag(FrameId frame) const { __builtin_prefetch(&flag(frame)); }
 
   const SharedFile& frames_file() const { return frames_; }
   const SharedFile& ledger_file() const { return ledger_; }

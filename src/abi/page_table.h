@@ -26,6 +26,7 @@ class PageTable {
   explicit PageTable(std::span<Entry> entries) : entries_(entries) {}
 
   uint32_t pages() const { return static_cast<uint32_t>(entries_.size()); }
+  std::span<Entry> entries() const { return entries_; }
 
   Mapping get(PageNumber page) const {
     const uint32_t entry = entries_[raw(page)].load(std::memory_order_acquire);

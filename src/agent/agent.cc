@@ -39,6 +39,13 @@ Status check(const AgentOptions& options) {
   return ok();
 }
 
+// Once a process has threads, the kernel stops it for tens of milliseconds whenever its table of
+// descriptors has to grow. That would happen as a group arrives, under the host's lock.
+void make_room_for_descriptors() {
+  constexpr int kDescriptors = 8000;
+  const Fd high(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDescriptors));
+}
+
 // Returns the signals that end the agent, which from here on only sigwait takes.
 sigset_t set_up_process(const std::string& name) {
   start_logging(name);
@@ -46,6 +53,7 @@ sigset_t set_up_process(const std::string& name) {
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
+  make_room_for_descriptors();
   return hold_endings();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <optional>
@@ -15,10 +16,26 @@ class Bitmap {
   explicit Bitmap(uint32_t size)
       : size_(size), words_((size + 63UL) / 64), summary_((words_.size() + 63) / 64) {}
 
+  static Bitmap full(uint32_t size) {
+    Bitmap all(size);
+    for (uint32_t n = 0; n < size; n += 64) {
+      all.words_[n / 64] = ~uint64_t{0} >> (64 - std::min(size - n, 64U));
+      all.summary_[n / 4096] |= bit(n / 64);
+    }
+    all.count_ = size;
+    return all;
+  }
+
   uint32_t size() const { return size_; }
   uint32_t count() const { return count_; }
   bool empty() const { return count_ == 0; }
   bool contains(uint32_t n) const { return (words_[n / 64] & bit(n)) != 0; }
+
+  // Both ends must be multiples of 64.
+  bool contains_all(uint32_t first, uint32_t end) const {
+    return end <= size_ && std::all_of(words_.begin() + first / 64, words_.begin() + end / 64,
+                                       [](uint64_t word) { return ~word == 0; });
+  }
 
   // These return whether the set changed.
   bool insert(uint32_t n) {

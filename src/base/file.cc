@@ -5,10 +5,24 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <cstdlib>
 #include <fstream>
 
 namespace caravan {
+namespace {
+
+// A hint for mmap: if another thread takes the gap first, the file is only mapped somewhere else.
+void* aligned_gap(size_t bytes) {
+  const size_t room = bytes + kHugePageBytes;
+  void* const gap = ::mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (gap == MAP_FAILED) return nullptr;
+  ::munmap(gap, room);
+  return static_cast<std::byte*>(gap) + (-reinterpret_cast<uintptr_t>(gap) & (kHugePageBytes - 1));
+}
+
+}  // namespace
 
 namespace fs = std::filesystem;
 
@@ -55,8 +69,8 @@ Result<SharedFile> SharedFile::map(Fd file) {
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) return os_error("cannot measure shared memory");
   const auto size = static_cast<size_t>(status.st_size);
-  void* const start =
-      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
+  void* const start = ::mmap(aligned_gap(size), size, PROT_READ | PROT_WRITE,
+                             MAP_SHARED | MAP_NORESERVE, file.get(), 0);
   if (start == MAP_FAILED) return os_error("cannot map {} bytes of shared memory", size);
   return SharedFile(std::move(file), {static_cast<std::byte*>(start), size});
 }

@@ -48,7 +48,9 @@ Result<std::filesystem::path> make_unique_folder(const std::filesystem::path& pa
 // touched cost nothing.
 Result<Fd> create_memory_file(const std::string& name, size_t bytes);
 
-// A whole file, mapped shared and writable.
+inline constexpr size_t kHugePageBytes = 2 << 20;
+
+// A whole file, mapped shared and writable, at an address where it can have huge pages.
 class SharedFile {
  public:
   static Result<SharedFile> map(Fd file);

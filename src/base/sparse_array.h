@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdlib>
 #include <memory>
+#include <span>
 #include <type_traits>
 
 #include "base/check.h"
@@ -22,6 +23,7 @@ class SparseArray {
   }
 
   size_t size() const { return size_; }
+  std::span<T> slots() const { return {slots_.get(), size_}; }
   T& operator[](Index index) { return slots_[checked(index)]; }
   const T& operator[](Index index) const { return slots_[checked(index)]; }
 

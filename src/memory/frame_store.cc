@@ -8,6 +8,7 @@
 
 #include "abi/page_table.h"
 #include "base/check.h"
+#include "base/prefault.h"
 
 namespace caravan {
 namespace {
@@ -75,9 +76,8 @@ void FrameStore::finish_recovery() {
 
 void FrameStore::retain(FrameId frame) {
   if (frame == kZeroFrame) return;
-  Record& record = records_[frame];
-  CHECK(record.references > 0 || record.pins > 0);
-  ++record.references;
+  CHECK(in_use(frame));
+  ++records_[frame].references;
 }
 
 void FrameStore::release(FrameId frame) {
@@ -92,13 +92,23 @@ bool FrameStore::take_over(FrameId frame) {
   return true;
 }
 
+void FrameStore::prefault_books(uint32_t count) const {
+  constexpr uint32_t kStep = 1 << 16;
+  for (uint32_t first = 0; first < count; first += kStep) {
+    const uint32_t frames = std::min(kStep, count - first);
+    prefault(records_.slots().subspan(first, frames));
+    prefault(templates_.origins().subspan(first, frames));
+    prefault(std::span(arena_.ledger_file().at(first), frames));
+  }
+}
+
 void FrameStore::end_life(FrameId frame) {
   ++records_[frame].generation;
   templates_.erase(frame);
 }
 
 void FrameStore::free_if_unused(FrameId frame) {
-  if (references(frame) > 0 || pinned(frame)) return;
+  if (in_use(frame)) return;
   end_life(frame);
   free_list_.put(frame);
   --used_;
@@ -135,8 +145,13 @@ std::optional<FrameId> Reservation::allocate(Fill fill) {
 void Pins::add(FrameId frame) {
   frames_.push_back(frame);
   if (frame == kZeroFrame) return;
-  CHECK(store_.references(frame) > 0 || store_.pinned(frame));
+  CHECK(store_.in_use(frame));
   ++store_.records_[frame].pins;
+}
+
+void Pins::add(std::span<const FrameId> frames) {
+  for (const FrameId frame : frames) __builtin_prefetch(&store_.records_[frame]);
+  for (const FrameId frame : frames) add(frame);
 }
 
 std::optional<FrameId> Pins::add_new(Reservation& reservation) {

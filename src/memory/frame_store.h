@@ -56,11 +56,22 @@ class FrameStore {
   void release(FrameId frame);
   uint32_t references(FrameId frame) const { return records_[frame].references; }
   bool pinned(FrameId frame) const { return records_[frame].pins != 0; }
+  bool in_use(FrameId frame) const { return references(frame) > 0 || pinned(frame); }
+
+  // A guest's frames lie all over the arena, so a walk of its pages waits for memory at each one
+  // unless it asks well ahead.
+  void prefetch(FrameId frame) const {
+    __builtin_prefetch(&records_[frame]);
+    arena_.prefetch_flag(frame);
+  }
 
   FrameIdentity identity(FrameId frame) const { return {frame, records_[frame].generation}; }
   bool current(FrameIdentity identity) const {
     return records_[identity.frame].generation == identity.generation;
   }
+
+  // Prefaults what is kept about the lowest `count` frames, which are the first to be used.
+  void prefault_books(uint32_t count) const;
 
   // Gives a frame a new life as private memory, if its one reference is all that it has.
   [[nodiscard]] bool take_over(FrameId frame);
@@ -123,6 +134,8 @@ class Pins {
   ~Pins() { drop(frames_.size()); }
 
   void add(FrameId frame);
+  // Several times faster than one by one.
+  void add(std::span<const FrameId> frames);
   // Allocates a frame that has only this pin, until somebody retains it.
   std::optional<FrameId> add_new(Reservation& reservation);
   void drop(size_t most);  // The newest first.

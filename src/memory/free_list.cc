@@ -9,8 +9,8 @@
 namespace caravan {
 
 FreeList::FreeList(const Arena& arena)
-    : arena_(arena), warm_(arena.capacity() + 1), cold_(arena.capacity() + 1) {
-  for (uint32_t frame = 1; frame <= arena.capacity(); ++frame) cold_.insert(frame);
+    : arena_(arena), warm_(arena.capacity() + 1), cold_(Bitmap::full(arena.capacity() + 1)) {
+  cold_.erase(raw(kZeroFrame));
 }
 
 FreeList::Frame FreeList::take() {
@@ -30,6 +30,12 @@ void FreeList::assume_all_warm() {
   std::swap(warm_, cold_);
 }
 
+void FreeList::assume_warm(uint32_t first, uint32_t end) {
+  for (uint32_t frame = first; frame < end; ++frame) {
+    if (cold_.erase(frame)) warm_.insert(frame);
+  }
+}
+
 void FreeList::age() {
   surplus_ = std::min(least_warm_, warm_.count());
   least_warm_ = warm_.count();
@@ -44,20 +50,30 @@ bool FreeList::trim_some() {
     const std::optional<uint32_t> first = warm_.take(trim_cursor_);
     if (!first) break;
     uint32_t end = *first + 1;
-    while (end - *first < kSliceFrames && end < warm_.size() && warm_.erase(end)) ++end;
+    while (end % kBlockFrames != 0 && end < warm_.size() && warm_.erase(end)) ++end;
 
     const uint32_t run = end - *first;
-    CHECK(::fallocate(arena_.frames_file().fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                      static_cast<off_t>(*first * kPageBytes),
-                      static_cast<off_t>(run * kPageBytes)) == 0);
-    for (uint32_t frame = *first; frame < end; ++frame) cold_.insert(frame);
-    cold_cursor_ = std::min(cold_cursor_, *first);
+    give_back(*first, end);
     trim_cursor_ = end;
     surplus_ -= std::min(surplus_, run);
     spent += run + kCallCost;
   }
   least_warm_ = std::min(least_warm_, warm_.count());
   return surplus_ > 0 && !warm_.empty();
+}
+
+void FreeList::give_back(uint32_t first, uint32_t end) {
+  for (uint32_t frame = first; frame < end; ++frame) cold_.insert(frame);
+  cold_cursor_ = std::min(cold_cursor_, first);
+  // The kernel may fail to split a huge page, and then keeps all of it until a hole covers it.
+  const uint32_t block = first - first % kBlockFrames;
+  if (cold_.contains_all(block, block + kBlockFrames)) {
+    first = block;
+    end = block + kBlockFrames;
+  }
+  CHECK(::fallocate(arena_.frames_file().fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(first * kPageBytes),
+                    static_cast<off_t>((end - first) * kPageBytes)) == 0);
 }
 
 }  // namespace caravan

@@ -20,6 +20,8 @@ class FreeList {
     bool zeroed;  // A warm frame still holds what its last user left there.
   };
 
+  static constexpr uint32_t kBlockFrames = kHugePageBytes / kPageBytes;
+
   // Every frame starts cold.
   explicit FreeList(const Arena& arena);
 
@@ -33,6 +35,8 @@ class FreeList {
   void remove(FrameId frame);
   // Of an arena that has been used before, nothing is known to be zero.
   void assume_all_warm();
+  // The same of the frames from `first` up to `end`.
+  void assume_warm(uint32_t first, uint32_t end);
 
   // Marks the warm frames that nobody has needed since the last call as surplus.
   void age();
@@ -40,6 +44,8 @@ class FreeList {
   bool trim_some();
 
  private:
+  void give_back(uint32_t first, uint32_t end);
+
   const Arena& arena_;
   Bitmap warm_;
   Bitmap cold_;

@@ -53,6 +53,7 @@ class TemplateIndex {
   const Entry* find(const TemplateIdentity& identity) const;
   std::optional<TemplateSlot> slot_of(const TemplateIdentity& identity) const;
   std::optional<Origin> origin(FrameId frame) const;
+  std::span<Origin> origins() const { return origins_; }
 
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
   // frames may make way for another, so a slot is not to be kept across a yield.

@@ -54,11 +54,12 @@ Status Destination::handle(Lane lane, const Parcel& parcel) {
     return on_offer(message.offer());
   if (kind == Kind::kMap && phase_ == Phase::kBuilding) {
     RETURN_IF_ERROR(explain(receiver_->install(message.map())));
+    if (receiver_->mapped()) wake_(Duty::kWork);
     announce_if_ready();
     return ok();
   }
+  if (kind == Kind::kFrames && filling()) return on_frames(parcel);
   if (receiving()) {
-    if (kind == Kind::kFrames) return on_frames(parcel);
     if (kind == Kind::kStale) return explain(receiver_->forget(message.stale()));
     if (kind == Kind::kHandover) return on_handover(message.handover());
     if (kind == Kind::kApplied) return borrower_->acknowledge(message.applied());
@@ -92,7 +93,11 @@ bool Destination::work() {
     consider_offer();
     return true;
   }
-  if (phase_ == Phase::kBuilding) return launch_next();
+  if (phase_ == Phase::kBuilding && build_some()) return true;
+  if (filling() && huge_pages_.prepare_some()) {
+    wake_(Duty::kWork);
+    return true;
+  }
   if (phase_ < Phase::kReceiving || !receiver_) return false;
 
   // Frames that only aborted guests mapped were never audited, so those must be gone first.
@@ -102,14 +107,17 @@ bool Destination::work() {
     tidying_ = false;
     wake_(Duty::kAttend);
   }
-  if (receiver_->unlink_some()) return true;
+  if (receiver_->pins_shares()) {
+    receiver_->unpin_some();
+    return true;
+  }
   return auditing() ? audit_some() : host_.dismantling() && host_.tidy_some();
 }
 
 void Destination::on_tick() {
   if (link_up_) tally(*send_pulse().mutable_tally());
   receive_rate_.sample(bytes_received_, now());
-  if (phase_ == Phase::kBuilding || receiving()) {
+  if (filling()) {
     for (const GuestIndex guest : before(Stage::kInRound))
       group_[guest]->control().exit_at = now() + kOrphanLimit;
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/meters.h"
+#include "memory/huge_pages.h"
 #include "migration/borrower.h"
 #include "migration/fetcher.h"
 #include "migration/party.h"
@@ -98,7 +99,8 @@ class Destination final : public Party, public Tenant {
   Status on_offer(const wire::Offer& offer);
   void consider_offer();
   Status take_in(uint64_t frames);
-  bool launch_next();
+  bool build_some();
+  void launch_next();
   void announce_if_ready();
   void give_up_if_stuck();
   Status on_frames(const Parcel& parcel);
@@ -120,6 +122,7 @@ class Destination final : public Party, public Tenant {
   void take_over(GuestIndex guest, bool runs);
   void tally(wire::Tally& tally) const;
 
+  bool filling() const { return phase_ == Phase::kBuilding || receiving(); }
   bool receiving() const { return phase_ >= Phase::kReceiving && phase_ <= Phase::kConfirming; }
 
   bool auditing() const { return receiving() && !giving_way_; }
@@ -141,6 +144,7 @@ class Destination final : public Party, public Tenant {
   std::optional<Audit> audit_;
   std::optional<Borrower> borrower_;
   Fetcher fetcher_;
+  HugePages huge_pages_{host_.store(), host_.environment()};
   PerGuest<Stage> stages_;
 
   // TCP takes several round trips to gather speed, and the first lent guest would stall through

@@ -46,6 +46,7 @@ void Destination::consider_offer() {
     return offer.dry_run() ? ok() : take_in(frames);
   }();
 
+  if (phase_ > Phase::kBuilding) return;
   if (admitted.ok()) {
     *send().mutable_accept() = std::move(accept);
     return;
@@ -81,21 +82,44 @@ Status Destination::take_in(uint64_t frames) {
                     std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
   phase_ = Phase::kBuilding;
   progressed_at_ = now();
+  wake_(Duty::kWork);
+
+  for (bool more = true; more && phase_ == Phase::kBuilding; host_.environment().yield()) {
+    ASSIGN_OR_RETURN(more, receiver_->place_some());
+  }
   return ok();
 }
 
-bool Destination::launch_next() {
-  if (launches_begun_ == group_.size()) return false;
-  wake_(Duty::kWork);
-  const Status launched = host_.launch(group_[GuestIndex{launches_begun_++}]);
-  progressed_at_ = now();
-  if (!launched.ok()) give_up(message_of(launched));
+bool Destination::build_some() {
+  if (launches_begun_ < group_.size()) {
+    launch_next();
+  } else if (receiver_->mapped() && receiver_->pins_shares()) {
+    receiver_->unpin_some();
+  } else {
+    return false;
+  }
   announce_if_ready();
   return true;
 }
 
+void Destination::launch_next() {
+  wake_(Duty::kWork);
+  const GuestIndex guest{launches_begun_++};
+  if (raw(guest) == 0) {
+    const FrameStore& store = host_.store();
+    host_.environment().unlocked(
+        [&, frames = store.used() + store.reserved()] { store.prefault_books(frames); });
+  }
+  receiver_->prefault_tables(guest);
+  if (phase_ != Phase::kBuilding) return;
+  const Status launched = host_.launch(group_[guest]);
+  progressed_at_ = now();
+  if (!launched.ok()) give_up(message_of(launched));
+}
+
 void Destination::announce_if_ready() {
-  if (phase_ != Phase::kBuilding || !receiver_->mapped() || !std::ranges::all_of(group_, booted))
+  if (phase_ != Phase::kBuilding || !receiver_->mapped() || receiver_->pins_shares() ||
+      !std::ranges::all_of(group_, booted))
     return;
   phase_ = Phase::kReceiving;
   if (heartbeat_.round_trip() > kLongRoundTrip) {
@@ -122,9 +146,11 @@ void Destination::give_up_if_stuck() {
 
 Status Destination::on_frames(const Parcel& parcel) {
   std::vector<GuestIndex> woken;
-  RETURN_IF_ERROR(
-      explain(receiver_->land(parcel.message.frames(), parcel.payload,
-                              [&](FrameId frame) { fetcher_.landed(frame, now(), woken); })));
+  const auto landed = [&](std::span<const FrameId> frames) {
+    woken = fetcher_.landed(frames, now());
+    if (huge_pages_.follow(frames, receive_rate_.per_second())) wake_(Duty::kWork);
+  };
+  RETURN_IF_ERROR(explain(receiver_->land(parcel.message.frames(), parcel.payload, landed)));
   for (const GuestIndex guest : woken) {
     if (receiving() && stages_[guest] != Stage::kCommitted) serve_faults(guest);
   }

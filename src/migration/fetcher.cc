@@ -15,13 +15,18 @@ void Fetcher::wait(GuestIndex guest, PageNumber page, FrameId frame, Instant now
   ++faults_;
 }
 
-void Fetcher::landed(FrameId frame, Instant now, std::vector<GuestIndex>& woken) {
-  const auto waiters = waiters_.extract(frame);
-  if (waiters.empty()) return;
-  for (const Waiter& waiter : waiters.mapped()) {
-    latency_.record(now - waiter.since);
-    woken.push_back(waiter.guest);
+std::vector<GuestIndex> Fetcher::landed(std::span<const FrameId> frames, Instant now) {
+  std::vector<GuestIndex> woken;
+  for (const FrameId frame : frames) {
+    if (waiters_.empty()) break;
+    const auto waiters = waiters_.extract(frame);
+    if (waiters.empty()) continue;
+    for (const Waiter& waiter : waiters.mapped()) {
+      latency_.record(now - waiter.since);
+      woken.push_back(waiter.guest);
+    }
   }
+  return woken;
 }
 
 void Fetcher::tally(wire::Tally& tally) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -16,8 +17,8 @@ class Fetcher {
   bool has_requests() const { return !unsent_.pages().empty(); }
   wire::Fetch take_requests() { return std::exchange(unsent_, {}); }
 
-  // Adds the guests that waited for this frame to `woken`.
-  void landed(FrameId frame, Instant now, std::vector<GuestIndex>& woken);
+  // Returns the guests that waited for these frames.
+  std::vector<GuestIndex> landed(std::span<const FrameId> frames, Instant now);
   void tally(wire::Tally& tally) const;
 
  private:

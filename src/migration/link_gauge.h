@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "base/ids.h"
 #include "base/meters.h"
 
 namespace caravan {
@@ -24,6 +25,8 @@ class LinkGauge {
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
   // Measured, or else assumed.
   double pages_per_s() const;
+  // Measured, or else what the link has shown so far that it can do at least.
+  double proven_pages_per_s() const { return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes; }
   double checkpoint_pages_per_s() const;
   uint32_t guests_slowed() const { return guests_slowed_; }
   // Whether lent guests are slowed most of the time, which says that the way back is full.
@@ -35,6 +38,7 @@ class LinkGauge {
   uint64_t bytes_delivered_ = 0;
   RateMeter delivery_{300ms};
   std::optional<double> bytes_per_s_;
+  double early_bytes_per_s_ = 0;
 
   uint64_t checkpoint_bytes_ = 0;
   RateMeter checkpoints_{500ms};

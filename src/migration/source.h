@@ -126,6 +126,7 @@ class Source final : public Party {
   Status on_checkpoints(const Parcel& parcel);
   Status on_digests(const wire::Digests& digests);
   bool pack_fetched(Parcel& parcel);
+  bool pack_map_or_shares(Parcel& parcel);
   bool pack_bulk(Parcel& parcel);
   size_t batch_pages() const;
   void harvest();
@@ -174,6 +175,7 @@ class Source final : public Party {
   // When the newest request for a lease that may have been granted was heard.
   Instant last_grant_ = now();
   bool admitted_ = false;
+  uint32_t parcels_while_mapping_ = 0;
   uint32_t rounds_ = 0;
   bool round_committed_ = false;
   bool wants_abort_ = false;

@@ -48,12 +48,14 @@ void Source::send_offer() {
 Status Source::on_accept(const wire::Accept& accept) {
   note_capacity(accept.capacity());
   admitted_ = true;
+  RETURN_IF_ERROR(sender_.accept(accept));
+  if (phase_ != Phase::kOffering) return ok();
   phase_ = options_.dry_run() ? Phase::kProbing : Phase::kMapping;
   phase_since_ = now();
   lender_.reserve();
   wake_(Duty::kSendBulk);
   wake_(Duty::kAttend);
-  return sender_.accept(accept);
+  return ok();
 }
 
 Status Source::on_ready(const wire::Ready& ready) {
@@ -73,7 +75,8 @@ void Source::on_pulse(const wire::Pulse& pulse) {
   last_grant_ = heartbeat_.heard_at();
   note_tally(pulse.tally());
   gauge_.hear_of_slowed(pulse.tally().guests_slowed(), now());
-  if (phase_ == Phase::kProbing || (copying() && sender_.frames_left() > 0)) {
+  if (phase_ == Phase::kProbing ||
+      ((phase_ == Phase::kMapping || copying()) && sender_.frames_left() > 0)) {
     gauge_.delivered(std::min(pulse.bytes_received(), bytes_sent_), heartbeat_.round_trip(), now());
   }
 }
@@ -153,7 +156,7 @@ void Source::give_up_if_stuck() {
 
 bool Source::produce_more(Lane lane, Parcel& parcel) {
   if (lane == Lane::kControl) return copying() && pack_fetched(parcel);
-  if (phase_ == Phase::kMapping) return sender_.pack_map(parcel);
+  if (phase_ == Phase::kMapping) return pack_map_or_shares(parcel);
   if (copying()) return pack_bulk(parcel);
   if (phase_ != Phase::kProbing) return false;
   parcel.fill_with_padding(batch_pages());
@@ -162,7 +165,19 @@ bool Source::produce_more(Lane lane, Parcel& parcel) {
 
 // About a millisecond's worth, so that a choice is never far from the wire.
 size_t Source::batch_pages() const {
-  return std::clamp<size_t>(static_cast<size_t>(gauge_.pages_per_s() / 1000), 4, 512);
+  return std::clamp<size_t>(static_cast<size_t>(gauge_.proven_pages_per_s() / 1000), 4, 512);
+}
+
+// The destination takes longer to install a Map than a fast link to carry it. Shares fill the gaps.
+bool Source::pack_map_or_shares(Parcel& parcel) {
+  constexpr uint32_t kMapsBetweenShares = 3;
+  constexpr double kFastPagesPerS = 10'000;
+  if (gauge_.pages_per_s() < kFastPagesPerS) return sender_.pack_map(parcel);
+  const bool maps_turn = ++parcels_while_mapping_ % (kMapsBetweenShares + 1) != 0;
+  if ((maps_turn || sender_.shares_left() == 0) && sender_.pack_map(parcel)) return true;
+  Sender::Batch batch(sender_, batch_pages());
+  batch.add_shares();
+  return batch.pack(parcel) || sender_.pack_map(parcel);
 }
 
 bool Source::pack_bulk(Parcel& parcel) {

@@ -37,6 +37,7 @@ std::optional<GuestIndex> Audit::next_guest() {
 
 std::optional<Audit::Sweep> Audit::sweep_some() {
   constexpr size_t kFramesPerSweep = 512;
+  constexpr uint32_t kPrefetchPages = 48;
   const std::optional<GuestIndex> guest = next_guest();
   if (!guest) return std::nullopt;
   const AddressSpace& memory = group_[*guest]->memory();
@@ -48,6 +49,7 @@ std::optional<Audit::Sweep> Audit::sweep_some() {
   std::vector<PageNumber> pages;
   for (; sweep.end_page < limit && pages.size() < kFramesPerSweep; ++sweep.end_page) {
     const PageNumber page{sweep.end_page};
+    store_.prefetch(memory.at(PageNumber{std::min(raw(page) + kPrefetchPages, limit - 1)}).frame);
     const FrameId frame = memory.at(page).frame;
     if (store_.arena().absent(frame)) break;
     if (state.captured.contains(raw(page))) continue;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefault.h"
 #include "base/units.h"
 #include "transfer/map_codec.h"
 
@@ -56,7 +57,8 @@ Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservatio
       reservation_(reservation),
       offer_(std::move(offer)),
       shares_(offer_.share_numbers()),
-      arrived_shares_(offer_.share_numbers()) {
+      arrived_shares_(offer_.share_numbers()),
+      to_place_(Bitmap::full(offer_.share_numbers())) {
   for (const wire::Offer::Guest& guest : offer_.guests()) {
     guests_.emplace_back(guest.pages());
     pages_to_map_ += guest.pages();
@@ -69,12 +71,13 @@ wire::Accept Receiver::link() {
     std::string& linked = *accept.add_linked() = make_bits(offered.pages());
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
       const TemplateIndex::Entry* const here = store_.templates().find(identity_of(offered));
-      if (here == nullptr) break;
       for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
-        const FrameId frame = here->frames[page];
+        const FrameId frame = here != nullptr ? here->frames[page] : kZeroFrame;
         const uint32_t share = offered.first_share() + page;
-        if (frame == kZeroFrame || !get_bit(offered.mapped(), page)) continue;
-        linked_.add(frame);
+        const bool mapped = get_bit(offered.mapped(), page);
+        if (!mapped || frame != kZeroFrame) to_place_.erase(share);
+        if (!mapped || frame == kZeroFrame) continue;
+        pins_.add(frame);
         shares_[ShareId{share}] = store_.identity(frame);
         arrived_shares_.insert(share);
         set_bit(linked, page);
@@ -82,13 +85,27 @@ wire::Accept Receiver::link() {
       host_.environment().yield();
     }
   }
-  accept.mutable_capacity()->set_linked_frames(linked_.size());
+  accept.mutable_capacity()->set_linked_frames(pins_.size());
   return accept;
 }
 
-bool Receiver::unlink_some() {
-  linked_.drop(kSliceEntries);
-  return linked_.size() > 0;
+Result<bool> Receiver::place_some() {
+  std::optional<uint32_t> share = 0;
+  for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
+    const std::optional<FrameId> frame = pins_.add_new(reservation_);
+    if (!frame) return out_of_frames();
+    store_.arena().set_absent(*frame, true);
+    shares_[ShareId{*share}] = store_.identity(*frame);
+  }
+  return !to_place_.empty();
+}
+
+void Receiver::prefault_tables(GuestIndex guest) {
+  host_.environment().unlocked(
+      [table = group_[guest]->region().page_table(), stamps = guests_[guest].stamps.slots()] {
+        prefault(table.entries());
+        prefault(stamps);
+      });
 }
 
 Status Receiver::install(const wire::Map& map) {
@@ -102,32 +119,24 @@ Status Receiver::install(const wire::Map& map) {
     return protocol_error("a map of {} pages from page {} is out of place", count, first);
   }
 
-  // Shares and private pages are sent apart, so two passes let each land on runs of frames.
   MapCodec codec;
   for (PageNumber page{first}; const uint64_t code : map.codes()) {
-    if (code != MapCodec::kPrivate && code != MapCodec::kZero) {
-      RETURN_IF_ERROR(map_share(memory, page, codec.decode(page, code)));
+    if (code == MapCodec::kPrivate) {
+      if (!memory.vacate(page, reservation_)) return out_of_frames();
+    } else if (code != MapCodec::kZero) {
+      const ShareId share = codec.decode(page, code);
+      RETURN_IF_ERROR(check(share));
+      memory.map(page, {shares_[share].frame});
     }
-    page = PageNumber{raw(page) + 1};
-  }
-  for (PageNumber page{first}; const uint64_t code : map.codes()) {
-    if (code == MapCodec::kPrivate && !memory.vacate(page, reservation_)) return out_of_frames();
     page = PageNumber{raw(page) + 1};
   }
   pages_to_map_ -= count;
   return ok();
 }
 
-Status Receiver::map_share(AddressSpace& memory, PageNumber page, ShareId share) {
-  if (raw(share) >= shares_.size()) return protocol_error("there is no share {}", raw(share));
-  if (shares_[share].frame != kZeroFrame) {
-    memory.map(page, {shares_[share].frame});
-    return ok();
-  }
-  const std::optional<FrameId> frame = memory.vacate(page, reservation_);
-  if (!frame) return out_of_frames();
-  shares_[share] = store_.identity(*frame);
-  return ok();
+Status Receiver::check(ShareId share) const {
+  if (raw(share) < shares_.size() && shares_[share].frame != kZeroFrame) return ok();
+  return protocol_error("there is no share {}", raw(share));
 }
 
 Status Receiver::forget(const wire::Stale& stale) {
@@ -165,14 +174,17 @@ FrameId Receiver::claim(ShareId share) {
 }
 
 Status Receiver::land(const wire::Frames& frames, const Payload& payload,
-                      absl::FunctionRef<void(FrameId)> landed) {
+                      absl::FunctionRef<void(std::span<const FrameId>)> landed) {
   size_t count = frames.shares_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
 
+  if (!mapped() && !frames.private_pages().empty())
+    return protocol_error("pages came before their table");
+
   Pins targets(store_);
   for (const uint32_t share : frames.shares()) {
-    if (share >= shares_.size()) return protocol_error("there is no share {}", share);
+    RETURN_IF_ERROR(check(ShareId{share}));
     targets.add(claim(ShareId{share}));
   }
   for (const wire::Pages& list : frames.private_pages()) {
@@ -187,10 +199,9 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload,
 
   // A page that went stale meanwhile has moved to another frame, so these are all good.
   for (const FrameId frame : targets.frames()) {
-    if (frame == kZeroFrame) continue;
-    store_.arena().set_absent(frame, false);
-    landed(frame);
+    if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
+  landed(targets.frames());
   return ok();
 }
 

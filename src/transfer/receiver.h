@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,10 @@ namespace caravan {
 
 // The destination's half of a transfer.
 //
-// Every page table is built in full before any bytes arrive, over frames that are allocated but
-// absent. So a reference cannot overtake its frame, the first guest to arrive never looks like a
-// shared frame's only user, and there are no half-built share groups: the tables hold all of the
-// references, and destroying the VMs frees everything.
+// Every page table is built in full before any guest's own bytes arrive, over frames that are
+// allocated but absent. So a reference cannot overtake its frame, the first guest to arrive never
+// looks like a shared frame's only user, and there are no half-built share groups: the tables hold
+// all of the references, and destroying the VMs frees everything.
 //
 // Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
 class Receiver {
@@ -27,18 +28,24 @@ class Receiver {
   // The offer must be valid. `group` may be filled in later, before the first Map.
   Receiver(Hypervisor& host, const Group& group, Reservation& reservation, wire::Offer offer);
 
-  // Finds the template frames that are here already, and pins them until `unlink`. It yields.
+  // Finds the template frames that are here already. It yields.
   wire::Accept link();
-  // Drops a slice of those pins. Returns whether any are left.
-  bool unlink_some();
-
+  // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
+  // whether there are more. Once there are none, shares may land and Maps may be installed.
+  Result<bool> place_some();
+  // Makes `install` and `land` quicker for this guest. It releases the lock.
+  void prefault_tables(GuestIndex guest);
   Status install(const wire::Map& map);
   bool mapped() const { return pages_to_map_ == 0; }
+  // Shares are pinned until the tables hold them. This drops a slice of those pins.
+  void unpin_some() { pins_.drop(kSliceEntries); }
+  bool pins_shares() const { return pins_.size() > 0; }
 
   Status forget(const wire::Stale& stale);
-  // Releases the lock for the copy, then calls `landed` with each frame that is no longer absent.
+  // Releases the lock for the copy, then calls `landed` with the frames that are no longer absent.
+  // The zero frame may be among them.
   Status land(const wire::Frames& frames, const Payload& payload,
-              absl::FunctionRef<void(FrameId)> landed);
+              absl::FunctionRef<void(std::span<const FrameId>)> landed);
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest) { guests_[guest].sealed = true; }
   // The guest has committed: nothing more may be done to it.
@@ -63,7 +70,7 @@ class Receiver {
     bool finished = false;
   };
 
-  Status map_share(AddressSpace& memory, PageNumber page, ShareId share);
+  Status check(ShareId share) const;
   // The frame that the bytes with this stamp belong in, or the zero frame if they are old news.
   Result<FrameId> claim(GuestIndex guest, PageNumber page, uint32_t stamp);
   FrameId claim(ShareId share);
@@ -76,7 +83,8 @@ class Receiver {
 
   SparseArray<ShareId, FrameIdentity> shares_;
   Bitmap arrived_shares_;
-  Pins linked_{store_};
+  Bitmap to_place_;
+  Pins pins_{store_};
   PerGuest<Guest> guests_;
   uint64_t pages_to_map_ = 0;
   uint64_t shares_resent_ = 0;

@@ -141,29 +141,30 @@ void Sender::Batch::add_page(GuestIndex guest, PageNumber page) {
 void Sender::Batch::add_share(ShareId share) {
   const std::optional<FrameId> frame = sender_.shares_.frame(share);
   if (!frame) return;
-  // The pin makes even its last user copy it, and not write it while it is being read.
-  shares_.add(*frame);
+  shares_.push_back(*frame);
   frames_.add_shares(raw(share));
   ++sender_.counts_.shares_sent;
 }
 
 void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
   // The guest may write it during the copy. If so it is marked dirty, and the torn copy goes stale.
-  pages_.add(sender_.group_[guest]->memory().at(page).frame);
+  pages_.push_back(sender_.group_[guest]->memory().at(page).frame);
   caravan::add_page(*frames_.mutable_private_pages(), guest, page);
   ++sender_.counts_.pages_sent;
 }
 
 bool Sender::Batch::pack(Parcel& parcel) {
-  const size_t count = shares_.size() + pages_.size();
-  if (count == 0) return false;
+  // The pin makes even a share's last user copy it, and not write it while it is being read.
+  Pins pins(sender_.host_.store());
+  pins.add(shares_);
+  pins.add(pages_);
+  if (pins.size() == 0) return false;
   frames_.set_stamp(++sender_.stamp_);
   *parcel.message.mutable_frames() = std::move(frames_);
   const Arena& arena = sender_.host_.store().arena();
   sender_.host_.environment().unlocked([&] {
-    parcel.payload.resize(count * kPageBytes);
-    copy_out(arena, shares_.frames(), parcel.payload.pages(0, shares_.size()));
-    copy_out(arena, pages_.frames(), parcel.payload.pages(shares_.size(), pages_.size()));
+    parcel.payload.resize(pins.size() * kPageBytes);
+    copy_out(arena, pins.frames(), parcel.payload.bytes());
   });
   return true;
 }

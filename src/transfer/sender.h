@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "base/bitmap.h"
 #include "transfer/backlog.h"
@@ -16,7 +17,8 @@ namespace caravan {
 // gets it.
 class Sender {
  public:
-  // The frames for one parcel. Choosing a frame takes it off the books and pins it.
+  // The frames for one parcel. Choosing a frame takes it off the books, so pack it before releasing
+  // the lock.
   class Batch {
    public:
     Batch(Sender& sender, size_t capacity) : sender_(sender), capacity_(capacity) {}
@@ -37,8 +39,8 @@ class Sender {
     Sender& sender_;
     size_t capacity_;
     wire::Frames frames_;
-    Pins shares_{sender_.host_.store()};
-    Pins pages_{sender_.host_.store()};
+    std::vector<FrameId> shares_;
+    std::vector<FrameId> pages_;
   };
 
   struct Counts {

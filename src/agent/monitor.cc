@@ -28,26 +28,26 @@ Status Monitor::check_open() const {
   return error(Code::kUnavailable, "the agent is starting, and has not caught up with etcd");
 }
 
-Result<Reply> Monitor::health() const {
+Result<HttpReply> Monitor::health() const {
   // An agent that is stuck with the lock never answers, which is a prober's sign to restart it.
   if (open_) const Locked locked(host_->lock);
-  return Reply{"ok\n"};
+  return HttpReply{"ok\n"};
 }
 
-Result<Reply> Monitor::readiness() const {
+Result<HttpReply> Monitor::readiness() const {
   RETURN_IF_ERROR(check_open());
   if (registry_answers_) return health();
   return error(Code::kUnavailable, "etcd does not answer: guests run on, but none can move");
 }
 
-Result<Reply> Monitor::metrics() const {
+Result<HttpReply> Monitor::metrics() const {
   RETURN_IF_ERROR(check_open());
-  return Reply{to_metrics({.host = describe_host(*host_),
-                           .vms = describe_vms(*host_, *migrations_),
-                           .census = census_->get(),
-                           .migrations = migrations_->history(),
-                           .registry_answers = registry_answers_}),
-               "text/plain; version=0.0.4; charset=utf-8"};
+  return HttpReply{to_metrics({.host = describe_host(*host_),
+                               .vms = describe_vms(*host_, *migrations_),
+                               .census = census_->get(),
+                               .migrations = migrations_->history(),
+                               .registry_answers = registry_answers_}),
+                   "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 Result<Overview> Monitor::overview() {

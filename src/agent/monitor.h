@@ -24,9 +24,9 @@ class Monitor final : public Outlook {
   Result<api::Migration> migration(const std::string& id) override;
 
   Status check_open() const;
-  Result<Reply> health() const;
-  Result<Reply> readiness() const;
-  Result<Reply> metrics() const;
+  Result<HttpReply> health() const;
+  Result<HttpReply> readiness() const;
+  Result<HttpReply> metrics() const;
 
   Host* host_ = nullptr;
   Migrations* migrations_ = nullptr;

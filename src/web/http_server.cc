@@ -55,8 +55,8 @@ HttpServer::HttpServer(std::vector<std::string> names)
   });
   server_->set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
     ignore_wishes(request);
-    const Result<Reply> answered = answer(request);
-    const Reply reply = answered.value_or(Reply{message_of(answered.status()) + "\n"});
+    const Result<HttpReply> answered = answer(request);
+    const HttpReply reply = answered.value_or(HttpReply{message_of(answered.status()) + "\n"});
     response.status = http_status(answered.status().code());
     response.set_content(reply.body, reply.content_type);
     return httplib::Server::HandlerResponse::Handled;
@@ -83,7 +83,7 @@ Result<Endpoint> HttpServer::start(Endpoint endpoint) {
   return endpoint.with_port(port);
 }
 
-Result<Reply> HttpServer::answer(const httplib::Request& request) const {
+Result<HttpReply> HttpServer::answer(const httplib::Request& request) const {
   if (request.method != "GET" && request.method != "HEAD")
     return error(Code::kUnimplemented, "this is read-only: use GET");
   const size_t last_part = request.path.rfind('/') + 1;

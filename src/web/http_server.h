@@ -17,7 +17,7 @@ struct Request;
 
 namespace caravan {
 
-struct Reply {
+struct HttpReply {
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
 };
@@ -28,7 +28,7 @@ inline std::string url_of(Endpoint address) { return "http://" + address.to_stri
 class HttpServer {
  public:
   // Takes what follows the route in the path. A failure becomes a status code and its message.
-  using Handler = std::function<Result<Reply>(const std::string& rest)>;
+  using Handler = std::function<Result<HttpReply>(const std::string& rest)>;
 
   // Any web site can point a name of its own at our address, and then read us from its visitor's
   // browser (DNS rebinding). So a request must call us by an IP address, by "localhost", or by one
@@ -49,7 +49,7 @@ class HttpServer {
     Names names;
   };
 
-  Result<Reply> answer(const httplib::Request& request) const;
+  Result<HttpReply> answer(const httplib::Request& request) const;
   bool knows_name(const std::string& host_header) const;
 
   const std::vector<std::string> names_;

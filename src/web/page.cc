@@ -10,7 +10,7 @@
 namespace caravan {
 namespace {
 
-Reply file_reply(const WebFile& file) {
+HttpReply file_reply(const WebFile& file) {
   const std::map<std::string, std::string> types = {{".css", "text/css"},
                                                     {".html", "text/html"},
                                                     {".js", "text/javascript"},
@@ -19,7 +19,7 @@ Reply file_reply(const WebFile& file) {
           types.at(std::filesystem::path(file.name).extension()) + "; charset=utf-8"};
 }
 
-Reply json_reply(const Json& json) { return {to_line(json), "application/json"}; }
+HttpReply json_reply(const Json& json) { return {to_line(json), "application/json"}; }
 
 // The newest first: all that are under way, and the last of the others. None has its lists of VMs.
 Json summaries_of(std::vector<api::Migration> migrations) {
@@ -51,7 +51,7 @@ void add_page(HttpServer& server, Outlook& outlook) {
     server.get(file.name == "index.html" ? "/" : fmt::format("/{}", file.name),
                [file](const std::string&) { return file_reply(file); });
   }
-  server.get("/api/overview", [&](const std::string&) -> Result<Reply> {
+  server.get("/api/overview", [&](const std::string&) -> Result<HttpReply> {
     ASSIGN_OR_RETURN(Overview overview, outlook.overview());
     for (api::Host& host : overview.hosts) host.clear_templates();
     return json_reply({{"only_host", overview.only_host},
@@ -59,14 +59,14 @@ void add_page(HttpServer& server, Outlook& outlook) {
                        {"hosts", as_json(overview.hosts)},
                        {"migrations", summaries_of(std::move(overview.migrations))}});
   });
-  server.get("/api/hosts/*", [&](const std::string& name) -> Result<Reply> {
+  server.get("/api/hosts/*", [&](const std::string& name) -> Result<HttpReply> {
     RETURN_IF_ERROR(check_name("host", name));
     ASSIGN_OR_RETURN(const HostDetail detail, outlook.host(name));
     return json_reply({{"host", as_json(detail.host)},
                        {"vms", as_json(detail.vms)},
                        {"census", as_json(detail.census)}});
   });
-  server.get("/api/migrations/*", [&](const std::string& id) -> Result<Reply> {
+  server.get("/api/migrations/*", [&](const std::string& id) -> Result<HttpReply> {
     RETURN_IF_ERROR(check_name("migration", id));
     ASSIGN_OR_RETURN(const api::Migration status, outlook.migration(id));
     return json_reply(as_json(status));

@@ -70,10 +70,7 @@ Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, cons
     const records::Vm there = after_move(before, move);
     records::Vm& back = wanted.emplace_back(before);
     back.set_epoch(there.epoch() + 1);
-    parts.push_back(
-        {.conditions = {Condition::equals(keys::vm(there.name()), there.SerializeAsString())},
-         .writes = placement_of(back)});
-    parts.back().writes.push_back(Write::erase(keys::vm_on(there.host(), there.name())));
+    parts.push_back(plan_replacement(there, back));
   }
   Transaction all{.conditions = {is_current(self)}};
   all.add_parts(std::move(parts));

@@ -15,9 +15,7 @@ Transaction plan_transfer(const records::Migration& move) {
   const std::string& id = move.status().id();
   std::vector<Transaction> parts;
   for (const records::Vm& vm : move.vms()) {
-    parts.push_back({.conditions = {Condition::equals(keys::vm(vm.name()), vm.SerializeAsString())},
-                     .writes = placement_of(after_move(vm, move))});
-    parts.back().writes.push_back(Write::erase(keys::vm_on(vm.host(), vm.name())));
+    parts.push_back(plan_replacement(vm, after_move(vm, move)));
   }
   Transaction all{
       .conditions = {Condition::equals(keys::moving(id), ""),
@@ -115,9 +113,20 @@ Status check_group(const std::string& host, std::span<const records::Vm> vms) {
   return ok();
 }
 
-std::vector<Write> placement_of(const records::Vm& vm) {
+std::vector<Write> writes_for(const records::Vm& vm) {
   const std::string value = vm.SerializeAsString();
   return {{keys::vm(vm.name()), value}, {keys::vm_on(vm.host(), vm.name()), value}};
+}
+
+Transaction plan_replacement(const std::optional<records::Vm>& recorded, const records::Vm& vm) {
+  const std::string key = keys::vm(vm.name());
+  Transaction replacement{
+      .conditions = {recorded ? Condition::equals(key, recorded->SerializeAsString())
+                              : Condition::absent(KeyRange::only(key))},
+      .writes = writes_for(vm)};
+  if (recorded && recorded->host() != vm.host())
+    replacement.writes.push_back(Write::erase(keys::vm_on(recorded->host(), vm.name())));
+  return replacement;
 }
 
 std::string group_digest(const records::Migration& move) {

@@ -8,6 +8,7 @@
 // removed, so a key is never more than one move behind.
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,13 +41,19 @@ class Ownership {
   std::map<std::string, records::Vm> vms_;
 };
 
+// Its record once `move` has committed.
 records::Vm after_move(records::Vm vm, const records::Migration& move);
+// The same VM, on the same host, with no move in between.
 bool same_place(const records::Vm& a, const records::Vm& b);
+// INVALID_ARGUMENT unless these are distinct VMs of `host`, and few enough for one transaction.
 Status check_group(const std::string& host, std::span<const records::Vm> vms);
 
 // The writes that give a VM its keys.
-std::vector<Write> placement_of(const records::Vm& vm);
+std::vector<Write> writes_for(const records::Vm& vm);
+// Gives it those in place of the ones that it was `recorded` with, if that record still stands.
+Transaction plan_replacement(const std::optional<records::Vm>& recorded, const records::Vm& vm);
 
+// The value of keys::group.
 std::string group_digest(const records::Migration& move);
 
 // Updates the own keys of a committed group, all at once. FAILED_PRECONDITION without a commit.

@@ -41,7 +41,7 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
     const std::string key = keys::vm(vm.name());
     if (snapshot.find(key) == nullptr) {
       free_keys.push_back(key);
-      parts.push_back({.writes = placement_of(vm)});
+      parts.push_back({.writes = writes_for(vm)});
       continue;
     }
     ASSIGN_OR_RETURN(const auto existing, decode<records::Vm>(snapshot, key));
@@ -60,17 +60,6 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
 bool supersedes(const records::Vm& running, const records::Vm& recorded) {
   return running.uid() == recorded.uid() ? running.epoch() > recorded.epoch()
                                          : running.host() == recorded.host();
-}
-
-Transaction plan_replacement(const std::optional<records::Vm>& recorded, const records::Vm& vm) {
-  const std::string key = keys::vm(vm.name());
-  Transaction replacement{
-      .conditions = {recorded ? Condition::equals(key, recorded->SerializeAsString())
-                              : Condition::absent(KeyRange::only(key))},
-      .writes = placement_of(vm)};
-  if (recorded && recorded->host() != vm.host())
-    replacement.writes.push_back(Write::erase(keys::vm_on(recorded->host(), vm.name())));
-  return replacement;
 }
 
 Result<Transaction> plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {

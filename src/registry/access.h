@@ -2,7 +2,9 @@
 
 // The ways of reading and writing that the parts of the registry have in common.
 
+#include <algorithm>
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,16 @@ Result<Record> decode(const Snapshot& snapshot, const std::string& key) {
   if (Record record; entry != nullptr && record.ParseFromString(entry->value)) return record;
   return error(Code::kDataLoss, "etcd's key {} is missing or does not hold a {}", key,
                Record::descriptor()->name());
+}
+
+// Cuts `items` into runs of at most `size`, for what would not fit one request.
+template <typename Item>
+std::vector<std::span<const Item>> batches_of(std::span<const Item> items, size_t size) {
+  std::vector<std::span<const Item>> batches;
+  for (; !items.empty(); items = items.subspan(batches.back().size())) {
+    batches.push_back(items.first(std::min(size, items.size())));
+  }
+  return batches;
 }
 
 // What follows `prefix` in the keys, up to any '/': in order, and each once.

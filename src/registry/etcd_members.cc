@@ -101,7 +101,8 @@ class Race {
   std::deque<Attempt> attempts_;
 };
 
-bool is_final(const grpc::Status& status) {
+// Whether etcd itself has spoken, so that asking another member would change nothing.
+bool is_answer(const grpc::Status& status) {
   return status.ok() || status.error_code() == grpc::INVALID_ARGUMENT ||
          status.error_code() == grpc::NOT_FOUND;
 }
@@ -131,7 +132,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     }
     const Race::Attempt* const ended = race.next_to_end(std::min(next_start, deadline));
     if (ended == nullptr) continue;
-    if (is_final(ended->status)) {
+    if (is_answer(ended->status)) {
       preferred_ = ended->member;
       response.GetReflection()->Swap(&response, ended->response.get());
       return from_grpc(ended->status);

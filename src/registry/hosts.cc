@@ -23,7 +23,7 @@ api::Host figures_in(const Snapshot& snapshot, const std::string& name) {
 }
 
 Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
-  if (snapshot.find(keys::host_record(name)) == nullptr) {
+  if (!snapshot.has(keys::host_record(name))) {
     return error(Code::kNotFound, "no host is named '{}'; see `caravan host list`", name);
   }
   ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
@@ -31,7 +31,7 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
   absl::string_view by = cordon != nullptr ? cordon->value : absl::string_view();
   const bool cordoned = absl::ConsumePrefix(&by, keys::kBy);
   return HostEntry{.record = std::move(record),
-                   .alive = snapshot.find(keys::alive(name)) != nullptr,
+                   .alive = snapshot.has(keys::alive(name)),
                    .cordoned = cordoned,
                    .cordoned_by = std::string(cordoned ? by : ""),
                    .figures = figures_in(snapshot, name)};

@@ -17,14 +17,14 @@ namespace {
 KeyRange keys_of(const std::string& id) { return KeyRange::under(keys::migration(id)); }
 
 std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id) {
-  if (snapshot.find(keys::outcome(id)) == nullptr) return std::nullopt;
+  if (!snapshot.has(keys::outcome(id))) return std::nullopt;
   return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
 }
 
 // NOT_FOUND also when an abort is all that is known of it.
 Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
-  const bool opened = snapshot.find(keys::migration_record(id)) != nullptr;
-  const bool closed = snapshot.find(keys::final_status(id)) != nullptr;
+  const bool opened = snapshot.has(keys::migration_record(id));
+  const bool closed = snapshot.has(keys::final_status(id));
   if (!opened && !closed) {
     return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
   }
@@ -33,7 +33,7 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
     ASSIGN_OR_RETURN(entry.record,
                      decode<records::Migration>(snapshot, keys::migration_record(id)));
   }
-  if (snapshot.find(keys::arrivals(id)) != nullptr) {
+  if (snapshot.has(keys::arrivals(id))) {
     ASSIGN_OR_RETURN(const auto arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
     entry.arrivals.emplace(arrivals.vms().begin(), arrivals.vms().end());
   }
@@ -49,8 +49,7 @@ Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revis
                                                     const std::vector<std::string>& ids) {
   constexpr size_t kAtOnce = 250;
   std::vector<MigrationEntry> entries;
-  for (size_t start = 0; start < ids.size(); start += kAtOnce) {
-    const auto some = std::span(ids).subspan(start, std::min(kAtOnce, ids.size() - start));
+  for (const auto some : batches_of(std::span(ids), kAtOnce)) {
     std::vector<KeyRange> ranges(some.size());
     std::ranges::transform(some, ranges.begin(), keys_of);
     ASSIGN_OR_RETURN(const Snapshot snapshot, store.read_at(revision, ranges));
@@ -165,7 +164,7 @@ Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id,
 Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
                                        Outcome proposal) {
   ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
-  if (after.find(keys::group(id)) != nullptr) return *outcome_in(after, id);
+  if (after.has(keys::group(id))) return *outcome_in(after, id);
   return error(Code::kDataLoss, "etcd has forgotten migration {}; restart the agent on {}", id,
                self.host);
 }
@@ -186,10 +185,10 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
   lasting.clear_guests();
   Transaction closing{.writes = {{keys::final_status(id), lasting.SerializeAsString()}}};
   if (!overwrite) closing.conditions = {Condition::absent(KeyRange::only(keys::final_status(id)))};
-  if (decided.find(keys::migration_record(id)) != nullptr) {
+  if (decided.has(keys::migration_record(id))) {
     ASSIGN_OR_RETURN(const auto record,
                      decode<records::Migration>(decided, keys::migration_record(id)));
-    if (decided.find(keys::moving(id)) != nullptr) RETURN_IF_ERROR(transfer(*store_, record));
+    if (decided.has(keys::moving(id))) RETURN_IF_ERROR(transfer(*store_, record));
     closing.writes.push_back(Write::erase(keys::open(record.status().source(), id)));
     closing.writes.push_back(Write::erase(keys::open(record.status().destination(), id)));
   } else {

@@ -141,7 +141,7 @@ Status transfer(Store& store, const records::Migration& move) {
   if (!after.has(keys::outcome(id), keys::kCommit)) {
     return error(Code::kFailedPrecondition, "migration {} has not committed", id);
   }
-  if (after.find(keys::moving(id)) == nullptr) return ok();
+  if (!after.has(keys::moving(id))) return ok();
 
   // `move` is not the group that committed, and going by it would have left VMs behind.
   const std::string key = keys::migration_record(id);

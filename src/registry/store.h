@@ -39,6 +39,7 @@ struct Snapshot {
   };
 
   const Entry* find(const std::string& key) const;
+  bool has(const std::string& key) const { return entries.contains(key); }
   bool has(const std::string& key, const std::string& value) const;
   auto within(const KeyRange& range) const {
     return std::ranges::subrange(entries.lower_bound(range.begin), entries.lower_bound(range.end));

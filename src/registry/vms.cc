@@ -39,7 +39,7 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     const std::string key = keys::vm(vm.name());
-    if (snapshot.find(key) == nullptr) {
+    if (!snapshot.has(key)) {
       free_keys.push_back(key);
       parts.push_back({.writes = writes_for(vm)});
       continue;
@@ -65,10 +65,10 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
 Result<Transaction> plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
-    if (snapshot.find(keys::struck(vm.host(), std::to_string(vm.uid()))) != nullptr) continue;
+    if (snapshot.has(keys::struck(vm.host(), std::to_string(vm.uid())))) continue;
     const std::string key = keys::vm(vm.name());
     std::optional<records::Vm> recorded;
-    if (snapshot.find(key) != nullptr) {
+    if (snapshot.has(key)) {
       ASSIGN_OR_RETURN(recorded, decode<records::Vm>(snapshot, key));
     }
     if (!recorded || supersedes(vm, *recorded)) parts.push_back(plan_replacement(recorded, vm));
@@ -112,8 +112,7 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
 }
 
 Status remove_in_groups(Store& store, std::span<const records::Vm> vms, bool leave_word) {
-  for (size_t start = 0; start < vms.size(); start += Registry::kMaxGroup) {
-    const auto group = vms.subspan(start, std::min(Registry::kMaxGroup, vms.size() - start));
+  for (const auto group : batches_of(vms, Registry::kMaxGroup)) {
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
       RETURN_IF_ERROR(ownership.settle(store, group));
@@ -149,10 +148,9 @@ Result<std::vector<VmId>> Registry::vms_struck_from(const std::string& host) {
 }
 
 Status Registry::forget_struck_vms(const std::string& host, std::span<const VmId> ids) {
-  for (size_t start = 0; start < ids.size(); start += Transaction::kMaxOperations) {
+  for (const auto batch : batches_of(ids, Transaction::kMaxOperations)) {
     Transaction erasure;
-    for (const VmId id :
-         ids.subspan(start, std::min(Transaction::kMaxOperations, ids.size() - start))) {
+    for (const VmId id : batch) {
       erasure.writes.push_back(Write::erase(keys::struck(host, std::to_string(raw(id)))));
     }
     RETURN_IF_ERROR(store_->transact(erasure).status());
@@ -161,8 +159,7 @@ Status Registry::forget_struck_vms(const std::string& host, std::span<const VmId
 }
 
 Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms) {
-  for (size_t start = 0; start < vms.size(); start += kMaxGroup) {
-    const auto group = vms.subspan(start, std::min(kMaxGroup, vms.size() - start));
+  for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
     std::vector<KeyRange> ranges = own_keys(group);
     ranges.push_back(KeyRange::under(keys::struck(self.host)));

@@ -93,9 +93,7 @@ Status Builder::make_templates(const PageFile* content) {
 // A generation at a time: clones wait for their parents.
 Status Builder::make_guests() {
   std::vector<const GuestSet*> waiting;
-  for (const GuestSet& set : scenario_.sets) {
-    if (set.count > 0) waiting.push_back(&set);
-  }
+  for (const GuestSet& set : scenario_.sets) waiting.push_back(&set);
   while (!waiting.empty()) {
     const auto ready = std::ranges::stable_partition(waiting, [&](const GuestSet* set) {
       return !set->clone_of.empty() && !vms_.contains(set->clone_of);

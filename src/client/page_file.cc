@@ -20,7 +20,7 @@ Result<PageFile> PageFile::open(const std::filesystem::path& path) {
   }
   if (bytes == 0) return invalid("{} is empty, so it has no pages to give", path.string());
   Result<Fd> file = open_file(path, O_RDONLY);
-  if (!file.ok()) return invalid("{}", message_of(file.status()));
+  if (!file.ok()) return as_invalid(file.status());
   return PageFile(*std::move(file), bytes, path);
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "scenario/table_reader.h"
 
@@ -11,7 +10,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kSettingsFile = "settings.json";
+constexpr const char* kSettingsFile = "operator.toml";
 
 fs::path path_from_environment(const char* variable) {
   const char* const value = std::getenv(variable);
@@ -33,7 +32,7 @@ bool is_there(const fs::path& path) {
   return fs::exists(path, unknown);
 }
 
-Result<Settings> load_operator_file(const fs::path& path) {
+Result<Settings> load_settings(const fs::path& path) {
   Settings settings;
   const auto read = [&](TableReader& file) {
     settings = {file.text("etcd"), file.text("certs"), file.boolean("insecure", false)};
@@ -48,40 +47,30 @@ Result<Settings> load_operator_file(const fs::path& path) {
   return settings;
 }
 
-Result<Settings> load_settings(const fs::path& cluster_directory, const fs::path& operator_file) {
-  const fs::path path = cluster_directory / kSettingsFile;
-  std::ifstream file(path);
-  if (!file) return load_operator_file(operator_file);
-  try {
-    const auto json = nlohmann::json::parse(file);
-    return Settings{json.at("etcd"), json.at("certs"), json.at("insecure")};
-  } catch (const nlohmann::json::exception&) {
-    return invalid("{} is damaged: run `caravan down`, then `caravan up`", path.string());
-  }
-}
-
 }  // namespace
 
 fs::path local_cluster_directory() { return fs::absolute(caravan_home() / "cluster"); }
 
 fs::path operator_file() {
-  const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / "operator.toml";
-  return is_there(own) ? own : "/etc/caravan/operator.toml";
+  const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / kSettingsFile;
+  return is_there(own) ? own : fs::path("/etc/caravan") / kSettingsFile;
 }
 
 Status save_settings(const Settings& settings, const fs::path& cluster_directory) {
-  const nlohmann::json json = {
-      {"etcd", settings.etcd_urls}, {"certs", settings.certs}, {"insecure", settings.insecure}};
+  const toml::table table{{"etcd", settings.etcd_urls},
+                          {"certs", settings.certs.string()},
+                          {"insecure", settings.insecure}};
   const fs::path path = cluster_directory / kSettingsFile;
   std::ofstream file(path);
-  file << json.dump(2) << std::endl;
+  file << table << std::endl;
   return file ? ok() : os_error("cannot write {}", path.string());
 }
 
 Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,
                                    const fs::path& operator_file) {
   if (given.etcd_urls.empty()) {
-    ASSIGN_OR_RETURN(const Settings usual, load_settings(cluster_directory, operator_file));
+    const fs::path local = cluster_directory / kSettingsFile;
+    ASSIGN_OR_RETURN(const Settings usual, load_settings(is_there(local) ? local : operator_file));
     if (given.insecure && !usual.insecure) {
       return invalid("the cluster at {} speaks only TLS: leave out --insecure", usual.etcd_urls);
     }

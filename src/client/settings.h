@@ -22,7 +22,7 @@ std::filesystem::path local_cluster_directory();
 // caravan/operator.toml in $XDG_CONFIG_HOME or ~/.config if it is there, and otherwise in /etc.
 std::filesystem::path operator_file();
 
-// Records a cluster's settings in its directory, for `complete_settings` to find.
+// Leaves such a file in a cluster's directory, for `complete_settings` to find.
 Status save_settings(const Settings& settings, const std::filesystem::path& cluster_directory);
 
 // Fills in what the operator left out. With no etcd named, the cluster is the one in

@@ -27,7 +27,7 @@ TEST(Cluster, OutlivesItsStarterUntilItIsDestroyed) {
 
 TEST(Cluster, QuotesAnAgentThatFailsAndLeavesNothingBehind) {
   const ScratchFolder folder;
-  std::ofstream(folder.path() / "settings.json") << "left by a cluster that died";
+  std::ofstream(folder.path() / "operator.toml") << "left by a cluster that died";
   auto cluster = must(Cluster::start({.directory = folder.path(), .insecure = true}));
   const Launch broken{.command_prefix = {"sh", "-c", "echo out of cheese"}};
   EXPECT_THAT(cluster->add_hosts({{"h1", 4096, broken}}), FailsWith(Code::kAborted, "cheese"));

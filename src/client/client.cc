@@ -1,10 +1,39 @@
 #include "client/client.h"
 
+#include <map>
+#include <mutex>
+#include <utility>
+
 #include "base/check.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
+
+class Client::Channels {
+ public:
+  std::shared_ptr<grpc::Channel> to(const Security& security, const std::string& host,
+                                    const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
+    std::shared_ptr<grpc::Channel> channel = known.lock();
+    // One that has failed would refuse calls until its next try, though the agent may be back.
+    if (!channel || channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)
+      known = channel = channel_to_agent(security, host, address);
+    return channel;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_;
+};
+
+Client::Client(std::shared_ptr<Store> store, Security security)
+    : store_(std::move(store)),
+      registry_(std::make_shared<Registry>(store_)),
+      security_(std::move(security)),
+      channels_(std::make_shared<Channels>()) {}
 
 Result<Client> Client::connect(const Settings& settings) {
   Security security;
@@ -28,7 +57,7 @@ Result<AgentClient> Client::agent(const std::string& host) const {
 }
 
 AgentClient Client::agent(const std::string& host, const std::string& address) const {
-  return {host, address, channel_to_agent(security_, host, address)};
+  return {host, address, channels_->to(security_, host, address)};
 }
 
 }  // namespace caravan

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <string>
-#include <utility>
 
 #include "base/status.h"
 #include "client/agent_client.h"
@@ -21,10 +20,7 @@ class Client {
   // Reads the certificates. Nothing is contacted until it is needed.
   static Result<Client> connect(const Settings& settings);
 
-  Client(std::shared_ptr<Store> store, Security security)
-      : store_(std::move(store)),
-        registry_(std::make_shared<Registry>(store_)),
-        security_(std::move(security)) {}
+  Client(std::shared_ptr<Store> store, Security security);
 
   Registry& registry() const { return *registry_; }
   Store& store() const { return *store_; }
@@ -32,14 +28,18 @@ class Client {
   // As agents would log it.
   std::string operator_name() const;
 
-  // Each of these is a new connection: keep it to make many calls.
+  // A connection costs milliseconds of processor time. For as long as one of these is kept, others
+  // for the same agent share its connection.
   Result<AgentClient> agent(const std::string& host) const;
   AgentClient agent(const std::string& host, const std::string& address) const;
 
  private:
+  class Channels;
+
   std::shared_ptr<Store> store_;
   std::shared_ptr<Registry> registry_;
   Security security_;
+  std::shared_ptr<Channels> channels_;
 };
 
 }  // namespace caravan

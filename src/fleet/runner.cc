@@ -208,6 +208,8 @@ class Runner {
       return {host.step(), options_.hook ? run_hook(*options_.hook, host.name())
                                          : error(Code::kCancelled, "the roll was cancelled")};
     }
+    // Kept so that all of the errand's calls share a connection.
+    const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
     Ending ending{host.step(), draining ? errand.empty_host() : errand.await_return()};
     for (const std::string& name : {host.name(), draining ? host.destination() : ""}) {

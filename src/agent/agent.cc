@@ -19,6 +19,7 @@
 #include "agent/roster.h"
 #include "agent/service.h"
 #include "agent/token.h"
+#include "base/random.h"
 #include "base/signals.h"
 #include "base/units.h"
 #include "registry/etcd_store.h"
@@ -185,7 +186,7 @@ Status run_agent(const AgentOptions& options) {
   const sigset_t endings = set_up_process(options.name);
   ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
   ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
-                   connect_to_etcd(options.etcd_urls, options.security));
+                   connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
   Registry registry(etcd);
 
   Service service(options.security);

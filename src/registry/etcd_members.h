@@ -23,6 +23,8 @@ class EtcdMembers {
   static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
                                                     const Security& security);
 
+  void prefer(uint64_t member) { preferred_ = member % channels_.size(); }
+
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
   // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or else with UNAVAILABLE.

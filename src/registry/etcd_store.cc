@@ -122,8 +122,9 @@ class EtcdStore final : public Store {
 }  // namespace
 
 Result<std::shared_ptr<Store>> connect_to_etcd(std::string_view comma_separated_urls,
-                                               const Security& security) {
+                                               const Security& security, uint64_t first_member) {
   ASSIGN_OR_RETURN(auto members, EtcdMembers::parse(comma_separated_urls, security));
+  members->prefer(first_member);
   return std::make_shared<EtcdStore>(std::move(members));
 }
 

@@ -12,7 +12,9 @@ namespace caravan {
 // This only checks the URLs; connections are made when they are needed. Over https, etcd must have
 // a certificate from our authority, and is shown ours. A call that no member can serve fails with
 // UNAVAILABLE within 4 s.
+//
+// Calls begin at `first_member`, modulo their number, so that a fleet can spread over them.
 Result<std::shared_ptr<Store>> connect_to_etcd(std::string_view comma_separated_urls,
-                                               const Security& security);
+                                               const Security& security, uint64_t first_member = 0);
 
 }  // namespace caravan

@@ -20,6 +20,9 @@ using google::protobuf::Message;
 
 // How long a member may be silent before the next is asked too.
 constexpr Duration kSilence = 500ms;
+// A member answers a write only once it has applied all that came before, and after a burst the
+// slowest can be a quarter of a second behind the others.
+constexpr Duration kUrgentSilence = 25ms;
 // The pause after every member has refused, as they do during an election.
 constexpr Duration kPause = 100ms;
 // etcd hangs up on clients that ping more often than every 5 s.
@@ -118,7 +121,8 @@ Result<std::unique_ptr<EtcdMembers>> EtcdMembers::parse(std::string_view urls,
   return members;
 }
 
-Status EtcdMembers::call(const std::string& method, const Message& request, Message& response) {
+Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
+                         bool urgent) {
   const Instant deadline = Clock::now() + kPatience;
   const size_t first = preferred_;
   const size_t count = channels_.size();
@@ -128,7 +132,8 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     if (Clock::now() >= next_start) {
       const size_t member = (first + race.started()) % count;
       race.start(member, channels_[member]);
-      next_start = count > 1 ? Clock::now() + kSilence : kNever;
+      const Duration silence = urgent && race.started() < count ? kUrgentSilence : kSilence;
+      next_start = count > 1 ? Clock::now() + silence : kNever;
     }
     const Race::Attempt* const ended = race.next_to_end(std::min(next_start, deadline));
     if (ended == nullptr) continue;

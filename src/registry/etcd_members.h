@@ -29,7 +29,7 @@ class EtcdMembers {
   // so after a while the next is asked as well, and the first answer counts: a request may run more
   // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or else with UNAVAILABLE.
   Status call(const std::string& method, const google::protobuf::Message& request,
-              google::protobuf::Message& response);
+              google::protobuf::Message& response, bool urgent = false);
 
  private:
   explicit EtcdMembers(std::string_view urls) : urls_(urls) {}

@@ -76,7 +76,8 @@ class EtcdStore final : public Store {
     etcd::TxnRequest request;
     encode(transaction, request);
     etcd::TxnResponse response;
-    const Status status = members_->call("/etcdserverpb.KV/Txn", request, response);
+    const Status status =
+        members_->call("/etcdserverpb.KV/Txn", request, response, transaction.urgent);
     if (absl::IsNotFound(status)) {
       return error(Code::kUnavailable, "etcd was so slow that a new lease ended before its use");
     }

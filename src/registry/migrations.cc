@@ -98,6 +98,7 @@ Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::s
     commit.conditions.push_back(is_current(self));
     commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
     commit.writes.push_back({keys::moving(id), ""});
+    commit.urgent = true;
     ASSIGN_OR_RETURN(const auto after, store.transact(commit));
     if (outcome_in(after, id)) return after;
   }

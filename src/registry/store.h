@@ -98,6 +98,8 @@ struct Transaction {
   // etcd 3.4 can answer a plain read from the past after a pause. This sends one through the
   // replicated log, as any transaction with writes goes.
   bool ordered = false;
+  // It is small, and guests may be waiting for it, so it is worth asking several members.
+  bool urgent = false;
 };
 
 // Thread-safe. After UNAVAILABLE a transaction may have happened, or may yet. A store may also try

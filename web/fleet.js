@@ -10,6 +10,7 @@ import { pill, stats } from "./parts.js";
 import { rollCard } from "./roll.js";
 
 const MOST_CARDS = 24; // More hosts than this become small tiles.
+const MOST_LARGE_TILES = 300;
 
 export async function load(get) {
   const overview = await get("overview");
@@ -108,7 +109,7 @@ function tiles(hosts, stateOf) {
   sites.sort(([a], [b]) => byName(a, b));
   return [
     h(
-      "div.sites",
+      hosts.length > MOST_LARGE_TILES ? "div.sites.many" : "div.sites",
       sites.map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
     ),
     legend(["ready", "migrating", "cordoned", "unreachable"].map((state) => [state, state])),

@@ -60,6 +60,9 @@ std::string format_details(const api::Roll& roll) {
     if (!is_under_way(host) && host.reason().empty()) continue;
     hosts.push_back({host.name(), enum_name(host.step()), host.destination(), host.reason()});
   }
+  // Those in trouble come first, or many drains would push them off the table.
+  std::stable_partition(hosts.begin(), hosts.end(),
+                        [](const Row& row) { return !row.back().empty(); });
   Row counts;
   for (int number = 0; number < api::RollHost::Step_ARRAYSIZE; ++number) {
     const auto step = static_cast<api::RollHost::Step>(number);

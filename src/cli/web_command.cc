@@ -51,7 +51,7 @@ class FleetOutlook final : public Outlook {
 
   const Client client_;
   // Many browsers cost the fleet no more than one.
-  Cached<Result<Overview>> overview_{400ms, 2, [this] { return read_overview(); }};
+  Cached<Result<Overview>> overview_{400ms, 1, [this] { return read_overview(); }};
 };
 
 Result<Report> serve(const WebFlags& flags, const Program& program) {

@@ -97,7 +97,9 @@ Status Link::send(const Pump& pump) {
     outflow.tend(Clock::now());
     if (bulk) outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
     const Turn turn = wait_for_turn(pump);
-    if (turn == Turn::kNotYet || !ports_.produce(pump.lane, parcel)) {
+    const bool produced = turn != Turn::kNotYet && ports_.produce(pump.lane, parcel);
+    if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
+    if (!produced) {
       if (turn != Turn::kNotYet) wanted.wait(kKeepAliveInterval);
       if (Clock::now() - last_sent < kKeepAliveInterval) continue;
       parcel.clear();

@@ -129,6 +129,18 @@ TEST(Pacer, ChargesForBytesAndSavesUpOnlyALittle) {
   EXPECT_NEAR(to_seconds(pacer.debt(start + 1min)), 1, 0.01);
 }
 
+TEST(Pacer, LetsASenderWithABacklogMakeUpForALateWakeUp) {
+  Pacer pacer(8'000'000);
+  const Instant start{1h};
+  pacer.charge(10'000, start);
+  pacer.note_backlog(true);
+  pacer.charge(10'000, start + 40ms);
+  EXPECT_NEAR(to_milliseconds(pacer.debt(start + 40ms)), -20, 4);
+  pacer.note_backlog(false);
+  pacer.charge(10'000, start + 80ms);
+  EXPECT_NEAR(to_milliseconds(pacer.debt(start + 80ms)), 10, 4);
+}
+
 TEST(Pacer, WithoutALimitHasNoDebt) {
   Pacer pacer(0);
   pacer.charge(1'000'000'000, Instant{1h});

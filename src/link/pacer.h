@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 
@@ -15,13 +16,15 @@ class Pacer {
   explicit Pacer(uint64_t bits_per_s) : bytes_per_s_(static_cast<double>(bits_per_s) / 8) {}
 
   void charge(size_t bytes, Instant now) {
-    // A sender that wakes a little late may catch up.
-    constexpr Duration kSlack = 3ms;
     if (bytes_per_s_ == 0) return;
     const std::lock_guard lock(mutex_);
-    paid_until_ = std::max(paid_until_, now - kSlack) +
+    paid_until_ = std::max(paid_until_, now - slack_.load()) +
                   from_seconds(static_cast<double>(bytes) / bytes_per_s_);
   }
+
+  // A sender that has more to send, and is woken late, may catch up. One that had nothing has not
+  // saved up for a burst.
+  void note_backlog(bool any) { slack_ = any ? kBusySlack : kIdleSlack; }
 
   // How long it is until all that was sent has been paid for.
   Duration debt(Instant now) const {
@@ -30,7 +33,11 @@ class Pacer {
   }
 
  private:
+  static constexpr Duration kIdleSlack = 3ms;
+  static constexpr Duration kBusySlack = 50ms;
+
   const double bytes_per_s_;
+  std::atomic<Duration> slack_ = kIdleSlack;
   mutable std::mutex mutex_;
   Instant paid_until_{};
 };

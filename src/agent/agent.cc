@@ -116,8 +116,8 @@ void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProc
     const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
     if (vm) vm->attach(processes.watch(vm, std::move(guest.handles), vm->address()));
   }
-  hypervisor.finish_adoption();
   if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
+  hypervisor.finish_adoption();
 }
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds

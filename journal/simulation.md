@@ -73,6 +73,9 @@ At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two:
 | 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. The pages that go with each handover were 0.4 s of such a link. Since they were scaled to its rate this seed passes, as do the first 10,000, but the million has not been run again. |
 | 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. It passes since a new agent starts nothing for a migration of which it has no guests. |
 
+With those mended, and the stricter checks that came with them, seeds 2,000,001 to 2,100,000 pass at 6457984,
+and all 22 planted bugs are caught within the first 400.
+
 Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
 a VM. The rest were the oracle's, and each commit that mends one says why. P4 counts from the stall of
 a single stream too. One seed in 100,000 failed that until pulses told of such a stall.
@@ -81,7 +84,7 @@ A seed takes 23 ms of processor time, so CI's 10,000 take 4 core-minutes, and a 
 The simulator has found seven bugs, which are in `bugs.md`. The worst, a guest that ran on stale pages,
 showed in one seed of 40,000, and only with a full destination; since then the story fills hosts on purpose.
 
-All 20 planted bugs are caught, at 9325567 within the first 400 seeds. The table is from an earlier run.
+The table of planted bugs is from an earlier run, which had 20.
 Its last column says whether a scripted test fails too.
 
 | planted | seed | caught as | scripted |

@@ -17,6 +17,6 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
 | [compression.md](compression.md) | Going below the floor on real memory |
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |
-| [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master |
+| [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [simulation.md](simulation.md), [fuzzing.md](fuzzing.md) | How bugs are hunted |
 | [bugs.md](bugs.md) | Each bug that was found |

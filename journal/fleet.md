@@ -36,6 +36,47 @@ Age is not enough. With no record a migration can only abort, so a source that s
 and its expiry would resume guests that had moved. Each of the two hosts has a claim, and gives it up
 itself (`src/registry/expiry.cc`). The price is that a host which never returns leaves its records.
 
+## A thousand hosts
+
+Nothing broke, and the idle figures held. What missed was all in the bursts: a roll of equal hosts
+starts 100 drains within a second, so 40 of them commit within 200 ms.
+
+- **The busy share, 89%.** A host cost the runner some nine TLS connections, and a wave of them
+  delayed the first drains by 0.8 s. An errand's calls now share one, which made that 0.3 s. The share
+  did not rise, because the waves became tighter and etcd's queue longer.
+- **Commit p99, 213 ms.** Every agent used the first member in its list, which had spent three times the
+  processor time of the others. Agents now begin at a member chosen by their name. That lifted the busy
+  share over 90%, but it was the wrong guess for commits: the next run gave 259 ms.
+- **The likelier cause.** Each commit is followed by a transaction that moves 50 VMs' keys, and a member
+  answers a write only after applying all before it. The slow commits came in steps of 130 ms while
+  others, at the same moment, were quick, and one member's processor was half as fast as the rest. So a
+  commit, which is small and safe to repeat, goes to the next member too after 25 ms: 58 to 80 ms in
+  three runs. It will not help where all members are equally slow. Starting a roll's drains more slowly
+  would, at a cost to the busy share, and was not tried.
+- **Dead hosts** were retried, with back-off, once all else was done: 14 s of a short roll, and a busy
+  share of 79% at 100 hosts. The waits now count from when the host went.
+- **`migration list`** read every record, and so did each refresh of the page. The claims already
+  index migrations by host and start, so it reads those, and then only the records that it shows.
+- **The page** was quick enough, but a host in trouble was one row among a hundred draining ones, and
+  the tiles took two screens.
+
+Left alone:
+
+- `vm list` takes 2 s, of which over 40% of the processor time is OpenSSL's locks. The registry alone
+  cannot say that a VM is paused, or where it answers.
+- gRPC keeps a sleeping thread for each core, up to 32, and 1.51 has no setting for it. An agent takes
+  5.5 MiB with 43 threads and 5.4 MiB with 16, which does not pay for overriding the library's symbols.
+- A source's 3 s of patience with its peer start before it has opened the migration in etcd. One drain
+  that began during a 3 s election was aborted as "nothing was heard", and the roll tried it again.
+
+## Why drains in a roll seemed slow
+
+On one busy machine they were 22–39% slower than lone ones. On machines with processors to spare they
+are within 2%, at any size, so it was never the fleet. A sender under `--bandwidth` could make up only
+3 ms after being woken late. With both agents on one core beside eight busy loops, a 10.6 s drain took
+12.6–15.5 s. A sender that has a backlog may now make up 50 ms, and it takes 11.8–12.2 s. With 100 ms it
+mostly took 11.3–11.8 s, but a second could then carry a tenth more than was allowed.
+
 ## What went wrong
 
 - The runner first asked the agents of a small fleet for their figures. On an overloaded machine one

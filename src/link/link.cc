@@ -82,6 +82,7 @@ Status Link::receive(const Pump& pump) {
     RETURN_IF_ERROR(stream.read(parcel.message, &parcel.payload));
     bytes_received_ += stream.bytes_read() - before;
     if (keeper) keeper->received(stream.bytes_read() - before, sending_bytes_per_s_, Clock::now());
+    if (parcel.message.lossy_path()) lossy_path_ = true;
     if (parcel.message.kind_case() != wire::Message::KIND_NOT_SET)
       ports_.consume(pump.lane, parcel);
   }
@@ -94,7 +95,7 @@ Status Link::send(const Pump& pump) {
   Compressor compressor;
   Parcel parcel;
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
-    outflow.tend(Clock::now());
+    outflow.tend(Clock::now(), lossy_path_);
     if (bulk) outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
     const Turn turn = wait_for_turn(pump);
     const bool produced = turn != Turn::kNotYet && ports_.produce(pump.lane, parcel);
@@ -106,6 +107,7 @@ Status Link::send(const Pump& pump) {
     }
     last_sent = Clock::now();
     if (bulk && width_ > 1) wanted.signal();
+    if (!bulk) parcel.message.set_lossy_path(lossy_path_);
 
     // While the link waits for us, compressing would only make it wait longer.
     const bool compress = compress_ && bulk && !parcel.message.has_padding() &&

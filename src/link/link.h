@@ -62,6 +62,7 @@ class Link final : public Carrier {
   const bool compress_;
   std::atomic<uint64_t> bytes_sent_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
+  std::atomic<bool> lossy_path_ = false;
   Event control_wanted_;
   Event bulk_wanted_;
   Event closing_;

@@ -61,11 +61,12 @@ void Outflow::use_bbr(Instant since) {
   if (use_congestion_control(socket_, "bbr")) restart_at_ = since + kRestartInterval;
 }
 
-void Outflow::tend(Instant now) {
+void Outflow::tend(Instant now, std::atomic<bool>& lossy_path) {
   constexpr uint64_t kLeastBytesPerS = 4'000'000;
   if (now >= look_for_loss_at_) {
     look_for_loss_at_ = now + 50ms;
-    if (lossy(info_of(socket_))) use_bbr(now);
+    if (lossy(info_of(socket_))) lossy_path = true;
+    if (lossy_path) use_bbr(now);
   }
   if (now >= restart_at_) {
     limit_rate(socket_, std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20));

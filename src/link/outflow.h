@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/clock.h"
 
 namespace caravan {
@@ -14,8 +16,9 @@ class Outflow {
  public:
   explicit Outflow(int socket);
 
-  // Call at least twice a second.
-  void tend(Instant now);
+  // Call at least twice a second. A stream that carries little would be slow to find out that the
+  // path is lossy, so whichever does sets `lossy_path` for the rest.
+  void tend(Instant now, std::atomic<bool>& lossy_path);
   // Keeps only a few milliseconds of bytes waiting in the socket, at this rate.
   void limit_unsent(double bytes_per_s);
   // Whether bytes are waiting for the link.

@@ -25,6 +25,8 @@ constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
 constexpr double kCrawlShare = 0.035;
 
+constexpr Duration kLongestPathForHeadStart = 1500us;
+
 }  // namespace
 
 Planner::Planner(const Options& options, Duration max_stall, const Group& group, Sender& sender)
@@ -138,7 +140,9 @@ std::vector<GuestIndex> Planner::take_due() {
 
 void Planner::handed_over(GuestIndex guest) {
   urgent_.push_back(guest);
-  head_start_due_ = true;
+  // On a longer path the control lane's connection, which is mostly idle, takes many round trips
+  // over such a burst, and every lent guest's acknowledgements wait behind it.
+  head_start_due_ = conditions_.round_trip < kLongestPathForHeadStart;
   sender_.seek(guest, PageNumber{0});
 }
 

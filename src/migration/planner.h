@@ -21,6 +21,7 @@ struct Conditions {
   double link_pages_per_s = 1;
   double return_pages_per_s = 1;
   double checkpoint_pages_per_s = 0;
+  Duration round_trip{};
   bool can_lend = false;
   bool loan_strained = false;  // Lent guests keep being slowed: the way back is full.
 };

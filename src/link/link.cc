@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/socket.h"
-#include "link/outflow.h"
 #include "link/path.h"
 #include "link/queue_keeper.h"
 
@@ -96,7 +95,7 @@ Status Link::send(const Pump& pump) {
   Parcel parcel;
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
     outflow.tend(Clock::now(), lossy_path_);
-    if (bulk) outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
+    if (bulk) tend_bulk(pump, outflow);
     const Turn turn = wait_for_turn(pump);
     const bool produced = turn != Turn::kNotYet && ports_.produce(pump.lane, parcel);
     if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
@@ -118,6 +117,15 @@ Status Link::send(const Pump& pump) {
     }
   }
   return error(Code::kCancelled, "the link was closed");
+}
+
+void Link::tend_bulk(const Pump& pump, Outflow& outflow) {
+  outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
+  if (pump.rank > 0) return;
+  // The busier direction is taken to show what the other could carry.
+  receiving_rate_.sample(bytes_received_, Clock::now());
+  if (receiving_rate_.per_second() > 1.1 * sending_bytes_per_s_)
+    outflow.catch_up(receiving_rate_.per_second(), Clock::now());
 }
 
 Status Link::transmit(const Pump& pump, const Parcel& parcel, Compressor* compressor) {

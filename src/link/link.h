@@ -9,6 +9,7 @@
 #include "base/event.h"
 #include "base/meters.h"
 #include "link/carrier.h"
+#include "link/outflow.h"
 #include "link/pacer.h"
 #include "link/stream.h"
 #include "transfer/parcel.h"
@@ -54,6 +55,7 @@ class Link final : public Carrier {
   // Waits until the stream should carry more, unless that is not soon.
   enum class Turn { kNotYet, kLinkIdle, kLinkBusy };
   Turn wait_for_turn(const Pump& pump);
+  void tend_bulk(const Pump& pump, Outflow& outflow);
   Status transmit(const Pump& pump, const Parcel& parcel, Compressor* compressor);
   void choose_width(const Pump& first);
 
@@ -72,8 +74,9 @@ class Link final : public Carrier {
   std::atomic<size_t> bulk_senders_ = 0;
   std::atomic<uint64_t> payload_bytes_ = 0;  // Before compression.
   std::atomic<double> sending_bytes_per_s_ = 0;
-  RateMeter payload_rate_{20ms};  // These three belong to the first bulk stream's thread.
+  RateMeter payload_rate_{20ms};  // These four belong to the first bulk stream's thread.
   RateMeter sending_rate_{20ms};
+  RateMeter receiving_rate_{500ms};
   Instant width_chosen_at_{};
 
   std::mutex mutex_;

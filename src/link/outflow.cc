@@ -69,15 +69,31 @@ void Outflow::tend(Instant now, std::atomic<bool>& lossy_path) {
     if (lossy_path) use_bbr(now);
   }
   if (now >= restart_at_) {
-    limit_rate(socket_, std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20));
-    use_congestion_control(socket_, "reno");
-    use_congestion_control(socket_, "bbr");
-    restart_at_ = now + kRestartInterval;
-    release_at_ = now + 8 * round_trip_;
+    restart_bbr(std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20), now);
   } else if (now >= release_at_) {
     limit_rate(socket_, std::numeric_limits<uint64_t>::max());
     release_at_ = kNever;
   }
+}
+
+void Outflow::catch_up(double link_bytes_per_s, Instant now) {
+  constexpr double kFarBelow = 0.8;
+  if (restart_at_ == kNever) return;
+  if (!backed_up()) clear_at_ = now;
+  if (now - clear_at_ < 5ms + round_trip_ / 2 || now - caught_up_at_ < 100ms + 10 * round_trip_ ||
+      static_cast<double>(bbr_bytes_per_s(socket_)) > kFarBelow * link_bytes_per_s) {
+    return;
+  }
+  caught_up_at_ = now;
+  restart_bbr(static_cast<uint64_t>(link_bytes_per_s), now);
+}
+
+void Outflow::restart_bbr(uint64_t most_bytes_per_s, Instant now) {
+  limit_rate(socket_, most_bytes_per_s);
+  use_congestion_control(socket_, "reno");
+  use_congestion_control(socket_, "bbr");
+  restart_at_ = now + kRestartInterval;
+  release_at_ = now + 8 * round_trip_;
 }
 
 void Outflow::limit_unsent(double bytes_per_s) {

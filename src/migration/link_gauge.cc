@@ -9,7 +9,8 @@ namespace caravan {
 
 void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   if (!loaded_since_) loaded_since_ = now;
-  early_bytes_per_s_ = static_cast<double>(bytes) / to_seconds(now - *loaded_since_ + kTickInterval + round_trip);
+  early_bytes_per_s_ =
+      static_cast<double>(bytes) / to_seconds(now - *loaded_since_ + kTickInterval + round_trip);
   // At first the figures are from before the load, and then TCP has to gather speed.
   if (now - *loaded_since_ < 2 * round_trip) return;
   bytes_delivered_ = std::max(bytes, bytes_delivered_);

@@ -26,7 +26,9 @@ class LinkGauge {
   // Measured, or else assumed.
   double pages_per_s() const;
   // Measured, or else what the link has shown so far that it can do at least.
-  double proven_pages_per_s() const { return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes; }
+  double proven_pages_per_s() const {
+    return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes;
+  }
   double checkpoint_pages_per_s() const;
   uint32_t guests_slowed() const { return guests_slowed_; }
   // Whether lent guests are slowed most of the time, which says that the way back is full.

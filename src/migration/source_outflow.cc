@@ -93,7 +93,8 @@ void Source::harvest() {
       {.link_pages_per_s = gauge_.pages_per_s(),
        .return_pages_per_s = return_pages_per_s(gauge_.pages_per_s(), heartbeat_.round_trip()),
        .checkpoint_pages_per_s = gauge_.checkpoint_pages_per_s(),
-       .round_trip = heartbeat_.round_trip(), .can_lend = lender_.checkpoint_pages() > 0,
+       .round_trip = heartbeat_.round_trip(),
+       .can_lend = lender_.checkpoint_pages() > 0,
        .loan_strained = gauge_.strained()},
       now());
   if (phase_ == Phase::kProbing) return;

@@ -300,7 +300,8 @@ Each one that a test or a check found in code that had landed.
   `Loan.AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict`.
 - **Cause:** Only the destination could see the stall, and it said nothing until it gave up.
 - **Fix:** Each pulse says how long the quietest stream has been silent, and the peer counts its own
-  silence from then. The oracle gives every stream a clock of its own again.
+  silence from then. The source also grants no lease 3 s after that, since pulses that a cut had held up
+  could still renew it (seed 3135677). The oracle gives every stream a clock of its own again.
 
 ## After etcd was restored, a VM could run twice, or never again
 

@@ -74,7 +74,8 @@ At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two:
 | 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. It passes since a new agent starts nothing for a migration of which it has no guests. |
 
 With those mended, and the stricter checks that came with them, seeds 2,000,001 to 2,100,000 pass at 6457984,
-and all 22 planted bugs are caught within the first 400.
+and all 22 planted bugs are caught within the first 400. Of 150,000 more, one showed that the
+mending of a stalled stream had been incomplete.
 
 Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
 a VM. The rest were the oracle's, and each commit that mends one says why. P4 counts from the stall of

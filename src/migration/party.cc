@@ -22,7 +22,8 @@ bool Party::produce(Lane lane, Parcel& parcel) {
 void Party::consume(Lane lane, const Parcel& parcel) {
   if (!link_up_) return;
   bytes_received_ += parcel.wire_bytes();
-  if (parcel.message.has_pulse()) heartbeat_.hear(parcel.message.pulse(), now());
+  if (parcel.message.has_pulse())
+    heartbeat_.hear(parcel.message.pulse(), now(), /*answers_grant=*/sends_memory());
   if (const Status status = handle(lane, parcel); !status.ok()) give_up(message_of(status));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
   constexpr size_t kMostQueued = 50'000;

@@ -40,6 +40,23 @@ TEST_F(Loan, AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict) 
   --cuts;
 }
 
+TEST_F(Loan, PulsesThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  Circuit& circuit = *world.network.circuit_of(move->id);
+  ++circuit.cuts_of_stream(circuit.streams() - 1);
+  world.scheduler.sleep(2600ms);
+
+  // The destination's last pulses arrive late, and its verdict never does.
+  held = every(Kind::kPulse);
+  world.scheduler.sleep(100ms);
+  ++destination.agent().process().freezes;
+  world.scheduler.sleep(1100ms);
+  release();
+  EXPECT_TRUE(home_within(5s - 3800ms));
+  world.scheduler.thaw(destination.agent().process());
+}
+
 TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);

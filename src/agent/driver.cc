@@ -50,6 +50,7 @@ void Driver::start(Party& party, std::function<void()> on_tick) {
     for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
       const Duration silence = link ? link->longest_silence() : Duration();
       std::unique_lock locked(host_.lock);
+      if (!link_) party_->await_link();
       party_->tick(silence);
       on_tick();
       link = link_;

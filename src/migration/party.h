@@ -41,6 +41,8 @@ class Party : public Supervisor {
   virtual bool work() = 0;
   // Every kTickInterval, with how long the quietest incoming stream has brought nothing.
   void tick(Duration longest_silence = {});
+  // Before each tick until there is a link, since the peer cannot be heard without one.
+  void await_link() { heartbeat_ = Heartbeat(now()); }
   // Nothing more will be sent or received.
   void link_failed(const std::string& why);
   bool link_up() const { return link_up_; }

@@ -1,5 +1,6 @@
 // What can happen between the leave to commit and the release of the source.
 
+#include "migration/timing.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -28,6 +29,17 @@ TEST_F(Commit, ADestinationThatComesBackEmptyHoldsNothingWhileItWaitsForEtcd) {
   world.scheduler.sleep(10s);
   EXPECT_EQ(Deadlines::find_leftovers(destination), "");
   --etcd_cuts(destination);
+}
+
+TEST_F(Commit, TheTimeBeforeThereIsALinkIsNotThePeersSilence) {
+  const Duration usual = std::exchange(world.etcd.latency, 400ms);
+  start(vms, Options::POSTCOPY);
+  int& cuts = world.network.wire(source.name(), destination.name()).cuts;
+  ++cuts;
+  world.scheduler.sleep(kSilenceLimit + 50ms);
+  --cuts;
+  world.etcd.latency = usual;
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
 }
 
 TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmed) {

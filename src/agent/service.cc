@@ -128,6 +128,16 @@ grpc::Status Service::ListVms(Context* context, const api::Names* request, api::
   return serve(context, reply, [&] { return describe_vms(*host_, *migrations_, *request); });
 }
 
+grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
+                                  api::Workload* reply) {
+  return serve(context, [&]() -> Status {
+    const Locked locked(host_->lock);
+    ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_->owned(request->name()));
+    reply->set_boot(std::string(vm->region().boot()));
+    return ok();
+  });
+}
+
 grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(set_paused(*host_, *request, true));

@@ -40,6 +40,7 @@ class Service final : public api::Agent::Service {
   grpc::Status DeleteTemplate(Context*, const api::Name*, api::Empty*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status ResumeVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;

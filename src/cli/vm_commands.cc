@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "base/check.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
@@ -22,6 +23,7 @@ struct NewVmFlags {
   GuestSet set{.count = 1};
   std::string host;
   bool paused = false;
+  std::vector<const WorkloadKey*> given;
 };
 
 struct DeleteFlags {
@@ -64,12 +66,26 @@ Result<Report> create(const Client& client, const NewVmFlags& flags) {
   return make(client, flags, origin.pages());
 }
 
+// A clone does as its parent does, unless a flag says otherwise. It starts as an exact copy, and
+// picks its pages on its own.
+WorkloadSpec inherit(WorkloadSpec workload, const NewVmFlags& flags) {
+  const WorkloadSpec& asked = flags.set.workload;
+  workload.set = workload.name = asked.name;
+  workload.seed = asked.seed;
+  workload.private_fraction = workload.merged_fraction = 0;
+  for (const WorkloadKey* key : flags.given) CHECK(key->parse(key->print(asked), workload).ok());
+  return workload;
+}
+
 Result<Report> clone(const Client& client, NewVmFlags flags) {
   ASSIGN_OR_RETURN(const std::vector<api::Vm> found, show_vms(client, {flags.set.clone_of}));
   const api::Vm& parent = found.front();
   RETURN_IF_ERROR(check_not_migrating(parent));
   flags.host = parent.host();
-  flags.set.workload.set = flags.set.workload.name;  // It picks its pages on its own.
+  ASSIGN_OR_RETURN(const AgentClient owner, client.agent(parent.host()));
+  ASSIGN_OR_RETURN(const api::Workload workload, owner.get_workload(parent.name()));
+  ASSIGN_OR_RETURN(const WorkloadSpec parents, parse_boot_string(workload.boot()));
+  flags.set.workload = inherit(parents, flags);
   return make(client, flags, parent.pages());
 }
 
@@ -122,18 +138,21 @@ Result<Report> download(const Client& client, const std::string& name) {
   return Report{};
 }
 
-void add_workload_flags(CLI::App& command, NewVmFlags& flags) {
+void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   WorkloadSpec& workload = flags.set.workload;
   add_name(command, "name", "VM", workload.name, "The new VM")->required();
   command.add_flag("--paused", flags.paused, "Do not start it");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
              "With its name, decides what it does (default: 1)");
   for (const WorkloadKey& key : workload_keys()) {
-    const auto store = [&key, &workload](const std::string& text) {
-      reject_unless_ok(key.flag(), key.parse(text, workload));
+    const auto store = [&key, &flags](const std::string& text) {
+      reject_unless_ok(key.flag(), key.parse(text, flags.set.workload));
+      flags.given.push_back(&key);
     };
     CLI::Option* const option = command.add_option_function<std::string>(
-        key.flag(), store, fmt::format("{} (default: {})", key.help, key.print(workload)));
+        key.flag(), store,
+        inherits ? std::string(key.help)
+                 : fmt::format("{} (default: {})", key.help, key.print(workload)));
     option->group("Workload")->type_name(key.holds<bool>() ? "" : "VALUE");
     if (key.holds<bool>()) option->expected(0, 1)->default_str("true");
   }
@@ -147,15 +166,14 @@ void add_create_and_clone(Program& program, CLI::App& group) {
   add_name(fresh, "--host", "host", made.host, "Where it runs")->required();
   add_name(fresh, "--template", "template", made.set.template_name, "One that the host holds")
       ->required();
-  add_workload_flags(fresh, made);
+  add_workload_flags(fresh, made, /*inherits=*/false);
 
-  CLI::App& fork =
-      add_command(group, "clone", "Fork a VM's memory, copy-on-write, and run a workload on it",
-                  "caravan vm clone db-0 replica-0");
+  CLI::App& fork = add_command(group, "clone",
+                               "Fork a VM, copy-on-write, with its workload unless flags change it",
+                               "caravan vm clone db-0 replica-0");
   NewVmFlags& cloned = program.on<NewVmFlags>(fork, clone);
-  cloned.set.workload.private_fraction = 0;  // So that it starts as an exact copy.
   add_name(fork, "parent", "VM", cloned.set.clone_of, "The VM to copy")->required();
-  add_workload_flags(fork, cloned);
+  add_workload_flags(fork, cloned, /*inherits=*/true);
 }
 
 void add_revive_and_discard(Program& program, CLI::App& group) {

@@ -158,6 +158,10 @@ Status AgentClient::discard_vm(const std::string& name) const {
   return work(&Stub::DiscardVm, to_request(name)).status();
 }
 
+Result<api::Workload> AgentClient::get_workload(const std::string& name) const {
+  return ask(&Stub::GetWorkload, to_request(name));
+}
+
 Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
   return download(&Stub::DumpVm, name, sink);
 }

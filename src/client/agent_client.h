@@ -56,6 +56,7 @@ class AgentClient {
   Status delete_vms(const Names& names) const;
   Status revive_vm(const api::ReviveVmRequest& request) const;
   Status discard_vm(const std::string& name) const;
+  Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
   Result<api::Census> survey(const Names& staying) const;

@@ -84,6 +84,14 @@ def test_equal_bytes_stay_in_separate_frames(cluster, tmp_path, mode):
     b.wait_for_frames(128)
 
 
+def test_a_clone_has_its_parents_workload_unless_told_otherwise(cluster):
+    cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1, writes_per_s=0, max_steps=100)
+    cluster.cli("vm", "clone", "web-0", "fork", "--max-steps", 2000)
+    wait_until(lambda: cluster.vms()["fork"]["steps"] == 2000, "the clone to take its steps")
+    assert page_map(cluster, "fork") == page_map(cluster, "web-0")
+
+
 def test_a_live_clone_shares_everything_until_either_writes(cluster, way):
     cluster.add_hosts("a", "b")
     apply_herd(cluster, count=1, writes_per_s=0)

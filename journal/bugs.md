@@ -328,3 +328,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** Probably this, which is by reading: the status was published again after the link had
   closed, with the bytes of any pulse that had crossed meanwhile.
 - **Fix:** The end is published once.
+
+## An offer could hang a large host
+
+- **Symptom:** An offer with close to 2^32 share numbers, which a host of over 32 GiB lets pass, kept the
+  agent in a loop for good, with the host's lock. No honest source sends one.
+- **Found:** By reading; `Bitmap.TheLargestCanBeFilled`.
+- **Cause:** Filling a bitmap counted its bits in 32 bits, 64 at a time, and so stepped over the end.
+- **Fix:** It counts words.

@@ -18,9 +18,9 @@ class Bitmap {
 
   static Bitmap full(uint32_t size) {
     Bitmap all(size);
-    for (uint32_t n = 0; n < size; n += 64) {
-      all.words_[n / 64] = ~uint64_t{0} >> (64 - std::min(size - n, 64U));
-      all.summary_[n / 4096] |= bit(n / 64);
+    for (uint32_t word = 0; word < all.words_.size(); ++word) {
+      all.words_[word] = ~uint64_t{0} >> (64 - std::min(size - word * 64, 64U));
+      all.summary_[word / 64] |= bit(word);
     }
     all.count_ = size;
     return all;

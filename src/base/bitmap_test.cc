@@ -19,6 +19,11 @@ TEST(Bitmap, AFullOneHasEveryNumberAndNoMore) {
   }
 }
 
+// A peer's offer chooses the size.
+TEST(Bitmap, TheLargestCanBeFilled) {
+  EXPECT_EQ(Bitmap::full(UINT32_MAX).next(UINT32_MAX - 1), UINT32_MAX - 1);
+}
+
 TEST(Bitmap, AgreesWithASetAcrossWordsAndSummaries) {
   for (const uint32_t size : {1, 64, 65, 4096, 4097, 20'000}) {
     Bitmap bitmap(size);

@@ -4,6 +4,8 @@
 
 #include <grpcpp/server_builder.h>
 
+#include <mutex>
+
 #include "base/testing.h"
 #include "client/hosts.h"
 #include "client/migrations.h"
@@ -39,6 +41,7 @@ class ScriptedAgent : public api::Agent::Service {
     return {};
   }
   grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
+    const std::lock_guard lock(mutex_);
     vms.clear();
     return {};
   }
@@ -48,12 +51,20 @@ class ScriptedAgent : public api::Agent::Service {
     return {grpc::UNAVAILABLE, "gone"};
   }
 
+  size_t vms_left() {
+    const std::lock_guard lock(mutex_);
+    return vms.size();
+  }
+
   Incarnation self;
   std::vector<std::string> vms;
   std::vector<api::Migration> statuses;
   std::function<void()> before_listing;
   bool silent = false;
   std::unique_ptr<grpc::Server> server;
+
+ private:
+  std::mutex mutex_;  // ThreadSanitizer cannot see that a reply on a socket follows the deletion.
 };
 
 class ClientTest : public testing::Test {
@@ -118,10 +129,10 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
   a_.server->Shutdown();
   EXPECT_THAT(delete_vms(client_, {"web", "typo"}, false), FailsWith(Code::kNotFound, "typo"));
   EXPECT_THAT(delete_vms(client_, {"web", "db"}, false), FailsWith(Code::kUnavailable, "--force"));
-  EXPECT_EQ(b_.vms.size(), 1);
+  EXPECT_EQ(b_.vms_left(), 1);
 
   must(delete_vms(client_, {"web", "db"}, true));
-  EXPECT_EQ(b_.vms.size(), 0);
+  EXPECT_EQ(b_.vms_left(), 0);
   EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
 }
 
@@ -136,7 +147,7 @@ TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
   };
   must(delete_vms(client_, {"web"}, true));
   EXPECT_EQ(looks, 2);
-  EXPECT_EQ(b_.vms.size(), 0);
+  EXPECT_EQ(b_.vms_left(), 0);
 }
 
 TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {

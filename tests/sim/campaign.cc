@@ -39,6 +39,7 @@ constexpr const char* kRarePaths[] = {
     "a migration was cancelled",
     "a resident waited for a frame",
     "a running guest was cloned",
+    "a share arrived before a map",
     "a source in doubt had to wait for etcd",
     "a stale list was overtaken",
     "a template was linked",

@@ -37,25 +37,21 @@ bool source_in_doubt(const Move& move) {
   });
 }
 
-// Empty if the host has no guest that it could give up: they are its own by a commit, or they may
-// be, and it has nobody to ask.
-std::optional<Duration> time_to_give_way(Machine& machine) {
-  if (count(machine, Standing::kArriving) > 0) return kGiveWayWithin;
+// Whether the host has a guest that it may give up without a word from etcd: one that has no leave
+// yet, or whose source it can ask, unless a commit has made it the host's own.
+bool can_give_way(Machine& machine) {
   World& world = machine.world();
-  std::optional<Duration> limit;
-  for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
-    if (vm->notes().standing != Standing::kInDoubt) continue;
-    if (world.etcd.reliable_for(machine.name())) limit = kLeaveDoubtWithin;
-    const std::string round = vm->notes().migration.str();
+  const auto dispensable = [&](const Vm& vm) {
+    if (vm.notes().standing != Standing::kInDoubt)
+      return vm.notes().standing == Standing::kArriving;
+    const std::string round = vm.notes().migration.str();
     const auto reaches_source = [&](const Circuit& circuit) {
       return round.starts_with(circuit.migration()) && !circuit.severed();
     };
-    if (std::ranges::any_of(world.network.circuits(), reaches_source) &&
-        world.etcd.truth().migration(round)->outcome != Outcome::kCommit) {
-      return kGiveWayWithin;
-    }
-  }
-  return limit;
+    return std::ranges::any_of(world.network.circuits(), reaches_source) &&
+           world.etcd.truth().migration(round)->outcome != Outcome::kCommit;
+  };
+  return !machine.agent().hypervisor().select(dispensable).empty();
 }
 
 }  // namespace
@@ -156,10 +152,12 @@ void Deadlines::watch_residents(Machine& machine) {
       continue;
     }
     world_.chronicle.reach("a resident waited for a frame");
-    const std::optional<Duration> limit = time_to_give_way(machine);
-    const bool stalled =
-        limit && has_lasted(fmt::format("{} starves for {} ms", name, *limit / 1ms), *limit);
-    if (stalled) {
+    // Each has a clock of its own, which the other's coming and going does not reset.
+    const bool starved = can_give_way(machine) && has_lasted(name + " starves", kGiveWayWithin);
+    const bool kept_waiting = count(machine, Standing::kInDoubt) > 0 &&
+                              world_.etcd.reliable_for(machine.name()) &&
+                              has_lasted(name + " waits for a commit", kLeaveDoubtWithin);
+    if (starved || kept_waiting) {
       world_.chronicle.violation("P6: {} stalls for a drain into {}", name, machine.name());
     }
   }

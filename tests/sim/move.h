@@ -43,7 +43,8 @@ struct Move {
   // From the wire.
   bool accepted = false;
   bool leave_sent = false;
-  bool handed_back = false;
+  bool handed_back = false;  // As the source has heard.
+  bool share_delivered = false;
   std::set<const Life*> given_leave;  // As the destination has heard.
   std::set<uint32_t> shares_sent;
   std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.

@@ -147,7 +147,8 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
   Move* const move = life.move;
-  if (move != nullptr && move->handed_back && owner == move->source->name()) {
+  if (move != nullptr && move->handed_back && move->struck_before_commit.contains(&life) &&
+      owner == move->source->name()) {
     move->taken_back.insert(name);
     return chronicle.reach("a source took back guests whose commit had won");
   }

@@ -99,14 +99,19 @@ void Oracle::delivered(const Crossing& crossing) {
   for (const uint32_t guest : message.leave().guests())
     move.given_leave.insert(move.members.at(guest).life);
 
-  // With the source's word that it has them, the destination's copies are as good as killed.
+  // With the source's word that it has them, the destination's copies are as good as killed,
+  // unless it has seen their commit.
   if (message.has_hand_back() && crossing.forward) {
-    move.handed_back = true;
     for (const Life* const life : move.given_leave) {
-      if (life->latest_on(*move.destination).is(Standing::kInDoubt))
+      const Copy& copy = life->latest_on(*move.destination);
+      if (copy.is(Standing::kInDoubt) && !copy.notes().committed)
         move.struck_before_commit.insert(life);
     }
   }
+  move.handed_back |= message.abort().handed_back();
+  if (message.has_map() && move.share_delivered)
+    world_.chronicle.reach("a share arrived before a map");
+  move.share_delivered |= !message.frames().shares().empty();
 
   const uint32_t stamp = std::max(message.frames().stamp(), message.stale().stamp());
   if (stamp > 0 && stamp < move.newest_stamp) {

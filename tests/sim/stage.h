@@ -47,7 +47,7 @@ class Stage : public testing::Test, Tap {
   // The bandwidth and the stall are low, so that a parcel is a few pages, and none are negligible.
   void start(const Names& group, Mode mode, Machine* to = nullptr) {
     options.set_mode(mode);
-    options.set_bandwidth_bits_per_s(8'000'000);
+    options.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
     options.set_max_stall_us(5'000);
     sent_.clear();
     move = migrate(source, to != nullptr ? *to : destination, group, options).value();
@@ -127,6 +127,7 @@ class Stage : public testing::Test, Tap {
   Machine& destination = world.add_machine(kRoomy);
   Image image{"base", 32, 7};
   Options options;
+  uint64_t bandwidth_bits_per_s = 8'000'000;
   Move* move = nullptr;
   Filter held = nothing;
   bool paused = false;

@@ -1,29 +1,23 @@
 #include "agent/agent.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <grpcpp/ext/proto_server_reflection_plugin.h>
-#include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <sys/resource.h>
+#include <unistd.h>
 
 #include "agent/anchor.h"
 #include "agent/census.h"
-#include "agent/data_port.h"
 #include "agent/housekeeping.h"
 #include "agent/log.h"
-#include "agent/monitor.h"
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
+#include "agent/ports.h"
 #include "agent/roster.h"
-#include "agent/service.h"
 #include "agent/token.h"
+#include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/units.h"
 #include "registry/etcd_store.h"
-#include "security/grpc_security.h"
 
 namespace caravan {
 namespace {
@@ -50,10 +44,7 @@ void make_room_for_descriptors() {
 // Returns the signals that end the agent, which from here on only sigwait takes.
 sigset_t set_up_process(const std::string& name) {
   start_logging(name);
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
+  allow_all_descriptors();
   make_room_for_descriptors();
   return hold_endings();
 }
@@ -98,17 +89,15 @@ Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orph
   return FrameStore::adopt(*std::move(left));
 }
 
+std::filesystem::path guest_log(const AgentOptions& options) {
+  return options.state_dir / "guests.log";
+}
+
 Result<Spawner> make_spawner(const AgentOptions& options, const std::string& token) {
-  std::error_code failure;
-  std::filesystem::create_directories(options.state_dir, failure);
-  if (failure)
-    return invalid("cannot make the state folder {}: {}", options.state_dir.string(),
-                   failure.message());
+  RETURN_IF_ERROR(make_folder(options.state_dir));
   remember_token(options, token);
-  ASSIGN_OR_RETURN(Fd log,
-                   open_file(options.state_dir / "guests.log", O_WRONLY | O_CREAT | O_APPEND));
-  return Spawner{std::filesystem::read_symlink("/proc/self/exe").replace_filename("caravan-guest"),
-                 token, std::move(log)};
+  ASSIGN_OR_RETURN(Fd log, open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND));
+  return Spawner{guest_program(), token, std::move(log)};
 }
 
 void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
@@ -118,6 +107,18 @@ void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProc
   }
   if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
   hypervisor.finish_adoption();
+}
+
+records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
+                        const FrameStore& store) {
+  records::Host record;
+  record.set_name(options.name);
+  record.set_token(orphans.token);
+  record.set_api_address(ports.api_address().to_string());
+  record.set_data_address(ports.data_address().to_string());
+  record.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
+  return record;
 }
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
@@ -136,16 +137,6 @@ Result<Incarnation> enrol(Registry& registry, const AgentOptions& options,
     return self.status();
   }));
   return self;
-}
-
-// Null, and no thread, unless it was asked for.
-Result<std::unique_ptr<HttpServer>> serve_http(const AgentOptions& options, Monitor& monitor) {
-  if (!options.http) return nullptr;
-  auto server = std::make_unique<HttpServer>(std::vector{options.name});
-  monitor.add_routes(*server);
-  ASSIGN_OR_RETURN(const Endpoint address, server->start(*options.http));
-  spdlog::info("metrics, health and the page are at {}", url_of(address));
-  return server;
 }
 
 // However often it is asked for, it takes at most 2% of a processor.
@@ -179,6 +170,30 @@ Cached<api::Census> census_of(Host& host) {
   quit(ok());
 }
 
+// Settles what the last agent left, and only then takes commands and migrations.
+[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
+                        const Spawner& spawner, Orphans& orphans, const sigset_t& endings) {
+  Anchor anchor(spawner, host.store().arena());
+  Templates templates(host, [&](bool holding) { anchor.set_needed(holding); });
+  Migrations migrations(host);
+  Roster roster(host);
+
+  const auto catch_up = [&](const std::function<Status()>& step) {
+    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
+  };
+  catch_up([&] { return templates.reconcile(); });
+  catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return roster.reconcile(); });
+  orphans.dismiss_helpers();
+
+  std::thread([&] { keep_house(host, templates, migrations, options.history); }).detach();
+  Cached<api::Census> census = census_of(host);
+  ports.open(host, templates, migrations, census);
+  spdlog::info("listening on {} with {}", ports.api_address().to_string(),
+               format_frames(host.store().capacity()));
+  live(host, migrations, roster, ports.monitor(), endings);
+}
+
 }  // namespace
 
 Status run_agent(const AgentOptions& options) {
@@ -188,36 +203,14 @@ Status run_agent(const AgentOptions& options) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
                    connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
   Registry registry(etcd);
-
-  Service service(options.security);
-  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  grpc::ServerBuilder builder;
-  int port = 0;
-  configure_agent_server(builder);
-  builder.AddListeningPort(options.listen.to_string(), agent_server_credentials(options.security),
-                           &port);
-  const std::unique_ptr<grpc::Server> server = builder.RegisterService(&service).BuildAndStart();
-  if (!server)
-    return error(Code::kInternal,
-                 "cannot listen on {}: the port is in use, or the address is not this machine's",
-                 options.listen.to_string());
-  const absl::Cleanup cancel_calls = [&] { server->Shutdown(std::chrono::system_clock::now()); };
-  ASSIGN_OR_RETURN(const Fd data_port, listen_on(options.listen.with_port(0)));
-  Monitor monitor;
-  ASSIGN_OR_RETURN(const auto http, serve_http(options, monitor));
+  Ports ports(options, tls);
+  RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
   ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.token));
-
-  records::Host record;
-  record.set_name(options.name);
-  record.set_token(orphans.token);
-  record.set_api_address(options.listen.with_port(port).to_string());
-  record.set_data_address(Endpoint::of_socket(data_port).to_string());
-  record.set_memory_cap_bytes(store->capacity() * kPageBytes);
-  record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
+  const records::Host record = record_of(options, ports, orphans, *store);
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
   if (orphans.guests.empty()) {
@@ -235,27 +228,8 @@ Status run_agent(const AgentOptions& options) {
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok()) self = enrol(registry, options, record, endings);
   if (!self.ok()) quit(self.status());
-  Host host{options, platform, lock, hypervisor, registry, *self};
-  Anchor anchor(spawner, host.store().arena());
-  Templates templates(host, [&](bool holding) { anchor.set_needed(holding); });
-  Migrations migrations(host);
-  Roster roster(host);
-
-  const auto catch_up = [&](const std::function<Status()>& step) {
-    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
-  };
-  catch_up([&] { return templates.reconcile(); });
-  catch_up([&] { return migrations.recover(); });
-  catch_up([&] { return roster.reconcile(); });
-  orphans.dismiss_helpers();
-  std::thread([&] { DataPort(migrations, tls).serve(data_port); }).detach();
-  std::thread([&] { keep_house(host, templates, migrations); }).detach();
-  Cached<api::Census> census = census_of(host);
-  monitor.open(host, migrations, census);
-  service.open(host, templates, migrations, census);
-  spdlog::info("listening on {} with {}", record.api_address(),
-               format_bytes(record.memory_cap_bytes()));
-  live(host, migrations, roster, monitor, endings);
+  Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
+  serve(options, host, ports, spawner, orphans, endings);
 }
 
 }  // namespace caravan

@@ -37,7 +37,7 @@ api::Host describe_host(const Host& host) {
   const FrameStore& store = host.store();
   api::Host description;
   description.set_name(host.name());
-  description.mutable_labels()->insert(host.options.labels.begin(), host.options.labels.end());
+  description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
   description.set_memory_cap_bytes(store.capacity() * kPageBytes);
   description.set_frames_used(store.used());
   description.set_frames_reserved(store.reserved());

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 
-#include "agent/agent.h"
 #include "agent/host_lock.h"
 #include "agent/platform.h"
 #include "proto/model.pb.h"
@@ -14,12 +15,13 @@ namespace caravan {
 
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
-  const AgentOptions& options;
   Platform& platform;
   HostLock& lock;
   Hypervisor& hypervisor;  // Guarded by `lock`.
   Registry& registry;      // It blocks, so never call it with the lock.
   const Incarnation self;
+  const std::map<std::string, std::string> labels;
+  const std::filesystem::path guest_log;
   // The drain that is emptying this host, which takes no VMs meanwhile. Guarded by `lock`.
   std::string drain;
 

@@ -26,18 +26,19 @@ bool is_news(const api::Host& before, const api::Host& now) {
          std::abs(taken(now) - taken(before)) > step;
 }
 
-void expire_migrations(Host& host, const Migrations& migrations) {
+void expire_migrations(Host& host, const Migrations& migrations, Duration history) {
   const Status swept = host.registry.expire_migrations(
-      host.self, unix_ms() - host.options.history / 1ms,
+      host.self, unix_ms() - history / 1ms,
       [&](const std::string& id) { return migrations.attending(id); });
   if (!swept.ok()) spdlog::warn("cannot expire old migrations: {}", message_of(swept));
 }
 
 }  // namespace
 
-void keep_house(Host& host, const Templates& templates, const Migrations& migrations) {
+void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
+                Duration history) {
   ::pthread_setname_np(::pthread_self(), "housekeeping");
-  const Duration sweep_interval = std::min<Duration>(host.options.history / 4, 1h);
+  const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
   std::optional<api::Host> published;
   Instant published_at{};
   for (Instant next_sweep = Clock::now();; std::this_thread::sleep_for(kLookInterval)) {
@@ -51,7 +52,7 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
       published_at = Clock::now();
     }
     if (Clock::now() >= next_sweep) {
-      expire_migrations(host, migrations);
+      expire_migrations(host, migrations, history);
       next_sweep = Clock::now() + sweep_interval;
     }
   }

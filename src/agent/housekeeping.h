@@ -8,7 +8,8 @@
 namespace caravan {
 
 // Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and
-// lets the records of old migrations expire.
-[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations);
+// lets the records of migrations expire once they are older than `history`.
+[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
+                             Duration history);
 
 }  // namespace caravan

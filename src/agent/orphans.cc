@@ -9,13 +9,15 @@
 #include <fstream>
 #include <thread>
 
+#include "base/process.h"
 #include "vm/vm.h"
 
 namespace caravan {
 namespace {
 
 // The flag that follows the token on the process's command line. Empty if it is not this host's.
-std::string role_of(const std::filesystem::path& process, const std::string& token) {
+std::string role_of(pid_t pid, const std::string& token) {
+  const std::filesystem::path process = fmt::format("/proc/{}", pid);
   struct stat status {};
   if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return "";
   std::ifstream command(process / "cmdline");
@@ -69,15 +71,14 @@ Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
 
 Result<Orphans> find_orphans(const std::string& token) {
   Orphans orphans{.token = token};
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const int pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c): 0 will do.
-    const std::string role = pid == 0 ? "" : role_of(entry.path(), token);
+  for (const pid_t pid : all_processes()) {
+    const std::string role = role_of(pid, token);
     if (role.empty()) continue;
     const Status added = add_orphan(pid, role, orphans);
     if (added.ok()) continue;
     // One that has just exited is no loss. To miss one that lives would be to free its frames.
     std::this_thread::sleep_for(100ms);
-    if (!role_of(entry.path(), token).empty()) {
+    if (!role_of(pid, token).empty()) {
       return error(Code::kInternal, "cannot adopt the guest in process {}: {}", pid,
                    message_of(added));
     }

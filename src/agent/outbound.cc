@@ -37,11 +37,10 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
-  record_.set_source_incarnation(host.self.number);
   source_.emplace(host.hypervisor, std::move(order), std::move(group), driver_.wake());
   status_ = source_->status();
-  status_
-      .clear_seconds();  // So an account that is made from the record shows that it has no figures.
+  // So an account that is made from the record shows that it has no figures.
+  status_.clear_seconds();
   *record_.mutable_status() = status_;
   if (drain_) host_.drain = id_;
 }

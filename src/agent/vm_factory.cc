@@ -140,7 +140,7 @@ class Litter {
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
     return error(Code::kInternal, "guest {} exited as it started; see {}", (*failure)->name(),
-                 (host_.options.state_dir / "guests.log").string());
+                 host_.guest_log.string());
   }
 
   Status enrol() {

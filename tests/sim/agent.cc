@@ -70,7 +70,6 @@ Agent::Agent(Machine& machine)
     : machine_(machine),
       scheduler_(machine.world().scheduler),
       process_{machine.clock()},
-      options_{.name = machine.name()},
       registry_(machine.world().etcd.connect(machine.name())) {}
 
 void Agent::live() {
@@ -94,7 +93,7 @@ void Agent::live() {
   Result<Incarnation> self;
   insist([&] { return (self = registry_.register_host(record)).status(); });
 
-  host_.emplace(Host{options_, *this, *this, *hypervisor_, registry_, *self});
+  host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
   templates_.emplace(*host_);
   migrations_.emplace(*host_);
   Roster roster(*host_);

@@ -74,7 +74,6 @@ class Agent final : Platform, HostLock, Launcher {
   bool serving_ = false;
   std::vector<Watched> watched_;
 
-  const AgentOptions options_;
   Registry registry_;
   std::optional<Hypervisor> hypervisor_;
   std::optional<Host> host_;

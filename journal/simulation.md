@@ -16,7 +16,7 @@ story. The seeds in `bugs.md` were found on the code of their day.
 
 We first meant to drive only the two state machines. But the order of calls to etcd, and recovery, are
 where a migration's outcome is settled, and an imitation of them would have had its own bugs and
-lacked ours. So the agent takes threads, sleep, chance and its link from `agent/platform.h`, and the
+lacked ours. So the agent takes threads, sleep, chance and its link from `host/platform.h`, and the
 simulator supplies fibers. When `--commit each` arrived, the simulator ran it unchanged.
 
 | real | simulated |

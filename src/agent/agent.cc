@@ -11,12 +11,12 @@
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
 #include "agent/ports.h"
-#include "agent/roster.h"
 #include "agent/token.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/units.h"
+#include "host/roster.h"
 #include "registry/etcd_store.h"
 
 namespace caravan {

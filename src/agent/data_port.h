@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-#include "agent/migrations.h"
+#include "host/migrations.h"
 #include "link/link.h"
 #include "link/tls.h"
 

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "agent/set_aside.h"
+#include "host/set_aside.h"
 
 namespace caravan {
 namespace {

@@ -2,8 +2,8 @@
 
 // A host and its VMs, as an operator sees them. Call these without the lock.
 
-#include "agent/migrations.h"
-#include "agent/templates.h"
+#include "host/migrations.h"
+#include "host/templates.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "abi/doorbell.h"
-#include "agent/host_lock.h"
 #include "agent/spawner.h"
+#include "host/host_lock.h"
 #include "vm/hypervisor.h"
 
 namespace caravan {

@@ -2,8 +2,8 @@
 
 // What an agent tells the registry, and clears out of it, without being asked.
 
-#include "agent/migrations.h"
-#include "agent/templates.h"
+#include "host/migrations.h"
+#include "host/templates.h"
 
 namespace caravan {
 

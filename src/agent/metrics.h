@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "agent/migrations.h"
+#include "host/migrations.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "agent/migrations.h"
 #include "base/cached.h"
+#include "host/migrations.h"
 #include "web/page.h"
 
 namespace caravan {

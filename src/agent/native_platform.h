@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
-#include "agent/host_lock.h"
-#include "agent/platform.h"
+#include "host/host_lock.h"
+#include "host/platform.h"
 #include "link/tls.h"
 
 namespace caravan {

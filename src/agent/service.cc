@@ -5,9 +5,9 @@
 
 #include "agent/census.h"
 #include "agent/describe.h"
-#include "agent/set_aside.h"
-#include "agent/vm_factory.h"
-#include "agent/vms.h"
+#include "host/set_aside.h"
+#include "host/vm_factory.h"
+#include "host/vms.h"
 #include "security/grpc_security.h"
 #include "vm/recount.h"
 

@@ -4,9 +4,9 @@
 #include <functional>
 #include <mutex>
 
-#include "agent/migrations.h"
-#include "agent/templates.h"
 #include "base/cached.h"
+#include "host/migrations.h"
+#include "host/templates.h"
 #include "proto/agent.grpc.pb.h"
 
 namespace caravan {

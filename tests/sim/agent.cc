@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "agent/roster.h"
+#include "host/roster.h"
 #include "sim/world.h"
 
 namespace caravan::sim {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "agent/host.h"
-#include "agent/migrations.h"
-#include "agent/templates.h"
+#include "host/host.h"
+#include "host/migrations.h"
+#include "host/templates.h"
 #include "sim/copy.h"
 #include "sim/scheduler.h"
 

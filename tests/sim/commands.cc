@@ -1,7 +1,7 @@
 #include "sim/commands.h"
 
-#include "agent/vm_factory.h"
-#include "agent/vms.h"
+#include "host/vm_factory.h"
+#include "host/vms.h"
 
 namespace caravan::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/outbound.h"
+#include "host/outbound.h"
 #include "sim/life.h"
 #include "sim/network.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/host.h"
+#include "host/host.h"
 #include "link/carrier.h"
 #include "migration/party.h"
 

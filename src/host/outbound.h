@@ -5,7 +5,7 @@
 #include <mutex>
 #include <optional>
 
-#include "agent/driver.h"
+#include "host/driver.h"
 #include "migration/source.h"
 #include "proto/agent.pb.h"
 

@@ -1,4 +1,4 @@
-#include "agent/templates.h"
+#include "host/templates.h"
 
 #include <fmt/format.h>
 #include <openssl/evp.h>

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <string>
 
-#include "agent/host.h"
+#include "host/host.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

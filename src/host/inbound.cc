@@ -1,8 +1,8 @@
-#include "agent/inbound.h"
+#include "host/inbound.h"
 
 #include <spdlog/spdlog.h>
 
-#include "agent/fault_points.h"
+#include "host/fault_points.h"
 #include "json/json.h"
 
 namespace caravan {

@@ -1,4 +1,4 @@
-#include "agent/fault_points.h"
+#include "host/fault_points.h"
 
 #include <spdlog/spdlog.h>
 #include <unistd.h>

@@ -1,11 +1,11 @@
-#include "agent/outbound.h"
+#include "host/outbound.h"
 
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "agent/fault_points.h"
+#include "host/fault_points.h"
 #include "json/json.h"
 
 namespace caravan {

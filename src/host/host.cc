@@ -1,4 +1,4 @@
-#include "agent/host.h"
+#include "host/host.h"
 
 #include "base/units.h"
 

@@ -6,7 +6,7 @@
 
 #include <string>
 
-#include "agent/host.h"
+#include "host/host.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

@@ -1,9 +1,9 @@
-#include "agent/vm_factory.h"
+#include "host/vm_factory.h"
 
 #include <algorithm>
 
-#include "agent/vms.h"
 #include "base/random.h"
+#include "host/vms.h"
 
 namespace caravan {
 namespace {

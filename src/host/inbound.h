@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/driver.h"
+#include "host/driver.h"
 #include "migration/destination.h"
 
 namespace caravan {

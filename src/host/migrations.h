@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "agent/inbound.h"
-#include "agent/migration_totals.h"
-#include "agent/outbound.h"
+#include "host/inbound.h"
+#include "host/migration_totals.h"
+#include "host/outbound.h"
 
 namespace caravan {
 

@@ -1,4 +1,4 @@
-#include "agent/vms.h"
+#include "host/vms.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <endian.h>

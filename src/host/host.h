@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "agent/host_lock.h"
-#include "agent/platform.h"
+#include "host/host_lock.h"
+#include "host/platform.h"
 #include "proto/model.pb.h"
 #include "registry/registry.h"
 #include "vm/hypervisor.h"

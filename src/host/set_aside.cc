@@ -1,8 +1,8 @@
-#include "agent/set_aside.h"
+#include "host/set_aside.h"
 
 #include <spdlog/spdlog.h>
 
-#include "agent/vms.h"
+#include "host/vms.h"
 #include "migration/timing.h"
 
 namespace caravan {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/host.h"
+#include "host/host.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {

@@ -1,11 +1,11 @@
-#include "agent/roster.h"
+#include "host/roster.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
 
-#include "agent/set_aside.h"
+#include "host/set_aside.h"
 
 namespace caravan {
 namespace {

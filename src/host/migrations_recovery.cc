@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "agent/migrations.h"
-#include "agent/set_aside.h"
+#include "host/migrations.h"
+#include "host/set_aside.h"
 
 namespace caravan {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "agent/host.h"
+#include "host/host.h"
 
 namespace caravan {
 

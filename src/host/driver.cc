@@ -1,10 +1,10 @@
-#include "agent/driver.h"
+#include "host/driver.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "agent/fault_points.h"
+#include "host/fault_points.h"
 
 namespace caravan {
 namespace {

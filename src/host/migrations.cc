@@ -1,4 +1,4 @@
-#include "agent/migrations.h"
+#include "host/migrations.h"
 
 #include <algorithm>
 #include <set>

@@ -336,3 +336,11 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `Bitmap.TheLargestCanBeFilled`.
 - **Cause:** Filling a bitmap counted its bits in 32 bits, 64 at a time, and so stepped over the end.
 - **Fix:** It counts words.
+
+## A destination reported as committed the guests that it had handed back
+
+- **Symptom:** If the commit had won, its log, page and metrics said `committed`, while the guests ran on
+  the source, which said `aborted`.
+- **Found:** By reading; `GivingWay.ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn`.
+- **Cause:** It took for its own status the one that it leaves in etcd in case the source is gone.
+- **Fix:** Its own stays `aborted`, with the reason.

@@ -34,7 +34,7 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
 }
 
 void Inbound::recover(Group adopted) {
-  if (adopted.empty()) return settle_record(fmt::format("the agent on {} restarted", host_.name()));
+  if (adopted.empty()) return recover_record();
   read_record();
   {
     const Locked locked(host_.lock);
@@ -55,26 +55,32 @@ void Inbound::read_record() {
       .IgnoreError();
 }
 
-// With no guests, as after a crash or a hand-back, only the record waits for the outcome.
-void Inbound::settle_record(const std::string& reason) {
+void Inbound::recover_record() {
+  const std::optional<api::Migration> last =
+      settle_record(fmt::format("the agent on {} restarted", host_.name()));
+  if (!last) return;
+  spdlog::info("migration={} state={} {}", id_, enum_name(last->state()), last->reason());
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = last;
+  }
+  close_record(*last);
+}
+
+std::optional<api::Migration> Inbound::settle_record(const std::string& reason) {
   read_record();
   Result<Outcome> outcome;
   const auto abort = [&] {
     return (outcome = host_.registry.decide(host_.self, id_, Outcome::kAbort)).status();
   };
-  if (!record_ || !driver_.insist(abort).ok()) return;
+  if (!record_ || !driver_.insist(abort).ok()) return std::nullopt;
   api::Migration last = record_->status();
   if (!is_final(last)) {
     last.set_state(api::Migration::ABORTED);
     last.set_reason(reason);
     complete(last, *outcome == Outcome::kCommit);
   }
-  spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), last.reason());
-  {
-    const std::lock_guard lock(mutex_);
-    status_ = last;
-  }
-  close_record(last);
+  return last;
 }
 
 Destination::Ticket Inbound::fetch_ticket() {
@@ -115,8 +121,11 @@ void Inbound::finish() {
   const bool handed_back = destination_->handed_back();
   destination_.reset();
   locked.unlock();
-  const std::optional<api::Migration> last = status();
-  if (last) handed_back ? settle_record(last->reason()) : close_record(*last);
+  std::optional<api::Migration> last = status();
+  // No guest that was handed back came here. But the record must show a commit that won, in case
+  // the source is gone before it has taken them back.
+  if (last && handed_back) last = settle_record(last->reason());
+  if (last) close_record(*last);
 }
 
 api::Migration::State Inbound::state() const {

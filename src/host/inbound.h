@@ -27,7 +27,10 @@ class Inbound {
  private:
   Destination::Ticket fetch_ticket();
   void read_record();
-  void settle_record(const std::string& reason);
+  void recover_record();
+  // With no guests here, only the record waits for the outcome. Returns the status to close it
+  // with, which gives `reason` if it has aborted.
+  std::optional<api::Migration> settle_record(const std::string& reason);
   void finish();
   void attend();
   void close_record(const api::Migration& status);

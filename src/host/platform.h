@@ -65,7 +65,7 @@ template <typename T>
 class BackgroundCall {
  public:
   BackgroundCall(Platform& platform, std::function<T()> call) : done_(platform.make_wakeup()) {
-    platform.spawn("errand", [done = done_, result = result_, call = std::move(call)] {
+    platform.spawn("call", [done = done_, result = result_, call = std::move(call)] {
       *result = call();
       done->close();
     });

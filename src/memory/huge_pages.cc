@@ -36,8 +36,8 @@ bool HugePages::follow(std::span<const FrameId> frames, double bytes_per_s) {
     const uint32_t block = raw(frame) / kBlockFrames;
     if (!supported_ || frame == kZeroFrame || !followed_.insert(block)) continue;
     wanted_.erase(block);
-    if (prepared_.insert(block))
-      cursor_ = block;  // Too late for this one: the filling is here now.
+    // If it was not prepared, it is too late for that: the filling is here now.
+    if (prepared_.insert(block)) cursor_ = block;
     // The last block is not whole.
     for (uint32_t next = block + 1; next <= block + lookahead && next + 1 < wanted_.size();
          ++next) {

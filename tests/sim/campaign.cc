@@ -16,10 +16,10 @@ namespace caravan::sim {
 namespace {
 
 constexpr const char* kRarePaths[] = {
-
     "a client followed a redirect",
     "a dead destination's commit won",
     "a destination in doubt had to wait for etcd",
+    "a destination in doubt handed its guests back",
     "a drain gave way to residents",
     "a drain left guests behind",
     "a dry run fitted",

@@ -40,9 +40,10 @@ Chaos::Chaos(World& world) : world_(world) {
 }
 
 void Chaos::ambush(uint32_t most) {
-  const google::protobuf::Descriptor& messages = *wire::Message::descriptor();
+  const google::protobuf::OneofDescriptor& kinds =
+      *wire::Message::descriptor()->FindOneofByName("kind");
   for (uint32_t count = dice_.between(0, most); count > 0; --count) {
-    const int any = messages.field(dice_.between(0, messages.field_count() - 1))->number();
+    const int any = kinds.field(dice_.between(0, kinds.field_count() - 1))->number();
     const Kind kind = dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
                                     dice_.one_of({Kind::kPulse, Kind::kHandover, Kind::kApplied})});
     const bool frequent = kind == Kind::kPulse || kind == Kind::kFrames;

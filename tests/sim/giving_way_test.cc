@@ -59,6 +59,24 @@ TEST_F(GivingWay, GuestsThatWereHandedBackComeHomeThoughTheCommitHadWon) {
   expect_all_home();
 }
 
+TEST_F(GivingWay, ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  cut_etcd(1);
+  ASSERT_TRUE(resident_grows());
+  world.scheduler.sleep(kPatience);
+  // The source is the last to reach etcd, so the destination finds the commit and nothing else.
+  world.network.circuit_of(move->id)->source_end().close();
+  world.etcd.trouble(full.name()).cuts = 0;
+  world.scheduler.sleep(20s);
+  expect_all_home();
+
+  const api::Migration reported = full.agent().migrations().history().latest.back();
+  EXPECT_EQ(reported.state(), api::Migration::ABORTED);
+  EXPECT_THAT(reported.reason(), testing::HasSubstr("gave way"));
+}
+
 TEST_F(GivingWay, ADestinationKeepsWhatMayBeTheOnlyCopy) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);

@@ -344,3 +344,10 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By reading; `GivingWay.ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn`.
 - **Cause:** It took for its own status the one that it leaves in etcd in case the source is gone.
 - **Fix:** Its own stays `aborted`, with the reason.
+## A link with large segments could crawl
+
+- **Symptom:** On a local cluster, half of all dry runs of a drain of one second forecast minutes.
+- **Found:** By following the README on a new machine; `QueueKeeper.*`.
+- **Cause:** The receiver's least window was 24 KiB, and a segment on loopback is 64 KiB. The sender
+  then waited for a timer before each send, and the window followed the rate that this gave.
+- **Fix:** The window holds at least two segments. Nothing changes for an MTU of up to 12,000.

@@ -11,13 +11,21 @@ namespace {
 
 // Enough to cover the gaps between acknowledgements.
 constexpr Duration kStandingQueue = 700us;
-constexpr double kLeastWindowBytes = 24 << 10;
 constexpr double kOpenWindowBytes = 16 << 20;
+
+// A sender that cannot fit a whole segment in the window waits for a timer, and the rate that the
+// window follows then never rises. On loopback a segment is 64 KiB.
+double least_window_bytes(int socket) {
+  return std::max(24U << 10, 2 * info_of(socket).tcpi_advmss);
+}
 
 }  // namespace
 
 QueueKeeper::QueueKeeper(int socket)
-    : socket_(socket), round_trip_(shortest_round_trip(socket)), queue_last_short_(Clock::now()) {
+    : socket_(socket),
+      round_trip_(shortest_round_trip(socket)),
+      least_window_bytes_(least_window_bytes(socket)),
+      queue_last_short_(Clock::now()) {
   // If this end is the slower one, the queue moves into its buffer, so that is kept short too.
   constexpr int kBufferBytes = 1 << 20;
   if (round_trip_ < kStandingQueue)
@@ -33,8 +41,8 @@ void QueueKeeper::received(size_t bytes, double opposite_bytes_per_s, Instant no
   const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
   const double held =
       std::max(peak_bytes_per_s_, opposite_bytes_per_s) * to_seconds(path + kStandingQueue);
-  const auto window = static_cast<int>(now < competing_until_ ? kOpenWindowBytes
-                                                              : std::max(kLeastWindowBytes, held));
+  const auto window = static_cast<int>(
+      now < competing_until_ ? kOpenWindowBytes : std::max(least_window_bytes_, held));
   // The kernel's own tuning raises the clamp now and then, so it is set every time.
   ::setsockopt(socket_, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, sizeof window);
 }

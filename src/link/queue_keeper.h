@@ -29,6 +29,7 @@ class QueueKeeper {
 
   int socket_;
   Duration round_trip_;
+  double least_window_bytes_;
   Instant since_{};
   uint64_t bytes_ = 0;
   double peak_bytes_per_s_ = 0;

@@ -141,6 +141,25 @@ def test_a_copy_that_was_set_aside_is_revived_unless_a_host_is_silent(cluster, h
     cluster.assert_no_leaks()
 
 
+@pytest.mark.parametrize("chosen, other", ["ab", "ba"])
+def test_of_two_copies_that_were_set_aside_either_will_do(cluster, chosen, other):
+    cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    (name,) = apply_herd(cluster, count=1)
+    (b.directory / "proposing").touch()
+    with Writers(cluster, [name]) as writers:
+        cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy", "--bandwidth", "80mbit")
+        wait_until(lambda: process_state(b.pid) == "T", "b to be about to commit")
+        restore(cluster)
+        start_agents(cluster)
+        cluster.cli("vm", "revive", name, "--host", chosen)
+        assert "has VM" in cluster.cli.error("vm", "revive", name, "--host", other, expect=FAILED)
+        cluster.cli("vm", "discard", name, "--host", other)
+    writers.assert_nothing_lost()
+    assert cluster.placement() == {(chosen, "running")}
+    cluster.assert_no_leaks()
+
+
 @pytest.mark.parametrize("source_knows", [True, False], ids=["kept", "in-doubt"])
 def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, source_knows):
     """A source that saw the commit is safe even if the operator skips the guide's first step."""

@@ -9,15 +9,13 @@ from harness import (
     PAGE,
     REFUSED,
     SCENARIOS,
+    SPLITTER,
     Writers,
     apply_herd,
     frames_of,
     snapshot,
     wait_until,
 )
-
-# Every step splits a page, until the guest has no shared ones left.
-SPLITTER = ("--private-fraction", 0, "--cow-fraction", 1, "--split-limit", 1, "--reads-per-s", 0)
 
 
 def assert_cap_held(host):

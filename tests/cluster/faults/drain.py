@@ -11,6 +11,7 @@ from harness import PAGE, Daemon, wait_until
 
 from .catalogue import DESTINATION, SOURCE
 from .guests import RESIDENT, Guests
+from .history import longest_silence
 from .rig import HOSTS, FaultPoints
 
 FINAL = ("committed", "aborted", "refused")
@@ -24,7 +25,7 @@ class Drain:
     of their two templates, so some shared frames are linked there and others cross the wire.
     """
 
-    def __init__(self, rig, mode_flags, seed):
+    def __init__(self, rig, mode_flags, seed, bandwidth=_BANDWIDTH):
         self.rig = rig
         self._mode_flags = mode_flags
         self._random = random.Random(seed)
@@ -38,7 +39,7 @@ class Drain:
         self.victim = self._random.choice(self.movers)
         self.guests = Guests(rig, self._random.getrandbits(32))
         self.witnesses = self.guests.witnesses
-        words = ("drain", source.name, "--to", destination.name, "--bandwidth", _BANDWIDTH)
+        words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
         words += ("--except", f"resident-{tag}-{source.name}", *mode_flags)
         directory = rig.directory / f"drain-{tag}"
         self.command = Daemon(rig.cli.command(*words), directory, rig.cli.environment)
@@ -87,6 +88,12 @@ class Drain:
 
     def victim_has_new_process_on_source(self):
         return len(_processes_of(self.victim) - self._victims_before) == 2
+
+    def longest_silence(self, since):
+        """Of any mover, once each has answered again."""
+        self.witnesses.wait_for_service(self.movers)
+        now = time.monotonic()
+        return max(longest_silence(self.witnesses[vm].history(), since, now) for vm in self.movers)
 
     def look(self):
         """The movers as an operator sees them, if that is possible. The clients are told."""
@@ -147,8 +154,8 @@ class Drain:
 
 def _processes_of(name):
     pids = set()
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        with contextlib.suppress(OSError):
-            if path.read_bytes().endswith(f"--vm\0{name}\0".encode()):
-                pids.add(int(path.parent.name))
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):  # It may end at any moment.
+            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode()):
+                pids.add(int(pid))
     return pids

@@ -5,6 +5,8 @@ import ctypes
 import os
 import subprocess
 
+from harness import output_of
+
 HUB = "10.0.0.1"  # Where the operator and the guests' clients are.
 _CLONE_NEWNET = 0x40000000
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -82,12 +84,22 @@ class Network:
     def cut(self, directions):
         """Silently drops what is sent along these (from, to) pairs of IPs, from one instant on."""
         pairs = ", ".join(f"{sender} . {receiver}" for sender, receiver in directions)
+        self._drop(f"ip saddr . ip daddr {{ {pairs} }}")
+
+    def connections(self, caller, callee):
+        """The local ports of the TCP connections that one node has to another."""
+        listing = output_of(*self.nodes[caller].prefix, "ss", "-Htn", "dst", self.ip[callee])
+        return sorted(line.split()[3].partition(":")[2] for line in listing.splitlines())
+
+    def stall(self, caller, port):
+        """Silently drops both directions of one of those."""
+        self._drop(f"ip saddr {self.ip[caller]} tcp sport {port}")
+        self._drop(f"ip daddr {self.ip[caller]} tcp dport {port}")
+
+    def _drop(self, packets):
         rules = ["table ip cuts {"]
         for hook in ("input", "forward", "output"):
-            rules += [
-                f"chain {hook} {{ type filter hook {hook} priority 0;",
-                f"ip saddr . ip daddr {{ {pairs} }} drop; }}",
-            ]
+            rules += [f"chain {hook} {{ type filter hook {hook} priority 0;", f"{packets} drop; }}"]
         self.hub.run("nft -f -", [*rules, "}"])
 
     def heal(self):

@@ -4,11 +4,13 @@ import signal
 import time
 
 import pytest
-from harness import FAILED, wait_until
+from harness import FAILED, PAGE, SPLITTER, wait_until
 
 from .catalogue import DESTINATION, FAULTS, MOMENTS, SOURCE
 from .drain import Drain
 from .trial import FREE_S, RESUME_S
+
+STREAMS = 4  # Control and bulk, each way.
 
 
 @pytest.fixture
@@ -128,4 +130,95 @@ def test_both_agents_die_at_once(drain, moment):
     committed = moment in ("won", "confirmed")
     assert drain.wait_for_end()["state"] == ("committed" if committed else "aborted")
     assert placement(drain) == {(DESTINATION if committed else SOURCE, "running")}
+    drain.finish()
+
+
+@pytest.fixture
+def slow_drain(rig, request):
+    with Drain(rig, ("--mode", "postcopy"), request.node.name, bandwidth="10mbit") as drain:
+        yield drain
+
+
+@pytest.mark.parametrize("stream", range(STREAMS))
+def test_one_stream_stalls_and_then_a_cut_hides_it(slow_drain, stream):
+    """The deadline counts from the stall, which only one of the hosts may have seen."""
+    drain = slow_drain
+    network = drain.rig.network
+    source, destination = (drain.hosts[role].name for role in (SOURCE, DESTINATION))
+    assert drain.run_to(MOMENTS["lent"])
+    ports = network.connections(source, destination)
+    assert len(ports) == STREAMS
+    stalled_at = time.monotonic()
+    network.stall(source, ports[stream])
+    drain.points[SOURCE].release()
+    time.sleep(RESUME_S / 2)
+    FAULTS["cut-hosts"].inject(drain)
+
+    assert drain.wait_for_end()["state"] == "aborted"
+    assert drain.longest_silence(stalled_at) <= RESUME_S
+    left_s = stalled_at + FREE_S - time.monotonic()
+    drain.hosts[DESTINATION].wait_for_frames(drain.frames_before, left_s)
+    drain.rig.heal()
+    drain.finish()
+
+
+def add_hungry_resident(drain):
+    """Returns a function that makes it grow, to a size that fits only without the movers, and one
+    that says whether it has."""
+    cli, host = drain.rig.cli, drain.hosts[DESTINATION]
+    pages = (host.show()["memory_cap_bytes"] // PAGE - drain.frames_before) // 2
+    cli("template", "create", "hungry", "--host", host.name, "--size", pages * PAGE)
+    steps = pages - 100
+    workload = (*SPLITTER, "--writes-per-s", 20_000, "--max-steps", steps, "--paused")
+    cli("vm", "create", "hungry", "--host", host.name, "--template", "hungry", *workload)
+    return (
+        lambda: cli("vm", "resume", "hungry"),
+        lambda: cli("vm", "show", "hungry")["steps"] == steps,
+    )
+
+
+@pytest.mark.parametrize(
+    "fault, source_has_etcd",
+    [
+        ("cut-destination-and-etcd", True),
+        ("cut-etcd-to-destination", True),  # Its commit wins, and it does not hear of that.
+        ("cut-etcd-to-destination", False),
+    ],
+)
+def test_a_full_destination_in_doubt_hands_its_guests_back(drain, fault, source_has_etcd):
+    grow, has_grown = add_hungry_resident(drain)
+    strike(drain, "proposing", fault)
+    if not source_has_etcd:
+        FAULTS["cut-source-and-etcd"].inject(drain)
+    drain.points[DESTINATION].release()
+    grow()
+    wait_until(has_grown, "the resident to get its frames")
+    if source_has_etcd:
+        drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+    else:
+        assert drain.rig.migration(drain.status()["id"])["in_doubt"]
+
+    drain.rig.heal()
+    status = drain.wait_for_end()
+    assert (status["state"], status["committed_vms"]) == ("aborted", [])
+    assert "gave way" in status["reason"]
+    assert placement(drain) == {(SOURCE, "running")}
+    drain.rig.cli("vm", "delete", "hungry")
+    drain.finish()
+
+
+@pytest.mark.parametrize("moment", ["proposing", "won"])
+def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment):
+    strike(drain, moment, "kill-source-agent")
+    if moment == "won":
+        drain.hosts[DESTINATION].kill_agent()  # It is the owner now, and must be silent too.
+    drain.rig.cli("vm", "delete", "--force", drain.victim)
+    drain.rig.heal()
+    assert drain.wait_for_end()["state"] == "committed"
+    movers = drain.wait_until_settled()
+    assert set(movers) == set(drain.movers) - {drain.victim}
+    assert {vm["state"] for vm in movers.values()} == {"running"}
+    drain.hosts[SOURCE].wait_for_frames(drain.frames_before)
+    assert drain.hosts[DESTINATION].show()["vms"] == 1 + len(movers)
+    drain.witnesses.pop(drain.victim).stop()
     drain.finish()

@@ -92,11 +92,12 @@ class Trial:
 
         if not (fault.severs or fault.lethal or self._moment.name == "admitting"):
             assert status["state"] == "committed", f"nothing stood in its way: {status}"
-        may_have_asked = (
-            self._moment.name != "proposing" and "proposing" in self._passed[DESTINATION]
-        )
-        if fault.mutes == DESTINATION and not may_have_asked:
+        if fault.mutes == DESTINATION and not self._may_have_asked():
             assert moved == [], "a destination that never asked to commit is the owner"
+
+    def _may_have_asked(self):
+        """Whether the destination may have asked etcd to commit before the fault struck."""
+        return self._moment.name != "proposing" and "proposing" in self._passed[DESTINATION]
 
     def _check_owners(self, status):
         drain, fault = self._drain, self._fault
@@ -125,7 +126,7 @@ class Trial:
             if role == SOURCE:
                 all_lent = {"auditing"} if self._commits_each else {"auditing", "committing"}
                 return all_lent.isdisjoint(self._passed[SOURCE])
-            return "proposing" in self._passed[DESTINATION]
+            return self._may_have_asked()  # Otherwise it missed the roll call.
         # The source keeps its copies until the destination has confirmed.
         may_have_confirmed = self._moment.name != "won" and "won" in self._passed[DESTINATION]
         return role == fault.destroys and may_have_confirmed

@@ -8,7 +8,7 @@ from .cluster import Cluster, Etcd, Host, free_address
 from .daemon import Daemon, assert_sound, output_of, wait_until
 from .http import fetch, metrics
 from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
-from .scenarios import SCENARIOS, apply_herd, write_scenario
+from .scenarios import SCENARIOS, SPLITTER, apply_herd, write_scenario
 from .twins import Twins, family
 
 # Every test that takes the `mode` fixture runs with each of these.

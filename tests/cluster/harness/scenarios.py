@@ -5,6 +5,8 @@ import json
 from .cli import ROOT
 
 SCENARIOS = ROOT / "scenarios"
+# Flags of a guest whose every step splits a page, until it has no shared ones left.
+SPLITTER = ("--private-fraction", 0, "--cow-fraction", 1, "--split-limit", 1, "--reads-per-s", 0)
 
 
 def write_scenario(path, templates, guests):

@@ -41,6 +41,12 @@ class Namespace:
         self.path = f"/proc/{os.getpid()}/fd/{self._fd}"
         self.prefix = ("nsenter", f"--net={self.path}")
         self.run("ip link set lo up")
+        # It is inherited from the machine, and any other value breaks addresses that have a peer.
+        self.configure("conf/all/arp_ignore", 0)
+
+    def configure(self, setting, value):
+        with self.entered(), open(f"/proc/sys/net/ipv4/{setting}", "w") as file:
+            file.write(str(value))
 
     @contextlib.contextmanager
     def entered(self):
@@ -62,8 +68,7 @@ class Network:
         self.hub = Namespace()
         self.nodes = {name: Namespace() for name in names}
         self.ip = {name: f"10.0.0.{number}" for number, name in enumerate(names, 2)}
-        with self.hub.entered(), open("/proc/sys/net/ipv4/ip_forward", "w") as forwarding:
-            forwarding.write("1")
+        self.hub.configure("ip_forward", 1)
         for name, node in self.nodes.items():
             self._wire(name, node)
 

@@ -38,7 +38,7 @@ bool source_in_doubt(const Move& move) {
 }
 
 // Whether the host has a guest that it may give up without a word from etcd: one that has no leave
-// yet, or whose source it can ask, unless a commit has made it the host's own.
+// yet, or whose source it can ask, unless it has seen the commit that makes it its own.
 bool can_give_way(Machine& machine) {
   World& world = machine.world();
   const auto dispensable = [&](const Vm& vm) {
@@ -48,8 +48,7 @@ bool can_give_way(Machine& machine) {
     const auto reaches_source = [&](const Circuit& circuit) {
       return round.starts_with(circuit.migration()) && !circuit.severed();
     };
-    return std::ranges::any_of(world.network.circuits(), reaches_source) &&
-           world.etcd.truth().migration(round)->outcome != Outcome::kCommit;
+    return std::ranges::any_of(world.network.circuits(), reaches_source) && !vm.notes().committed;
   };
   return !machine.agent().hypervisor().select(dispensable).empty();
 }

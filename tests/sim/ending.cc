@@ -41,7 +41,7 @@ void settle(World& world) {
       };
       if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
         const auto wanted = [&](const Move::Member& each) {
-          return kept(each) && each.life->record;
+          return kept(each) && !each.life->deleted();
         };
         (std::ranges::any_of(move.members, wanted) ? reclaim(move) : discard(move)).IgnoreError();
       }

@@ -127,6 +127,8 @@ void Oracle::etcd_changed() {
   for (auto& [name, life] : lives_) {
     const auto found = std::ranges::find(records, name, &records::Vm::name);
     if (found == records.end()) {
+      if (life.record && life.promised)
+        world_.chronicle.violation("nobody deleted {}, but etcd has lost it", name);
       life.erased |= life.record.has_value();
       life.record.reset();
     } else {

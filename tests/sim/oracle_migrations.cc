@@ -180,6 +180,8 @@ void Oracle::check_ending(const Move& move) {
     if (life->deleted() && listed.contains(name)) committed.insert(name);
     const bool undone = move.taken_back.contains(name) || (move.handed_back && life->deleted());
     if (undone && !listed.contains(name)) committed.erase(name);
+    if (move.taken_back.contains(name) && listed.contains(name) && !move.reclaim_ordered)
+      chronicle.violation("P8: {} lists {} as committed, but took it back", move.id, name);
   }
   const bool any_committed = !committed.empty();
   const bool all_committed = committed.size() == move.members.size();

@@ -21,6 +21,9 @@ TEST(Bitmap, AFullOneHasEveryNumberAndNoMore) {
 
 // A peer's offer chooses the size.
 TEST(Bitmap, TheLargestCanBeFilled) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "its shadow would take gigabytes, and there is only one thread";
+#endif
   EXPECT_EQ(Bitmap::full(UINT32_MAX).next(UINT32_MAX - 1), UINT32_MAX - 1);
 }
 

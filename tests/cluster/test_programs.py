@@ -26,7 +26,7 @@ def ordinary():
         for program in ("caravan", "caravan-guest"):
             shutil.copy(BIN / program, folder)
         shutil.copytree(SCENARIOS, folder / "scenarios")
-        prefix = ()
+        prefix = ("setpriv", "--ambient-caps=-all")  # Which ./dev gives, in a user namespace.
         if os.geteuid() == 0:
             os.chown(folder, NOBODY, NOBODY)
             prefix = ("setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups")

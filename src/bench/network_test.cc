@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "base/random.h"
 #include "base/socket.h"
@@ -71,6 +72,8 @@ TEST_F(NetworkTest, HoldsTheLinkToItsRateBothWaysAndCountsIt) {
 }
 
 TEST_F(NetworkTest, DelaysBothWaysAndSurvivesLoss) {
+  if (::access("/dev/net/tun", W_OK) != 0 && errno == EACCES)
+    GTEST_SKIP() << "this user may not open /dev/net/tun";
   const auto network = Network::build({.impairment = {10ms, 1}}, 60ms).value();
   const auto [source, destination] = call(network->source(), network->destination()).value();
   EXPECT_GE(carry(source, destination, 8), 5ms);

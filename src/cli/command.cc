@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <grpc/support/log.h>
@@ -32,10 +33,27 @@ std::string path_of_chosen(const CLI::App& command) {
   return command.get_name() + (chosen.empty() ? "" : " " + path_of_chosen(*chosen.front()));
 }
 
+// Where to find a command that was given without its group, as `kubectl cordon` is.
+std::optional<std::string> full_name_of(const std::string& word, const CLI::App& root) {
+  std::vector<std::string> names;
+  for (const CLI::App* group : root.get_subcommands({})) {
+    for (const CLI::App* command : group->get_subcommands({})) {
+      if (command->get_name() == word)
+        names.push_back(fmt::format("`{} {} {}`", root.get_name(), group->get_name(), word));
+    }
+  }
+  if (names.empty()) return std::nullopt;
+  return absl::StrJoin(names, " or ");
+}
+
 // A word that is not understood explains more than whatever is missing because of it.
 Status usage_error(const CLI::App& root, const CLI::ParseError& failure) {
   const std::vector<std::string> unknown = root.remaining(/*recurse=*/true);
   const bool blame_unknown = !unknown.empty() && unknown.front() != "--";
+  if (blame_unknown && root.get_subcommands().empty()) {
+    if (const auto names = full_name_of(unknown.front(), root))
+      return invalid("'{}' is not a command by itself; try {}", unknown.front(), *names);
+  }
   return invalid(
       "{}; see `{} --help`",
       blame_unknown ? fmt::format("'{}' is not understood here", unknown.front()) : failure.what(),

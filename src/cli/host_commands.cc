@@ -34,7 +34,7 @@ Result<Report> set_cordon(const Client& client, const std::string& name) {
   RETURN_IF_ERROR(kCordoned ? client.registry().cordon(name, client.operator_name())
                             : client.registry().uncordon(name));
   ASSIGN_OR_RETURN(const api::Host host, show_host(client, name));
-  return Report{as_json(host), fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "not ")};
+  return Report{as_json(host), fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "un")};
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ import re
 import subprocess
 
 import pytest
-from harness import FAILED, PATH, ROOT, Cli
+from harness import BAD_INPUT, FAILED, PATH, ROOT, Cli
 from harness.documents import assert_understood, command_tree
 
 
@@ -19,6 +19,10 @@ def test_every_commands_help_has_examples_that_it_understands():
         assert any(command in example for example in examples), command
         for example in examples:
             assert_understood(example)
+
+
+def test_a_command_without_its_group_is_pointed_to():
+    assert "`caravan host cordon`" in Cli().error("cordon", "h1", expect=BAD_INPUT)
 
 
 def test_output_that_cannot_be_written_is_a_failure_that_is_explained():

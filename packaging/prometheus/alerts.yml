@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "The agent at {{ $labels.instance }} does not answer."
 
+      - alert: CaravanEtcdDown
+        expr: caravan_etcd_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, so its guests cannot move."
+
       # Either nothing is being sent, or the guests write as fast as the link carries.
       - alert: CaravanDrainStuck
         expr: |

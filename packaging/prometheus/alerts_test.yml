@@ -32,6 +32,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="caravan", instance="a"}', values: 0x10}
+      - {series: 'caravan_etcd_up{instance="a"}', values: 0x10}
+      - {series: 'caravan_etcd_up{instance="b"}', values: 1x9 0}
       - {series: 'caravan_migrations_in_doubt{instance="a"}', values: 1x10}
       - {series: 'caravan_migrations_in_doubt{instance="b"}', values: 0x9 1}
       - {series: 'caravan_kept_copies{instance="a"}', values: 8x10}
@@ -49,6 +51,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: caravan, instance: a}
             exp_annotations: {summary: The agent at a does not answer.}
+      - eval_time: 10m
+        alertname: CaravanEtcdDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a cannot reach etcd, so its guests cannot move."}
       - eval_time: 10m
         alertname: CaravanMigrationInDoubt
         exp_alerts:

@@ -35,7 +35,9 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
     ]
     for path in (
         "bash-completion/completions/caravan.bash",
+        "caravan/examples/drain.py",
         "caravan/prometheus/alerts.yml",
+        "caravan/proto/agent.proto",
         "caravan/scenarios/lumenfield.toml",
         "doc/caravan/operating.md",
     ):

@@ -103,7 +103,7 @@ const throughput = (status, samples) =>
     throughputChart(samples),
     legend([
       ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
-      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " dirtied on the source"]],
+      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by guests' writes"]],
     ]),
   );
 

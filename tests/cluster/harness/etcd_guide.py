@@ -9,6 +9,8 @@ from .cluster import free_address
 from .daemon import PATIENCE_S, Daemon, wait_until
 from .documents import commands_by_heading
 
+AS_DEBIANS_UNIT = "systemctl() { set -a; . ./settings; exec etcd; }\n"
+
 
 def commands_under(heading):
     return commands_by_heading("docs/etcd.md")[heading]
@@ -45,7 +47,8 @@ class DocumentedEtcd:
         self.wait_until_healthy()
 
     def start_member(self, name, state):
-        command = ["sh", "-c", commands_under("Starting a member")]
+        script = commands_under("Starting a member").replace("/etc/default/etcd", "settings")
+        command = ["sh", "-c", AS_DEBIANS_UNIT + script]
         environment = self._environment | self.settings[name] | {"STATE": state}
         self.members[name] = Daemon(command, self._directory / name, environment)
         self.members[name].start()

@@ -30,8 +30,9 @@ uint64_t saved_bytes(const Migration& status) {
 }
 
 std::string route_of(const Migration& status) {
-  return fmt::format("{} from {} to {}", count_of(status.vms_size(), "VM"), status.source(),
-                     status.destination());
+  const std::string from = count_of(status.vms_size(), "VM") + " from " + status.source();
+  // None is chosen if there is nothing to move, or no room anywhere.
+  return status.destination().empty() ? from : from + " to " + status.destination();
 }
 
 std::string memory_of(const Migration& status) {

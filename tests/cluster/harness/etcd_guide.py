@@ -9,7 +9,7 @@ from .cluster import free_address
 from .daemon import PATIENCE_S, Daemon, wait_until
 from .documents import commands_by_heading
 
-AS_DEBIANS_UNIT = "systemctl() { set -a; . ./settings; exec etcd; }\n"
+AS_DEBIANS_UNIT = "systemctl() { test $1 = enable || { set -a; . ./settings; exec etcd; }; }\n"
 
 
 def commands_under(heading):

@@ -351,3 +351,22 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The receiver's least window was 24 KiB, and a segment on loopback is 64 KiB. The sender
   then waited for a timer before each send, and the window followed the rate that this gave.
 - **Fix:** The window holds at least two segments. Nothing changes for an MTU of up to 12,000.
+
+## A source that had seen the commit did not take its guests back
+
+- **Symptom:** A resident of a full destination stalled while the link was up, against P6. The drain had
+  been cancelled too late, so only the source had heard from etcd that the commit had won.
+- **Found:** By the simulator, in seeds 10191943 and 10929625 of a million, once the oracle no longer
+  excused a commit that the destination had not seen;
+  `GivingWay.ASourceThatAloneHasSeenTheCommitStillTakesItsGuestsBack`.
+- **Cause:** Only a source in doubt answered the request to hand back.
+- **Fix:** So does one that still keeps every copy of the round.
+
+## `template list` left out a host that answered
+
+- **Symptom:** For a second or two after a cut of some 4 s had healed, a host's templates were missing
+  from the list, without a word. A trial therefore did not delete one, and found frames left.
+- **Found:** By the soak, in one trial of 1,345, and then in 14 of 96 cuts of that length;
+  `ClientTest.ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt`.
+- **Cause:** The host's sign of life in etcd ran out just after the cut, and such hosts were not asked.
+- **Fix:** They are asked too. With a dead host, the list takes 1.5 s.

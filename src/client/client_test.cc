@@ -32,6 +32,7 @@ class ScriptedAgent : public api::Agent::Service {
 
   grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
     host->set_name(self.host);
+    host->add_templates()->set_name("base");
     return {};
   }
   grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
@@ -97,6 +98,11 @@ class ClientTest : public testing::Test {
   ScriptedAgent a_{"a", registry_};
   ScriptedAgent b_{"b", registry_};
 };
+
+TEST_F(ClientTest, ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt) {
+  must(registry_.sign_off(b_.self));
+  EXPECT_EQ(must(list_templates(client_)).size(), 2);
+}
 
 TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
   add_vm(a_, "db");

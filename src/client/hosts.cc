@@ -76,7 +76,10 @@ Result<api::Host> show_host(const Client& client, const std::string& name) {
 }
 
 Result<std::vector<api::Template>> list_templates(const Client& client) {
-  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client));
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  // Even those that etcd takes for dead, since this list cannot show that a host is missing.
+  if (hosts.size() <= kMostHostsAsked)
+    hosts = map_in_parallel(hosts, [&](const api::Host& host) { return ask_agent(client, host); });
   std::vector<api::Template> templates;
   for (const api::Host& host : hosts) {
     templates.insert(templates.end(), host.templates().begin(), host.templates().end());

@@ -68,14 +68,16 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
     on_committed(message.committed());
     return ok();
   }
+  // The destination may be in doubt of a commit that this host has seen.
+  if (kind == Kind::kHandBack &&
+      (phase_ == Phase::kInDoubt || (keeping() && kept().size() == round_guests_.size()))) {
+    on_hand_back();
+    return ok();
+  }
   if (phase_ > Phase::kInDoubt) return ok();
 
   if (kind == Kind::kPulse) {
     on_pulse(message.pulse());
-    return ok();
-  }
-  if (phase_ == Phase::kInDoubt && kind == Kind::kHandBack) {
-    on_hand_back();
     return ok();
   }
   if (phase_ == Phase::kOffering && kind == Kind::kRefuse) {

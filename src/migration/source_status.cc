@@ -9,6 +9,7 @@ namespace {
 
 // How long a commit may go unconfirmed before the operator is told that it is over.
 constexpr Duration kConfirmationWait = 5s;
+static_assert(kConfirmationWait > kSilenceLimit, "a hand-back must not change what was told");
 
 }  // namespace
 

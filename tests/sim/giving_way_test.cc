@@ -59,6 +59,29 @@ TEST_F(GivingWay, GuestsThatWereHandedBackComeHomeThoughTheCommitHadWon) {
   expect_all_home();
 }
 
+TEST_F(GivingWay, ASourceThatAloneHasSeenTheCommitStillTakesItsGuestsBack) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  world.etcd.trouble(full.name()).cuts = 1;
+  ASSERT_TRUE(cancel(*move).ok());
+  AWAIT(copy(vms[0], source).notes().committed.load());
+
+  EXPECT_TRUE(resident_grows());
+  expect_all_home();
+}
+
+TEST_F(GivingWay, AGuestThatDiedAfterItsCommitHadWonIsHandedBackWithTheRest) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  cut_etcd(1);
+  world.kill(copy(vms[0], full));
+
+  EXPECT_TRUE(resident_grows());
+  expect_all_home();
+}
+
 TEST_F(GivingWay, ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);

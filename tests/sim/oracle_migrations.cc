@@ -103,8 +103,8 @@ void Oracle::delivered(const Crossing& crossing) {
   // unless it has seen their commit.
   if (message.has_hand_back() && crossing.forward) {
     for (const Life* const life : move.given_leave) {
-      const Copy& copy = life->latest_on(*move.destination);
-      if (copy.is(Standing::kInDoubt) && !copy.notes().committed)
+      const auto& notes = life->latest_on(*move.destination).notes();
+      if (notes.standing == Standing::kInDoubt && !notes.committed)
         move.struck_before_commit.insert(life);
     }
   }

@@ -120,4 +120,4 @@ def why_unavailable():
     try:
         Namespace().close()
     except OSError as error:
-        return f"the fault tests make network namespaces, which takes root or ./dev: {error}"
+        return f"making networks takes root, or the user namespace of ./dev: {error}"

@@ -370,3 +370,13 @@ Each one that a test or a check found in code that had landed.
   `ClientTest.ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt`.
 - **Cause:** The host's sign of life in etcd ran out just after the cut, and such hosts were not asked.
 - **Fix:** They are asked too. With a dead host, the list takes 1.5 s.
+
+## Part of a huge page never went back to the system
+
+- **Symptom:** After a `--commit each` drain had aborted partway, the destination kept up to 2 MiB more
+  than its frames, against P5. The counts and the cap were right.
+- **Found:** By the soak, in one trial of 1,345, and then in 10 of 1,152 such aborts;
+  `HugePagesTest.PartOfAHugePageThatCannotBeSplitIsGivenBackLater`.
+- **Cause:** A hole in part of a huge page needs it split. If the page is busy just then, the kernel zeroes
+  that part, keeps it, and reports success. It went back only once all of its frames were free.
+- **Fix:** The free list looks whether the hole is there, and otherwise tries again at the next trim.

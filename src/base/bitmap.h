@@ -31,12 +31,6 @@ class Bitmap {
   bool empty() const { return count_ == 0; }
   bool contains(uint32_t n) const { return (words_[n / 64] & bit(n)) != 0; }
 
-  // Both ends must be multiples of 64.
-  bool contains_all(uint32_t first, uint32_t end) const {
-    return end <= size_ && std::all_of(words_.begin() + first / 64, words_.begin() + end / 64,
-                                       [](uint64_t word) { return ~word == 0; });
-  }
-
   // These return whether the set changed.
   bool insert(uint32_t n) {
     if (contains(n)) return false;

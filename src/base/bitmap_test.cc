@@ -12,10 +12,8 @@ namespace {
 TEST(Bitmap, AFullOneHasEveryNumberAndNoMore) {
   for (const uint32_t size : {0, 1, 64, 65, 4097}) {
     Bitmap bitmap = Bitmap::full(size);
-    EXPECT_EQ(bitmap.contains_all(0, 64), size >= 64);
     for (uint32_t n = 0; n < size; ++n) ASSERT_EQ(bitmap.take(0), n);
     EXPECT_TRUE(bitmap.empty());
-    EXPECT_FALSE(bitmap.contains_all(0, 64));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "memory/free_list.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -63,17 +64,15 @@ bool FreeList::trim_some() {
 }
 
 void FreeList::give_back(uint32_t first, uint32_t end) {
-  for (uint32_t frame = first; frame < end; ++frame) cold_.insert(frame);
+  const int file = arena_.frames_file().fd();
+  const auto from = static_cast<off_t>(first * kPageBytes);
+  const auto to = static_cast<off_t>(end * kPageBytes);
+  CHECK(::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from) == 0);
+  // The kernel cannot split a huge page while it is busy, and then keeps all of it without a word.
+  const off_t data = ::lseek(file, from, SEEK_DATA);
+  const bool kept = data >= 0 && data < to;
+  for (uint32_t frame = first; frame < end; ++frame) (kept ? warm_ : cold_).insert(frame);
   cold_cursor_ = std::min(cold_cursor_, first);
-  // The kernel may fail to split a huge page, and then keeps all of it until a hole covers it.
-  const uint32_t block = first - first % kBlockFrames;
-  if (cold_.contains_all(block, block + kBlockFrames)) {
-    first = block;
-    end = block + kBlockFrames;
-  }
-  CHECK(::fallocate(arena_.frames_file().fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                    static_cast<off_t>(first * kPageBytes),
-                    static_cast<off_t>((end - first) * kPageBytes)) == 0);
 }
 
 }  // namespace caravan

@@ -1,7 +1,9 @@
 #include "memory/huge_pages.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 #include <functional>
@@ -78,6 +80,23 @@ TEST_F(HugePagesTest, FramesThatAreFreedMeanwhileAreStillGivenBack) {
 TEST_F(HugePagesTest, PartOfAHugePageCanBeGivenBack) {
   follow_and_prepare();
   frames_.drop(2 * kBlock + kBlock / 2);
+  give_back_what_is_free();
+  EXPECT_LE(real_frames(), kBlock / 2);
+}
+
+TEST_F(HugePagesTest, PartOfAHugePageThatCannotBeSplitIsGivenBackLater) {
+  follow_and_prepare();
+  {
+    // A pipe's hold on one of its frames keeps the kernel from splitting it.
+    std::array<int, 2> ends{};
+    ASSERT_EQ(::pipe(ends.data()), 0);
+    const Fd reader(ends[0]);
+    const Fd writer(ends[1]);
+    const iovec held{store_->arena().write(FrameId{kBlock}).data(), kPageBytes};
+    ASSERT_EQ(::vmsplice(writer.get(), &held, 1, 0), kPageBytes);
+    frames_.drop(2 * kBlock + kBlock / 2);
+    give_back_what_is_free();
+  }
   give_back_what_is_free();
   EXPECT_LE(real_frames(), kBlock / 2);
 }

@@ -37,7 +37,8 @@ void settle(World& world) {
     for (Move& move : world.oracle.moves()) {
       const auto kept = [&](const Move::Member& member) {
         const auto vm = move.source->agent().hypervisor().find(member.life->spec.name);
-        return vm && vm->notes().migration.str().starts_with(move.id);
+        return vm && vm->notes().standing == Standing::kLent &&
+               vm->notes().migration.str().starts_with(move.id);
       };
       if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
         const auto wanted = [&](const Move::Member& each) {

@@ -75,7 +75,9 @@ Status Roster::reinstate_forgotten() {
   Status status;
   host_.lock.unlocked([&] { status = reinstate(forgotten); });
   for (const auto& vm : held) vm->busy.clear();
-  return status;
+  locked.unlock();
+  // One may be missing because it has been deleted since the look for those.
+  return status.ok() && !held.empty() ? end_struck() : status;
 }
 
 Result<std::vector<records::Vm>> Roster::unlisted(std::vector<records::Vm> records) const {

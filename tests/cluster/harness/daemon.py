@@ -128,10 +128,14 @@ class Daemon:
     def _wait_until_frozen(self):
         """A signal is only asked for, and on a busy machine other threads run on for a while."""
 
-        def states():
-            return {process_state(task.name) for task in Path(f"/proc/{self.pid}/task").iterdir()}
+        def frozen():
+            tasks = Path(f"/proc/{self.pid}/task").iterdir()
+            states = {process_state(task.name) for task in tasks} - {"Z", None}
+            # A thread that starts a program waits in the kernel for it, and that is frozen too.
+            # Once another has stopped, it cannot return from there.
+            return states in (set(), {"T"}, {"T", "D"})
 
-        wait_until(lambda: states() <= {"T", "Z", None}, "the process to freeze")
+        wait_until(frozen, "the process to freeze")
 
     def _signal_groups(self, number):
         for leader in self._leaders:

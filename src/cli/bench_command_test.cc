@@ -1,8 +1,13 @@
 // The real program, from end to end, on scenarios small enough to take a few seconds.
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/process.h"
+#include "base/testing.h"
+#include "base/units.h"
 #include "json/json.h"
 
 namespace caravan {
@@ -10,15 +15,24 @@ namespace {
 
 using testing::HasSubstr;
 
-Result<std::string> bench(const std::string& scenario, std::vector<std::string> flags) {
+std::string scenario(std::string_view name) {
+  return fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, name);
+}
+
+Result<std::string> bench(const std::string& path, std::vector<std::string> flags) {
   const auto build = own_program().parent_path().parent_path();
-  flags.insert(flags.begin(), {build / "bin/caravan", "bench", "--scale=1/512",
-                               fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, scenario)});
+  flags.insert(flags.begin(), {build / "bin/caravan", "bench", "--scale=1/512", path});
   return output_of(flags);
 }
 
 TEST(Bench, MeasuresAndVerifiesEveryKindOfSharing) {
-  const Result<std::string> output = bench("lineage", {"--seed=7", "-ojson"});
+  // With room for all that the guests can ever split, it commits however slow the build.
+  const ScratchFolder folder;
+  const std::string roomy = folder.path() / "roomy.toml";
+  std::ofstream(roomy) << absl::StrReplaceAll(must(read_file(scenario("lineage"), kMiB)),
+                                              {{"128GiB", "256GiB"}});
+
+  const Result<std::string> output = bench(roomy, {"--seed=7", "-ojson"});
   ASSERT_EQ(output.status(), ok());
   const Json figures = Json::parse(*output);
   EXPECT_EQ(figures["seed"], 7);
@@ -30,8 +44,10 @@ TEST(Bench, MeasuresAndVerifiesEveryKindOfSharing) {
 }
 
 TEST(Bench, FailsWhenTheDrainDoesNotEndAsExpected) {
-  EXPECT_THAT(message_of(bench("lumenfield", {"--timeout=50ms"}).status()), HasSubstr("code 1"));
-  EXPECT_THAT(bench("too-big", {}).value_or(""), HasSubstr("refused, with no frame sent"));
+  EXPECT_THAT(message_of(bench(scenario("lumenfield"), {"--timeout=50ms"}).status()),
+              HasSubstr("code 1"));
+  EXPECT_THAT(bench(scenario("too-big"), {}).value_or(""),
+              HasSubstr("refused, with no frame sent"));
 }
 
 }  // namespace

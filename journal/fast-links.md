@@ -27,11 +27,8 @@ Lumenfield at 1/4, TLS, on a quiet 32-core virtual machine:
 More streams (24 or 32 instead of 16), a longer standing queue, and plain page faults instead of
 `MADV_POPULATE_WRITE` made no difference that we could tell from noise.
 
-## What is left
+## What came next
 
-The first run on a fresh virtual machine takes 2.4 to 2.8 times the floor at 25 Gbit/s whatever we
-do: its memory has never been touched, and the hypervisor supplies about 1.2 GB/s to all threads
-together. After that, the survey takes 0.35 s at 1/4 and the tables at most as long again, both in one
-thread and before the first frame. That is a tenth of the floor. Sending shares while the tables are
-still being built would hide half of it, at the price of the simplest invariant that we have
-([tables-first.md](tables-first.md)).
+That left the first touch of the destination's memory, and a tenth of the floor before the first frame.
+[huge-pages.md](huge-pages.md) takes both up, and reaches 1.17 to 1.19. On a fresh virtual machine the
+hypervisor's own first touch is still the limit, at 1.7 to 1.9.

@@ -43,8 +43,24 @@ Trying other links found three faults in that split. All runs are lumenfield at 
 | 30 ms | stall 202 ms | The first lent guest waited for TCP to gather speed on the way back, which now carries padding for the first eight round trips. | 74 ms |
 | 50 ms | stall 430 ms, work 88% | Checkpoints have one stream, and its socket buffer holds it to half of this link. The credit and the planner now allow for that. | 264 ms, 96% |
 
-The last is still over its budget of 250 ms. Several streams for checkpoints would lift the limit, but
+The last was still over its budget of 250 ms; at scale 1/16 on a quiet machine it is now 157 to 180. Several streams for checkpoints would lift the limit, but
 each guest's must stay in order, so guests would have to be bound to streams.
+
+## Stalls on lossy links
+
+The worst stalls there were 90 to 330 ms. Traces of every parcel showed three causes.
+
+- **A burst on the control lane.** That connection is mostly idle, so the 24 pages that follow a
+  handover took it 110 ms at 10 ms and 0.5% loss, with every acknowledgement behind them. Paths over
+  1.5 ms now have no such head start.
+- **The way back learnt of the loss late,** since it carries little at first, and kept to CUBIC at
+  130 Mbit/s for over half a second of need. One stream's finding now goes for all of them.
+- **BBR lags behind a load that doubles.** It is now started afresh when it has a backlog and believes
+  in less than the other direction carries. Side by side on a starved machine, that took the worst stall
+  from 251–291 to 83–189 ms at 10 ms, and from 208–319 to 71–95 ms at 2 ms. A longer warm-up showed no
+  clear gain, and was dropped.
+
+Together they give 73 to 85 ms at 10 ms and 0.5%, and 40 to 47 ms at 2 ms and 0.1%.
 
 ## Gathering checkpoints
 
@@ -60,7 +76,6 @@ A guest's worst stall is usually at its handover, when its hottest pages are que
 first 24 now follow the handover on the control lane. That took the median guest from 11.8 to 9.7 ms,
 and let the bulk socket hold 8 ms instead of 5, which rides out a thread that is scheduled late.
 
-The destination still misses its goal of half a core. A third of a core is the kernel's first touch
-of fresh memory, which on a virtual machine is a fault into the hypervisor for each page. `pwrite`
-touches twice as fast on one thread (2.0 against 1.1 GB/s), but does not scale (1.6 GB/s on 8 threads,
-against 5.1) and pays the same hypervisor faults, so we kept the mapping.
+The destination still missed its goal of half a core, largely for the first touch of fresh memory.
+`pwrite` touches twice as fast on one thread (2.0 against 1.1 GB/s), but does not scale (1.6 GB/s on 8
+threads, against 5.1), so we kept the mapping, and later gave it [huge pages](huge-pages.md).

@@ -14,7 +14,7 @@ These were compared on paper; only the last was built.
 | --- | --- |
 | Allocate a frame when it lands, then point its pages at it | A reverse map from frames to pages: 42 million entries. |
 | The same, but resolve each page on first touch | A fault for every page, also in pre-copy, and a table that holds extra references and must be cleaned up. |
-| **Build every table first, over frames that are allocated but *absent*** | One more load in the guest's translation. No frame is sent until the tables are built. |
+| **Build every table first, over frames that are allocated but *absent*** | One more load in the guest's translation. Only shares can be sent before the tables are built. |
 
 Presence belongs to the frame, so one arrival serves all 40 guests, and faults merge by frame number
 with no further books. The tables hold every reference from the start, so an abort is "destroy the

@@ -380,3 +380,13 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** A hole in part of a huge page needs it split. If the page is busy just then, the kernel zeroes
   that part, keeps it, and reports success. It went back only once all of its frames were free.
 - **Fix:** The free list looks whether the hole is there, and otherwise tries again at the next trim.
+
+## A guest that was deleted while its host read the records ran on
+
+- **Symptom:** For up to 30 s more. The host took it for one that etcd had forgotten, and meanwhile refused
+  to delete it.
+- **Found:** By the simulator, in seed 12108007 of a million;
+  `Commit.AGuestThatIsDeletedWhileItsHostReadsTheRecordsEndsAtOnce`.
+- **Cause:** The deletion came after the look for deletions, and before the list of records was read.
+- **Fix:** If a record is missing, the host looks for deletions again. It still logs a needless warning
+  that the guest's name is taken.

@@ -4,17 +4,15 @@ libFuzzer with the address and undefined-behaviour sanitizers, built by clang 16
 parse the `<ranges>` of GCC 12). `./dev test` runs each fuzzer for 15 s. The long run is
 `./dev fuzz -runs=10000000`.
 
-At d0343b1 each had 10,080,000 inputs, shared among 12 machines, and **none failed**. Every run began
-with the corpus of an earlier ten million, which had not failed either.
+At 1137095 each had 10,080,000 inputs, on separate machines, and **none failed**; nor did as many at
+17af38f and at df5dc5c. Every run began with the corpus of earlier ones.
 
 | fuzzer | runs | inputs a second, on one core |
 | --- | --- | --- |
-| `migration` | 36 | 1,100 |
-| `stream` | 12 | 23,000 |
-| `guest_port` | 12 | 8,000 |
-| `scenario` | 12 | 14,000 |
-
-The speeds are from the earlier runs.
+| `migration` | 24 | 1,100 |
+| `stream` | 4 | 27,000 |
+| `guest_port` | 4 | 8,000 |
+| `scenario` | 4 | 15,000 |
 
 Before those, `migration` found one bug, in its first half minute: "Estimates overflowed" in
 [bugs.md](bugs.md). The other ways that a peer could do harm were found by reading. They need a

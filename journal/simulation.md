@@ -66,47 +66,46 @@ has a scripted test instead.
 
 ## Results
 
-At d0343b1, on separate machines, seeds 1 to 1,000,000 passed but for two:
+Three million seeds that had not been used before were run on separate machines, a million from 10,000,001
+at 17af38f, from 11,000,001 at df5dc5c, and from 12,000,001 at 1137095. Six failed:
 
 | seed | fails as | what is known |
 | --- | --- | --- |
-| 186765 | a link was given up with no fault | Eleven guests are lent at 2 Mbit/s, the destination finds a stream silent for 3 s, and the drain aborts. No promise is broken. The pages that go with each handover were 0.4 s of such a link. Since they were scaled to its rate this seed passes, as do the first 10,000, but the million has not been run again. |
-| 923442 | P5: an inbound migration is left | The destination crashes as its commit wins, comes back with no guests, and loses etcd before it can record that. It passes since a new agent starts nothing for a migration of which it has no guests. |
+| 10191943, 10929625 | P6: a resident stalls | A bug: a source that had seen the commit ignored a hand-back. Mended in df5dc5c. |
+| 10882497 | P3: a new owner without leave | The oracle's: it did not let a guest be handed back whose process had died after the commit. Mended in df5dc5c. |
+| 11680520 | things do not settle | The story's: its operator reclaimed where it had to discard. Mended in 1137095. |
+| 12108007 | P5: frames are left | A bug: a guest that had just been deleted ran on. Mended in 117c2fb. |
+| 12822000 | P4: a VM is lost | **It still fails.** The source had crashed before the commit, so no promise is broken; see [docs/promises.md](../docs/promises.md#results). |
 
-With those mended, and the stricter checks that came with them, seeds 2,000,001 to 2,100,000 pass at 6457984,
-and all 22 planted bugs are caught within the first 400. Of 150,000 more, one showed that the
-mending of a stalled stream had been incomplete.
+At 117c2fb, seeds 12,000,001 to 12,450,000 were run again, and passed.
 
-Before that, 2.7 million seeds on earlier commits had 12 failures. Three showed two bugs that could each lose
-a VM. The rest were the oracle's, and each commit that mends one says why. P4 counts from the stall of
-a single stream too. One seed in 100,000 failed that until pulses told of such a stall.
-
-A seed takes 23 ms of processor time, so CI's 10,000 take 4 core-minutes, and a million 6.5 core-hours.
-The simulator has found seven bugs, which are in `bugs.md`. The worst, a guest that ran on stale pages,
+A seed takes 25 to 30 ms of processor time, so CI's 10,000 take 5 core-minutes, and a million 8 core-hours.
+The bugs that the simulator has found are in `bugs.md`. The worst, a guest that ran on stale pages,
 showed in one seed of 40,000, and only with a full destination; since then the story fills hosts on purpose.
 
-The table of planted bugs is from an earlier run, which had 20.
-Its last column says whether a scripted test fails too.
+At 1137095 all 22 planted bugs were caught. The last column says whether a scripted test fails too.
 
 | planted | seed | caught as | scripted |
 | --- | --- | --- | --- |
-| missed-dirty-bit | 1 | a page lacks an acknowledged write | yes |
-| stale-shared-mapping | 1 | the audit fails | yes |
-| write-in-place-on-arrival | 3 | a page holds a word that no client of it wrote | yes |
-| reused-frame-number | 2 | a protocol error | yes |
-| leaked-reservation | 2 | P5: frames still reserved | yes |
+| missed-dirty-bit | 2 | a page is not what its clients were told | yes |
+| stale-shared-mapping | 1 | a page is not what its clients were told | yes |
+| write-in-place-on-arrival | 2 | a recount finds a wrong count | yes |
+| reused-frame-number | 2 | a page is not what its clients were told | yes |
+| leaked-reservation | 1 | P5: frames still reserved | yes |
 | resume-before-lease-ends | 66 | P3: may execute on both hosts | yes |
-| reply-released-early | 3 | a page lacks an acknowledged write after a rollback | yes |
+| reply-released-early | 11 | a page is not what its clients were told | yes |
 | commit-without-leave | 2 | P3: a new owner without leave | yes |
-| abort-alone-after-leave | 13 | P3: may execute on both hosts | |
-| freed-unconfirmed | 51 | P3: freed before it was confirmed | |
-| lease-from-the-answer | 236 | P3: may execute on both hosts | |
-| guest-ignores-lease | 57 | P3: may execute on both hosts | |
-| half-a-checkpoint | 32 | a page differs from the twin's | |
-| write-under-a-copy | 23 | a protocol error | yes |
+| abort-alone-after-leave | 6 | P3: lives where etcd does not say | yes |
+| freed-unconfirmed | 86 | P3: freed before it was confirmed | yes |
+| lease-from-the-answer | 714 | P3: may execute on both hosts | |
+| guest-ignores-lease | 66 | P3: may execute on both hosts | |
+| half-a-checkpoint | 1 | a page differs from the twin's | |
+| write-under-a-copy | 9 | a page differs from the twin's | yes |
 | old-copy-wins | 2 | a protocol error | yes |
-| share-sent-twice | 1 | P7: a share is sent twice | yes |
-| a-request-for-each-waiter | 5 | P7: a frame is asked for twice | yes |
-| only-templates-shared | 1 | P7: a page has left its share unwritten | |
-| never-gives-way | 296 | P6: a resident stalls | |
-| audit-after-the-write | 1 | the audit fails | yes |
+| share-sent-twice | 7 | P7: a share is sent twice | yes |
+| a-request-for-each-waiter | 7 | P7: a frame is asked for twice | yes |
+| only-templates-shared | 2 | P7: a page has left its share unwritten | |
+| never-gives-way | 485 | P6: a resident stalls | yes |
+| audit-after-the-write | 2 | the audit fails | yes |
+| confirmed-unanswered | 475 | P4: a VM is lost | yes |
+| deleted-guest-arrives | 57 | a deleted VM lives on | yes |

@@ -80,5 +80,21 @@ TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {
   EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
 }
 
+TEST_F(Commit, AGuestThatIsDeletedWhileItsHostReadsTheRecordsEndsAtOnce) {
+  const Names doomed = make_guests(40);
+  source.kill_agent();
+  world.etcd.latency = 50ms;
+  source.restart();
+  std::vector<std::shared_ptr<Vm>> unlisted;
+  for (auto next = doomed.begin(); unlisted.empty(); ++next) {
+    ASSERT_NE(next, doomed.end());
+    remove_by_force(world, *next);
+    world.scheduler.sleep(50ms);
+    unlisted = source.agent().hypervisor().select([](const Vm& vm) { return !vm.busy.empty(); });
+  }
+  world.scheduler.sleep(Registry::kAliveInterval);  // No later look can have come by then.
+  EXPECT_FALSE(copy(unlisted.front()->name(), source).alive());
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -390,3 +390,11 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** The deletion came after the look for deletions, and before the list of records was read.
 - **Fix:** If a record is missing, the host looks for deletions again. It still logs a needless warning
   that the guest's name is taken.
+
+## A destination committed guests that had taken it for dead
+
+- **Symptom:** An agent that was frozen just as it was given leave woke up and committed, though some of the
+  guests had exited as orphans meanwhile. They were `lost`, where an abort would have left them to the source.
+- **Found:** By the simulator, in seed 12822000 of a million.
+- **Cause:** It read the leave before it heard of the exits.
+- **Fix:** It refuses a leave if the time at which any of the guests gives its agent up has passed.

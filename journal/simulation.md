@@ -75,7 +75,7 @@ at 17af38f, from 11,000,001 at df5dc5c, and from 12,000,001 at 1137095. Six fail
 | 10882497 | P3: a new owner without leave | The oracle's: it did not let a guest be handed back whose process had died after the commit. Mended in df5dc5c. |
 | 11680520 | things do not settle | The story's: its operator reclaimed where it had to discard. Mended in 1137095. |
 | 12108007 | P5: frames are left | A bug: a guest that had just been deleted ran on. Mended in 117c2fb. |
-| 12822000 | P4: a VM is lost | **It still fails.** The source had crashed before the commit, so no promise is broken; see [docs/promises.md](../docs/promises.md#results). |
+| 12822000 | P4: a VM is lost | A race, though with the source crashed it broke no promise. Mended after the last long run; see `bugs.md`. |
 
 At 117c2fb, seeds 12,000,001 to 12,450,000 were run again, and passed.
 

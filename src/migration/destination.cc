@@ -185,6 +185,11 @@ Status Destination::on_leave(const wire::Leave& leave) {
     if (stages_[guest] != Stage::kAudited || (!guests.empty() && guest <= guests.back())) {
       return protocol_error("leave to commit came before the audit");
     }
+    // It has exited by itself, or is about to, and the agent has yet to hear of that.
+    if (now() >= group_[guest]->control().exit_at.load()) {
+      return error(Code::kAborted, "the agent on {} stood still for over {}", ticket_.destination,
+                   format_duration(kOrphanLimit));
+    }
     guests.push_back(guest);
   }
   const bool in_turn = leave.round() == 0 ? guests.size() == group_.size()

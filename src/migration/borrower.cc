@@ -73,14 +73,15 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
 }
 
 Result<bool> Borrower::pack(Parcel& parcel) {
-  constexpr size_t kEnoughPages = 128;
+  // A parcel is acknowledged whole, so its first checkpoint waits for its last.
+  const auto enough_pages = static_cast<size_t>(std::clamp(credit_pages_ / 8, 16.0, 128.0));
   // After a parcel the lane asks again, so until it is sent away empty, guests need not ring.
   set_polled(false);
   review_all();
   wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  for (auto next = line_.begin(); next != line_.end() && frames.size() < kEnoughPages;) {
+  for (auto next = line_.begin(); next != line_.end() && frames.size() < enough_pages;) {
     const GuestIndex guest = *next;
     std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
     if (!stop) stop = std::make_unique<Vm::Stop>(*group_[guest]);

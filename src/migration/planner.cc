@@ -24,6 +24,8 @@ constexpr double kLendableLoad = 0.88;
 constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
 constexpr double kCrawlShare = 0.035;
+// Above this, pages are worth copying even if most of them will have to be copied again.
+constexpr double kMostWorkAtStake = 0.2;
 
 constexpr Duration kLongestPathForHeadStart = 1500us;
 
@@ -157,14 +159,23 @@ bool Planner::wave_is_ready() const {
   const bool wasteful =
       rate_of(wave_, &Guest::resends) > kWasteForFaults * conditions_.link_pages_per_s;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(sender_.footprint())) return true;
-  return convergence_.setbacks() > 0 || copying_is_futile();
+  if (convergence_.setbacks() > 0 || coldest_heat(wave_) == Backlog::kHeats - 1) return true;
+  return copying_is_futile() && work_at_stake() <= kMostWorkAtStake;
+}
+
+// The share of their work that lent guests would lose if the wave were handed over now: until the
+// last page has come, they would all write only what the way back carries.
+double Planner::work_at_stake() const {
+  const double writes = rate_of(group_.all(), &Guest::writes);
+  if (writes <= conditions_.return_pages_per_s) return 0;
+  const double left_s = static_cast<double>(backlog_of(wave_)) / conditions_.link_pages_per_s;
+  return (1 - conditions_.return_pages_per_s / writes) * left_s / (to_seconds(watched_) + left_s);
 }
 
 // Whether even the coldest pages that are left would mostly be written again before the handover.
 bool Planner::copying_is_futile() const {
   const int heat = coldest_heat(wave_).value_or(0);
   if (heat == 0) return false;
-  if (heat == Backlog::kHeats - 1) return true;
   const double writes_per_s = Backlog::writes_at(heat) / to_seconds(watched_);
   return writes_per_s * static_cast<double>(backlog_of(wave_)) > conditions_.link_pages_per_s;
 }

@@ -79,6 +79,7 @@ class Planner {
   Guests lendable(const Guests& guests) const;
   bool wave_is_ready() const;
   bool copying_is_futile() const;
+  double work_at_stake() const;
   void fill_with(Sender::Batch& batch, const Guests& guests, int heat) const;
   void fill_with_hot(Sender::Batch& batch) const;
   void fill_urgently(Sender::Batch& batch);

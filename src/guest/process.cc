@@ -36,10 +36,10 @@ class EventLoop {
       for (auto& [id, client] : clients_) receive(client);
 
       const Instant now = Clock::now();
-      const Guest::Effects effects = guest_.run(now);
+      Guest::Effects effects = guest_.run(now);
       if (effects.ring_agent) agent_doorbell_.ring();
-      if (effects.retired) arena_.reset();
       if (effects.exit) return ok();
+      if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
 
       const bool more = send_and_close();
       wait(more ? Duration::zero() : effects.wake_at - now);
@@ -57,6 +57,17 @@ class EventLoop {
 
     bool can_receive() const { return readable && connection.wants_input(); }
   };
+
+  // Late clients still need their redirect, and a whole group retires at once, so this takes a
+  // small share of a processor. Returns when to go on.
+  Instant let_go_of_arena(Instant now) {
+    constexpr Duration kTurn = 200us;
+    constexpr Duration kRest = 1ms;
+    do {
+      if (!arena_->unmap_some()) arena_.reset();
+    } while (arena_ && Clock::now() - now < kTurn);
+    return now + kRest;
+  }
 
   bool watch(int fd, uint32_t events) const {
     epoll_event event{.events = events, .data = {.fd = fd}};

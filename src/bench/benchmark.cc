@@ -134,6 +134,7 @@ class Trial {
     ASSIGN_OR_RETURN(const api::Migration first, testbed_.source().agent.start_migration(request));
     ASSIGN_OR_RETURN(result_.migration, watch_migration(testbed_.client(), first, on_status));
     result_.traffic = meter.traffic();
+    result_.stolen_cores = meter.stolen_cores();
     for (size_t i = 0; i < result_.hosts.size(); ++i) result_.hosts[i].usage = meter.usage_of(i);
     return metering;
   }

@@ -32,6 +32,7 @@ Result<DrainMeter::Sample> DrainMeter::take_sample(const api::Migration& status)
     ASSIGN_OR_RETURN(sample.agents[i].anonymous_bytes, anonymous_bytes(host.pid));
     ASSIGN_OR_RETURN(sample.agents[i].store_bytes, host.store_bytes());
   }
+  ASSIGN_OR_RETURN(sample.stolen, stolen_time());
   return sample;
 }
 
@@ -66,6 +67,7 @@ void DrainMeter::write_row(const api::Migration& status, Duration longest_wait) 
   add("faults", status.faults());
   add("checkpoints", status.checkpoints());
   add("longest_wait_ms", to_milliseconds(longest_wait));
+  add("stolen_seconds", to_seconds(last_.stolen - first_.stolen));
   for (size_t i = 0; i < last_.agents.size(); ++i) {
     const std::string& host = testbed_.hosts()[i].name();
     const AgentSample& agent = last_.agents[i];
@@ -88,6 +90,10 @@ AgentUsage DrainMeter::usage_of(size_t host) const {
   usage.cores = to_seconds(last_.agents[host].processor_time - first_.agents[host].processor_time) /
                 to_seconds(last_.at - first_.at);
   return usage;
+}
+
+double DrainMeter::stolen_cores() const {
+  return to_seconds(last_.stolen - first_.stolen) / to_seconds(last_.at - first_.at);
 }
 
 }  // namespace caravan

@@ -26,6 +26,7 @@ class DrainMeter {
   // These are from the first sample to the last.
   Traffic traffic() const;
   AgentUsage usage_of(size_t host) const;
+  double stolen_cores() const;
 
  private:
   struct AgentSample {
@@ -37,6 +38,7 @@ class DrainMeter {
     Instant at;
     Traffic traffic;
     std::array<AgentSample, 2> agents;
+    Duration stolen{};
   };
 
   explicit DrainMeter(const Testbed& testbed) : testbed_(testbed) {}

@@ -1,5 +1,7 @@
 #include "bench/process_stats.h"
 
+#include <unistd.h>
+
 #include <ctime>
 #include <fstream>
 #include <optional>
@@ -47,6 +49,16 @@ std::vector<pid_t> children_of(pid_t parent) {
     return status_field(process, "PPid:") != static_cast<uint64_t>(parent);
   });
   return children;
+}
+
+Result<Duration> stolen_time() {
+  constexpr int kColumnsBefore = 8;
+  std::ifstream file("/proc/stat");
+  std::string skipped;
+  for (int column = 0; column < kColumnsBefore; ++column) file >> skipped;
+  if (double ticks = 0; file >> ticks)
+    return from_seconds(ticks / static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  return error(Code::kInternal, "/proc/stat does not say how much time was stolen");
 }
 
 Result<uint64_t> available_memory_bytes() {

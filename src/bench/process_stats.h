@@ -20,6 +20,10 @@ Result<uint64_t> anonymous_bytes(pid_t process);
 
 std::vector<pid_t> children_of(pid_t parent);
 
+// For how long, in all, this machine's processors have had work but been kept waiting by a
+// hypervisor.
+Result<Duration> stolen_time();
+
 // What more could be used without swapping.
 Result<uint64_t> available_memory_bytes();
 

@@ -36,6 +36,7 @@ struct BenchResult {
   Duration drain_time{};
   std::optional<Duration> floor;  // An unshaped link has none.
   Traffic traffic;
+  double stolen_cores = 0;  // What a hypervisor kept from this machine. It shows in the stall.
   Duration think_time{};
   Experience at_rest;
   Experience in_drain;

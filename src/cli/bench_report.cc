@@ -121,6 +121,7 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
                {"drain_seconds", to_seconds(result.drain_time)},
                {"floor_seconds", result.floor ? Json(to_seconds(*result.floor)) : Json()},
                {"over_floor", result.over_floor() ? Json(*result.over_floor()) : Json()},
+               {"stolen_cores", result.stolen_cores},
                {"wire_bytes", result.traffic.sent_bytes},
                {"reverse_wire_bytes", result.traffic.received_bytes}};
   json.update(json_of(result.in_drain));
@@ -149,6 +150,9 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
   rows.push_back({"at rest", describe(result.at_rest)});
   rows.push_back({"in the drain", describe(result.in_drain)});
   for (const HostFigures& host : result.hosts) rows.push_back({host.after.name(), describe(host)});
+  if (result.stolen_cores >= 0.01)
+    rows.push_back(
+        {"machine", fmt::format("{:.2f} cores stolen by its hypervisor", result.stolen_cores)});
   for (const std::string& problem : result.problems) rows.push_back({"FAILED", problem});
   if (!result.problems.empty()) return format_table(rows);
 

@@ -13,8 +13,7 @@ namespace caravan {
 class Bitmap {
  public:
   Bitmap() = default;
-  explicit Bitmap(uint32_t size)
-      : size_(size), words_((size + 63UL) / 64), summary_((words_.size() + 63) / 64) {}
+  explicit Bitmap(uint32_t size) { grow_to(size); }
 
   static Bitmap full(uint32_t size) {
     Bitmap all(size);
@@ -24,6 +23,14 @@ class Bitmap {
     }
     all.count_ = size;
     return all;
+  }
+
+  // So that `grow_to`, up to this size, takes time only for what it adds.
+  void reserve(uint32_t size) { words_.reserve((size + 63UL) / 64); }
+  void grow_to(uint32_t size) {
+    size_ = size;
+    words_.resize((size + 63UL) / 64);
+    summary_.resize((words_.size() + 63) / 64);
   }
 
   uint32_t size() const { return size_; }

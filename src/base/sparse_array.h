@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdlib>
 #include <memory>
 #include <span>
 #include <type_traits>
@@ -11,34 +10,42 @@
 
 namespace caravan {
 
+class ZeroedMemory {
+ public:
+  explicit ZeroedMemory(size_t bytes);
+
+  void* start() const { return start_.get(); }
+
+ private:
+  struct Free {
+    size_t bytes;
+    void operator()(void* start) const;
+  };
+
+  std::unique_ptr<void, Free> start_;
+};
+
 // An array that starts as zeros, is made in constant time, and takes memory only where it is
 // written. It suits tables with a slot for every frame of a host.
 template <typename Index, typename T>
 requires std::is_trivially_copyable_v<T>
 class SparseArray {
  public:
-  explicit SparseArray(size_t size)
-      : size_(size), slots_(static_cast<T*>(std::calloc(size + 1, sizeof(T)))) {
-    CHECK(slots_ != nullptr);
-  }
+  explicit SparseArray(size_t size) : size_(size), memory_(size * sizeof(T)) {}
 
   size_t size() const { return size_; }
-  std::span<T> slots() const { return {slots_.get(), size_}; }
-  T& operator[](Index index) { return slots_[checked(index)]; }
-  const T& operator[](Index index) const { return slots_[checked(index)]; }
+  std::span<T> slots() const { return {static_cast<T*>(memory_.start()), size_}; }
+  T& operator[](Index index) { return slots()[checked(index)]; }
+  const T& operator[](Index index) const { return slots()[checked(index)]; }
 
  private:
-  struct Free {
-    void operator()(T* slots) const { std::free(slots); }
-  };
-
   size_t checked(Index index) const {
     CHECK(raw(index) < size_);
     return raw(index);
   }
 
   size_t size_;
-  std::unique_ptr<T[], Free> slots_;
+  ZeroedMemory memory_;
 };
 
 }  // namespace caravan

@@ -89,7 +89,7 @@ Status import(Host& host, Image& image, TemplateIdentity known, Pins& frames) {
     const TemplateIndex::Entry* const here = host.store().templates().find(known);
     std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
     for (size_t i = 0; i < to_fill.size(); ++i) {
-      const FrameId existing = here != nullptr ? here->frames[first + i] : kZeroFrame;
+      const FrameId existing = here != nullptr ? here->frames.slots()[first + i] : kZeroFrame;
       const std::span<const std::byte> page = bytes->subspan(i * kPageBytes, kPageBytes);
       if (holds(host, kZeroFrame, page)) {
         frames.add(kZeroFrame);
@@ -169,13 +169,14 @@ Result<api::Template> Templates::hold(const TemplateIdentity& identity, const Pi
   }
   if (!index.held(*slot)) {
     for (uint32_t page = 0; page < identity.pages; ++page) {
-      const FrameId indexed = index.entries().at(*slot).frames[page];
+      const FrameId indexed = index.entries().at(*slot).frames[PageNumber{page}];
       if (indexed != frames[page] &&
           !holds(host_, indexed, host_.store().arena().read(frames[page])))
         index.erase(indexed);
       if (frames[page] != kZeroFrame) index.insert({*slot, PageNumber{page}}, frames[page]);
     }
-    for (const FrameId frame : index.entries().at(*slot).frames) host_.store().retain(frame);
+    for (const FrameId frame : index.entries().at(*slot).frames.slots())
+      host_.store().retain(frame);
     index.set_held(*slot, true);
   }
   report_holding();
@@ -225,7 +226,7 @@ Status Templates::remove(const std::string& name) {
 void Templates::release(TemplateSlot slot) {
   TemplateIndex& index = host_.store().templates();
   index.set_held(slot, false);
-  for (const FrameId frame : index.entries().at(slot).frames) host_.store().release(frame);
+  for (const FrameId frame : index.entries().at(slot).frames.slots()) host_.store().release(frame);
 }
 
 void Templates::report_holding() {

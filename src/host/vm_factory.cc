@@ -67,7 +67,7 @@ class Litter {
     return add(identity.pages, [&](PageNumber page) -> std::optional<FrameId> {
       if (raw(page) % kSliceEntries == 0 && (!index.held(*slot) || entry.identity != identity))
         return std::nullopt;
-      return entry.frames[raw(page)];
+      return entry.frames[page];
     });
   }
 

@@ -49,7 +49,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
   store->free_list_.assume_all_warm();
   for (const auto& [slot, entry] : store->templates_.entries()) {
     if (!store->templates_.held(slot)) continue;
-    for (const FrameId frame : entry.frames) store->recover(frame);
+    for (const FrameId frame : entry.frames.slots()) store->recover(frame);
   }
   return store;
 }
@@ -68,7 +68,7 @@ void FrameStore::recover(FrameId frame) {
 
 void FrameStore::finish_recovery() {
   for (const auto& [slot, entry] : templates_.entries()) {
-    for (const FrameId frame : entry.frames) {
+    for (const FrameId frame : entry.frames.slots()) {
       if (references(frame) == 0) templates_.erase(frame);
     }
   }

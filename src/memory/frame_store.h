@@ -133,6 +133,7 @@ class Pins {
   Pins& operator=(const Pins&) = delete;
   ~Pins() { drop(frames_.size()); }
 
+  void reserve(size_t pins) { frames_.reserve(pins); }
   void add(FrameId frame);
   // Several times faster than one by one.
   void add(std::span<const FrameId> frames);

@@ -87,7 +87,8 @@ TEST_F(FrameStoreTest, ASuccessorKeepsOnlyTheTemplateFramesThatAreStillMapped) {
   successor->recover(mapped);
   successor->finish_recovery();
   EXPECT_EQ(successor->used(), 1U);
-  EXPECT_EQ(successor->templates().find(identity)->frames, std::vector({mapped, kZeroFrame}));
+  EXPECT_TRUE(std::ranges::equal(successor->templates().find(identity)->frames.slots(),
+                                 std::vector({mapped, kZeroFrame})));
   EXPECT_EQ(successor->templates().find({"base", "other", 2}), nullptr);
 }
 

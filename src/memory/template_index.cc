@@ -14,14 +14,14 @@ TemplateIndex::TemplateIndex(std::byte* ledger, uint32_t capacity)
   // Slots are handed out from 1 up, so the first that was never used is the end.
   for (uint32_t slot = 1; slot <= kMaxTemplates && labels_[slot].pages != 0; ++slot) {
     const Label& label = labels_[slot];
-    entries_[TemplateSlot{slot}] = {{label.name.str(), label.digest.str(), label.pages},
-                                    std::vector<FrameId>(label.pages)};
+    entries_.emplace(TemplateSlot{slot},
+                     Entry{{label.name.str(), label.digest.str(), label.pages}});
   }
   if (entries_.empty()) return;
   for (uint32_t frame = 1; frame <= capacity; ++frame) {
     if (const std::optional<Origin> found = origin(FrameId{frame})) {
       Entry& entry = entries_.at(found->slot);
-      entry.frames[raw(found->page)] = FrameId{frame};
+      entry.frames[found->page] = FrameId{frame};
       ++entry.present;
     }
   }
@@ -64,13 +64,13 @@ std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity
   label.name = identity.name;
   label.digest = identity.digest;
   label.pages = identity.pages;
-  entries_[slot] = {identity, std::vector<FrameId>(identity.pages)};
+  entries_.insert_or_assign(slot, Entry{identity});
   return slot;
 }
 
 void TemplateIndex::insert(Origin place, FrameId frame) {
   Entry& entry = entries_.at(place.slot);
-  FrameId& indexed = entry.frames.at(raw(place.page));
+  FrameId& indexed = entry.frames[place.page];
   if (indexed != kZeroFrame || origin(frame) || held(place.slot)) return;
   indexed = frame;
   ++entry.present;
@@ -85,7 +85,7 @@ void TemplateIndex::erase(FrameId frame) {
   if (!found) return;
   origins_[raw(frame)].slot = TemplateSlot{0};
   Entry& entry = entries_.at(found->slot);
-  entry.frames[raw(found->page)] = kZeroFrame;
+  entry.frames[found->page] = kZeroFrame;
   --entry.present;
 }
 

@@ -5,10 +5,10 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <vector>
 
 #include "base/fixed_string.h"
 #include "base/ids.h"
+#include "base/sparse_array.h"
 
 namespace caravan {
 
@@ -42,7 +42,8 @@ class TemplateIndex {
 
   struct Entry {
     TemplateIdentity identity;
-    std::vector<FrameId> frames;  // The zero frame stands for both zeros and a page not here.
+    // The zero frame stands for both zeros and a page not here.
+    SparseArray<PageNumber, FrameId> frames{identity.pages};
     uint32_t present = 0;
   };
 

@@ -4,13 +4,20 @@
 
 namespace caravan {
 
-Backlog::Backlog(uint32_t pages) : writes_(pages) { by_heat_.fill(Bitmap(pages)); }
+void Backlog::grow_to(uint32_t end, uint32_t pages) {
+  writes_.reserve(pages);
+  writes_.resize(end);
+  for (Bitmap& bitmap : by_heat_) {
+    bitmap.reserve(pages);
+    bitmap.grow_to(end);
+  }
+}
 
-int Backlog::heat_of(PageNumber page) const { return std::bit_width(writes_[page]); }
+int Backlog::heat_of(PageNumber page) const { return std::bit_width(writes_[raw(page)]); }
 
 bool Backlog::add_written(PageNumber page) {
   const bool fresh = !erase(page);
-  if (heat_of(page) < kHeats - 1) ++writes_[page];
+  if (heat_of(page) < kHeats - 1) ++writes_[raw(page)];
   add_unwritten(page);
   if (fresh) ++rejoined_;
   return fresh;

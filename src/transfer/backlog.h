@@ -3,10 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bitmap.h"
 #include "base/ids.h"
-#include "base/sparse_array.h"
 
 namespace caravan {
 
@@ -21,7 +21,8 @@ class Backlog {
   // About how many harvests have found a page of this heat dirty.
   static double writes_at(int heat) { return 0.75 * (1 << heat); }
 
-  explicit Backlog(uint32_t pages);
+  // It starts with room for no page. This makes room for those below `end`, of `pages` in all.
+  void grow_to(uint32_t end, uint32_t pages);
 
   uint32_t size() const { return size_; }
   // How many times a write has put a page here that the destination had, or shared.
@@ -44,7 +45,7 @@ class Backlog {
 
   std::array<Bitmap, kHeats> by_heat_;
   std::array<uint32_t, kHeats> cursors_{};
-  SparseArray<PageNumber, uint8_t> writes_;
+  std::vector<uint8_t> writes_;
   uint32_t size_ = 0;
   uint64_t rejoined_ = 0;
 };

@@ -6,7 +6,8 @@ namespace caravan {
 namespace {
 
 TEST(Backlog, APageIsThereOnceAndWarmsAsItsWritesDouble) {
-  Backlog backlog(10);
+  Backlog backlog;
+  backlog.grow_to(10, 10);
   const PageNumber page{4};
   backlog.add_unwritten(page);
   for (const int heat : {1, 2, 2, 3}) {
@@ -22,12 +23,22 @@ TEST(Backlog, APageIsThereOnceAndWarmsAsItsWritesDouble) {
 }
 
 TEST(Backlog, TakingGoesRoundFromWhereItWasSent) {
-  Backlog backlog(10);
+  Backlog backlog;
+  backlog.grow_to(10, 10);
   for (const uint32_t page : {1, 5, 8}) backlog.add_unwritten(PageNumber{page});
   backlog.seek(PageNumber{4});
   for (const uint32_t page : {5, 8, 1}) EXPECT_EQ(backlog.take(0), PageNumber{page});
   EXPECT_EQ(backlog.take(0), std::nullopt);
   EXPECT_EQ(backlog.size(), 0U);
+}
+
+TEST(Backlog, KeepsWhatItHasAsItGrows) {
+  Backlog backlog;
+  backlog.grow_to(10, 9000);
+  backlog.add_written(PageNumber{9});
+  backlog.grow_to(9000, 9000);
+  backlog.add_written(PageNumber{8999});
+  for (const uint32_t page : {9, 8999}) EXPECT_EQ(backlog.take(1), PageNumber{page});
 }
 
 }  // namespace

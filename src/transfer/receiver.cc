@@ -72,7 +72,7 @@ wire::Accept Receiver::link() {
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
       const TemplateIndex::Entry* const here = store_.templates().find(identity_of(offered));
       for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
-        const FrameId frame = here != nullptr ? here->frames[page] : kZeroFrame;
+        const FrameId frame = here != nullptr ? here->frames[PageNumber{page}] : kZeroFrame;
         const uint32_t share = offered.first_share() + page;
         const bool mapped = get_bit(offered.mapped(), page);
         if (!mapped || frame != kZeroFrame) to_place_.erase(share);
@@ -90,6 +90,7 @@ wire::Accept Receiver::link() {
 }
 
 Result<bool> Receiver::place_some() {
+  pins_.reserve(std::min<size_t>(pins_.size() + to_place_.count(), store_.capacity()));
   std::optional<uint32_t> share = 0;
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
     const std::optional<FrameId> frame = pins_.add_new(reservation_);

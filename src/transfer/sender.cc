@@ -7,9 +7,11 @@
 namespace caravan {
 
 Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
-    : host_(host), group_(group), sharing_(sharing), shares_(host.store()) {
-  for (const auto& vm : group_) backlogs_.emplace_back(vm->memory().pages());
-}
+    : host_(host),
+      group_(group),
+      sharing_(sharing),
+      shares_(host.store()),
+      backlogs_(group.size()) {}
 
 bool Sender::survey_some() {
   if (raw(surveying_) == group_.size()) return false;
@@ -22,6 +24,7 @@ bool Sender::survey_some() {
   map.set_first_page(surveyed_pages_);
   MapCodec codec;
   const uint32_t end = std::min(surveyed_pages_ + kSliceEntries, vm.memory().pages());
+  backlogs_[surveying_].grow_to(end, vm.memory().pages());
   for (; surveyed_pages_ < end; ++surveyed_pages_) {
     const PageNumber page{surveyed_pages_};
     const Mapping mapping = vm.memory().at(page);

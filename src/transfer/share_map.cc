@@ -4,7 +4,9 @@ namespace caravan {
 
 ShareId ShareMap::add(FrameId frame) {
   const ShareId share = number(frame);
-  shares_[raw(share)] = store_.identity(frame);
+  std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
+  slice.resize(kSliceEntries);
+  slice[raw(share) % kSliceEntries] = store_.identity(frame);
   numbers_[frame] = share;
   ++count_;
   return share;
@@ -18,8 +20,13 @@ ShareId ShareMap::number(FrameId frame) {
       return ShareId{range.first_share() + raw(origin->page)};
     }
   }
-  shares_.emplace_back();
-  return ShareId{numbers() - 1};
+  return ShareId{take_numbers(1)};
+}
+
+uint32_t ShareMap::take_numbers(uint32_t count) {
+  const uint32_t first = std::exchange(numbers_used_, numbers_used_ + count);
+  shares_.resize(numbers_used_ / kSliceEntries + 1);
+  return first;
 }
 
 wire::Offer::Template& ShareMap::range_of(TemplateSlot slot) {
@@ -31,9 +38,8 @@ wire::Offer::Template& ShareMap::range_of(TemplateSlot slot) {
   range.set_name(identity.name);
   range.set_digest(identity.digest);
   range.set_pages(identity.pages);
-  range.set_first_share(numbers());
+  range.set_first_share(take_numbers(identity.pages));
   range.set_mapped(make_bits(identity.pages));
-  shares_.resize(shares_.size() + identity.pages);
   return range;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "abi/page_table.h"
+#include "base/environment.h"
 #include "base/sparse_array.h"
 #include "memory/frame_store.h"
 #include "transfer/parcel.h"
@@ -39,22 +40,27 @@ class ShareMap {
 
   // Empty if the share is dead, or if no page maps that number.
   std::optional<FrameId> frame(ShareId share) const {
-    const FrameIdentity identity = shares_[raw(share)];
+    const std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
+    if (slice.empty()) return std::nullopt;
+    const FrameIdentity identity = slice[raw(share) % kSliceEntries];
     if (identity.frame == kZeroFrame || !store_.current(identity)) return std::nullopt;
     return identity.frame;
   }
 
-  uint32_t numbers() const { return static_cast<uint32_t>(shares_.size()); }
+  uint32_t numbers() const { return numbers_used_; }
   uint32_t count() const { return count_; }
   const std::vector<wire::Offer::Template>& templates() const { return templates_; }
 
  private:
   ShareId add(FrameId frame);
   ShareId number(FrameId frame);
+  uint32_t take_numbers(uint32_t count);
   wire::Offer::Template& range_of(TemplateSlot slot);
 
   FrameStore& store_;
-  std::vector<FrameIdentity> shares_;
+  // In slices, each empty until it is needed, so that growing never takes long.
+  std::vector<std::vector<FrameIdentity>> shares_;
+  uint32_t numbers_used_ = 0;
   SparseArray<FrameId, ShareId> numbers_;  // Believed only if `shares_` agrees.
   std::vector<wire::Offer::Template> templates_;
   uint32_t count_ = 0;

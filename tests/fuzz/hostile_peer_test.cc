@@ -64,8 +64,9 @@ TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
   forged.set_held(slot, true);
 
   EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
-  EXPECT_EQ(hosts_.destination.host().store().templates().find(Victim::kHeld)->frames.back(),
-            kZeroFrame);
+  EXPECT_EQ(
+      hosts_.destination.host().store().templates().find(Victim::kHeld)->frames.slots().back(),
+      kZeroFrame);
 }
 
 // With commits guest by guest, the source would go on to send those pages, from freed frames.

@@ -105,7 +105,7 @@ void Victim::grow_resident() {
 
 void Victim::check_intact() {
   CHECK(store_.used() + store_.reserved() <= store_.capacity());
-  CHECK(store_.templates().find(kHeld)->frames == held_);
+  CHECK(std::ranges::equal(store_.templates().find(kHeld)->frames.slots(), held_));
   CHECK(digest_of_resident() == resident_digest_);
   for (const auto& [name, vm] : host_.vms()) {
     if (vm == resident_) continue;

@@ -119,6 +119,7 @@ void Inbound::finish() {
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   const bool handed_back = destination_->handed_back();
+  destination_->free_books();
   destination_.reset();
   locked.unlock();
   std::optional<api::Migration> last = status();

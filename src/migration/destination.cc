@@ -315,7 +315,7 @@ void Destination::confirmed(std::span<const std::string> running,
   phase_ = Phase::kCommitted;
   reason_.clear();
   reservation_.shrink_to(0);
-  templates_to_index_ = receiver_.has_value();
+  templates_to_index_ = receiver_ != nullptr;
   wake_(Duty::kWork);
 }
 
@@ -339,6 +339,16 @@ bool Destination::finished() const {
   // The source hangs up first, so that the last word is sure to reach it.
   return (phase_ == Phase::kCommitted || phase_ == Phase::kAborted) && !link_up_ &&
          !templates_to_index_ && !tidying_;
+}
+
+void Destination::free_books() {
+  while (receiver_ && receiver_->pins_shares()) receiver_->unpin_some();
+  std::unique_ptr<Receiver> receiver = std::move(receiver_);
+  std::unique_ptr<Audit> audit = std::move(audit_);
+  host_.environment().unlocked([&] {
+    receiver.reset();
+    audit.reset();
+  });
 }
 
 }  // namespace caravan

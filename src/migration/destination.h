@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -68,6 +69,9 @@ class Destination final : public Party, public Tenant {
   bool handed_back() const { return handed_back_; }
   std::vector<std::string> committed_vms() const;
   const std::string& reason() const { return reason_; }
+
+  // Once it has finished. The books grow with the guests, so it releases the lock to free them.
+  void free_books();
 
  private:
   enum class Phase {
@@ -140,8 +144,8 @@ class Destination final : public Party, public Tenant {
   bool handed_back_ = false;
 
   Reservation reservation_{host_.store()};
-  std::optional<Receiver> receiver_;
-  std::optional<Audit> audit_;
+  std::unique_ptr<Receiver> receiver_;
+  std::unique_ptr<Audit> audit_;
   std::optional<Borrower> borrower_;
   Fetcher fetcher_;
   HugePages huge_pages_{host_.store(), host_.environment()};

@@ -24,7 +24,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
     send().mutable_refuse()->set_reason(message_of(valid));
     return valid;
   }
-  receiver_.emplace(host_, group_, reservation_, offer);
+  receiver_ = std::make_unique<Receiver>(host_, group_, reservation_, offer);
   offered_at_ = now();
   wake_(Duty::kWork);
   return ok();
@@ -77,7 +77,7 @@ Status Destination::take_in(uint64_t frames) {
     control.lease_end = Instant{};
     control.exit_at = now() + kOrphanLimit;
   }
-  audit_.emplace(host_, group_, offer.audit_seed());
+  audit_ = std::make_unique<Audit>(host_, group_, offer.audit_seed());
   borrower_.emplace(host_, group_,
                     std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
   phase_ = Phase::kBuilding;

@@ -161,7 +161,7 @@ void Borrower::adapt(Duration wait_in_line) {
   const Instant now = host_.environment().now();
   if (now - adapted_at_ < wait_in_line + round_trip_ + 5ms) return;
   adapted_at_ = now;
-  if (wait_in_line > round_trip_ + max_stall_ / 5) {
+  if (wait_in_line > max_stall_ / 5) {
     credit_pages_ = std::max(least_credit_pages_, credit_pages_ * 0.9);
   } else if (slowed_ > 0) {
     credit_pages_ *= 1.05;

@@ -5,6 +5,7 @@
 
 #include "base/process.h"
 #include "base/units.h"
+#include "bench/late_client.h"
 #include "bench/outcome_check.h"
 #include "bench/process_stats.h"
 #include "bench/state_check.h"
@@ -87,6 +88,7 @@ class Trial {
     ASSIGN_OR_RETURN(const StepCounts drain_begin, count_steps(testbed_));
     RETURN_IF_ERROR(drain());
     ASSIGN_OR_RETURN(const StepCounts drain_end, count_steps(testbed_));
+    result_.note(come_late());
     std::this_thread::sleep_for(kAftermath);
     result_.note(clients_.finish(kClientPatience));
     result_.at_rest = experience(rest_begin, rest_end, 0s);
@@ -137,6 +139,14 @@ class Trial {
     result_.stolen_cores = meter.stolen_cores();
     for (size_t i = 0; i < result_.hosts.size(); ++i) result_.hosts[i].usage = meter.usage_of(i);
     return metering;
+  }
+
+  Status come_late() {
+    for (const BenchGuest& guest : testbed_.guests()) {
+      ASSIGN_OR_RETURN(const Duration wait, time_first_reply(guest.first_address, kClientPatience));
+      result_.late_client_wait = std::max(result_.late_client_wait, wait);
+    }
+    return ok();
   }
 
   Experience experience(const StepCounts& begin, const StepCounts& end, Duration aftermath) const {

@@ -40,6 +40,7 @@ struct BenchResult {
   Duration think_time{};
   Experience at_rest;
   Experience in_drain;
+  Duration late_client_wait{};  // The longest, at the guests' first addresses as the drain ends.
   std::array<HostFigures, 2> hosts;  // By Testbed::kSource and kDestination.
 
   uint64_t pages_checked = 0;

@@ -41,6 +41,7 @@ TEST(Bench, MeasuresAndVerifiesEveryKindOfSharing) {
   EXPECT_GE(figures["wire_bytes"], figures["footprint_bytes"]);
   EXPECT_GE(figures["over_floor"], 1.0);
   EXPECT_GT(figures["stall_ms"]["max"], 0);
+  EXPECT_GT(figures["late_client_ms"], 0);
 }
 
 TEST(Bench, FailsWhenTheDrainDoesNotEndAsExpected) {

@@ -121,6 +121,7 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
                {"drain_seconds", to_seconds(result.drain_time)},
                {"floor_seconds", result.floor ? Json(to_seconds(*result.floor)) : Json()},
                {"over_floor", result.over_floor() ? Json(*result.over_floor()) : Json()},
+               {"late_client_ms", to_milliseconds(result.late_client_wait)},
                {"stolen_cores", result.stolen_cores},
                {"wire_bytes", result.traffic.sent_bytes},
                {"reverse_wire_bytes", result.traffic.received_bytes}};
@@ -149,6 +150,8 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
   if (result.migration.faults() > 0) rows.push_back({"faults", describe_faults(result.migration)});
   rows.push_back({"at rest", describe(result.at_rest)});
   rows.push_back({"in the drain", describe(result.in_drain)});
+  rows.push_back({"late clients", fmt::format("answered within {:.1f} ms at the old addresses",
+                                              to_milliseconds(result.late_client_wait))});
   for (const HostFigures& host : result.hosts) rows.push_back({host.after.name(), describe(host)});
   if (result.stolen_cores >= 0.01)
     rows.push_back(

@@ -8,7 +8,7 @@
 
 namespace caravan {
 
-// A set of the numbers below a fixed size. A summary bit for each word keeps searches short even
+// A set of the numbers below its size. A summary bit for each word keeps searches short even
 // when the set is huge and nearly empty.
 class Bitmap {
  public:

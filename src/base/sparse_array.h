@@ -10,6 +10,7 @@
 
 namespace caravan {
 
+// Bytes that start as zeros, and are had in constant time however many they are.
 class ZeroedMemory {
  public:
   explicit ZeroedMemory(size_t bytes);

@@ -85,6 +85,7 @@ void Outbound::finish() {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
     publish();
+    host_.lock.on_release([books = source_->take_books()] {});
     source_.reset();
     if (host_.drain == id_) host_.drain.clear();
   }

@@ -342,7 +342,8 @@ bool Destination::finished() const {
 }
 
 void Destination::free_books() {
-  while (receiver_ && receiver_->pins_shares()) receiver_->unpin_some();
+  for (; receiver_ && receiver_->pins_shares(); host_.environment().yield())
+    receiver_->unpin_some();
   std::unique_ptr<Receiver> receiver = std::move(receiver_);
   std::unique_ptr<Audit> audit = std::move(audit_);
   host_.environment().unlocked([&] {

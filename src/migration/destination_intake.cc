@@ -111,6 +111,7 @@ void Destination::launch_next() {
         [&, frames = store.used() + store.reserved()] { store.prefault_books(frames); });
   }
   receiver_->prefault_tables(guest);
+  audit_->prepare(guest);
   if (phase_ != Phase::kBuilding) return;
   const Status launched = host_.launch(group_[guest]);
   progressed_at_ = now();

@@ -166,7 +166,9 @@ bool Planner::wave_is_ready() const {
 // The share of their work that lent guests would lose if the wave were handed over now: until the
 // last page has come, they would all write only what the way back carries.
 double Planner::work_at_stake() const {
-  const double writes = rate_of(group_.all(), &Guest::writes);
+  const Guests lent =
+      group_.where([](const auto& vm) { return vm->notes().standing == Standing::kLent; });
+  const double writes = rate_of(lent, &Guest::writes) + rate_of(wave_, &Guest::writes);
   if (writes <= conditions_.return_pages_per_s) return 0;
   const double left_s = static_cast<double>(backlog_of(wave_)) / conditions_.link_pages_per_s;
   return (1 - conditions_.return_pages_per_s / writes) * left_s / (to_seconds(watched_) + left_s);

@@ -77,6 +77,10 @@ class Source final : public Party {
   // reclaim them, and the migration ends as if the round had aborted.
   bool handed_back() const { return handed_back_; }
 
+  // These grow with the guests and need no lock, so they are better freed without it. Afterwards
+  // the Source can only be destroyed.
+  std::pair<Sender, Audit> take_books() { return {std::move(sender_), std::move(audit_)}; }
+
   api::Migration::State phase_for_operator() const;
   api::Migration status() const;
   // Puts in where a guest of the group executes, if that is not here.
@@ -176,6 +180,7 @@ class Source final : public Party {
   Instant last_grant_ = now();
   bool admitted_ = false;
   uint32_t parcels_while_mapping_ = 0;
+  uint64_t harvests_ = 0;
   uint32_t rounds_ = 0;
   bool round_committed_ = false;
   bool wants_abort_ = false;

@@ -49,6 +49,7 @@ Status Source::on_accept(const wire::Accept& accept) {
   note_capacity(accept.capacity());
   admitted_ = true;
   RETURN_IF_ERROR(sender_.accept(accept));
+  for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
   if (phase_ != Phase::kOffering) return ok();
   phase_ = options_.dry_run() ? Phase::kProbing : Phase::kMapping;
   phase_since_ = now();
@@ -84,7 +85,10 @@ void Source::on_pulse(const wire::Pulse& pulse) {
 void Source::harvest() {
   if (!link_up_) return;
   wire::Stale stale;
-  for (const GuestIndex guest : group_.indexes()) {
+  // The first harvest finds all that was written since the survey, and may take several ticks.
+  const Instant deadline = now() + 2ms;
+  for (size_t left = group_.size(); left > 0 && now() < deadline; --left) {
+    const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
     if (guests_[guest].stage == Stage::kHome)
       throttle_.charge(guest, sender_.harvest(guest, stale));
   }

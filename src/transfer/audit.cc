@@ -11,11 +11,11 @@ Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed)
       guests_(group.size()),
       shared_(store_.capacity() + 1UL) {}
 
-void Audit::begin(GuestIndex guest) {
+void Audit::prepare(GuestIndex guest) {
   const uint32_t pages = group_[guest]->memory().pages();
   guests_[guest] = {.captured = Bitmap(pages),
                     .blocks = std::vector<uint64_t>((pages - 1) / kBlockPages + 1)};
-  to_sweep_.push_back(guest);
+  host_.environment().yield();
 }
 
 bool Audit::complete(GuestIndex guest) const {

@@ -31,8 +31,10 @@ class Audit {
 
   Audit(Hypervisor& host, const Group& group, uint64_t seed);
 
+  // Makes the guest's books while it still runs, and not when it has stopped. It yields.
+  void prepare(GuestIndex guest);
   // The guest's memory is as it should be compared, apart from pages that are absent.
-  void begin(GuestIndex guest);
+  void begin(GuestIndex guest) { to_sweep_.push_back(guest); }
   // The page must be present. Capturing it again does nothing.
   void capture(GuestIndex guest, PageNumber page);
 

@@ -59,6 +59,7 @@ Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservatio
       shares_(offer_.share_numbers()),
       arrived_shares_(offer_.share_numbers()),
       to_place_(Bitmap::full(offer_.share_numbers())) {
+  pins_.reserve(std::min(offer_.share_numbers(), store_.capacity()));
   for (const wire::Offer::Guest& guest : offer_.guests()) {
     guests_.emplace_back(guest.pages());
     pages_to_map_ += guest.pages();
@@ -90,7 +91,6 @@ wire::Accept Receiver::link() {
 }
 
 Result<bool> Receiver::place_some() {
-  pins_.reserve(std::min<size_t>(pins_.size() + to_place_.count(), store_.capacity()));
   std::optional<uint32_t> share = 0;
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
     const std::optional<FrameId> frame = pins_.add_new(reservation_);

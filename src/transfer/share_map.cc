@@ -1,5 +1,7 @@
 #include "transfer/share_map.h"
 
+#include <utility>
+
 namespace caravan {
 
 ShareId ShareMap::add(FrameId frame) {

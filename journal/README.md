@@ -16,6 +16,7 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [queues.md](queues.md) | How a link is kept full and its queue empty |
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
 | [huge-pages.md](huge-pages.md) | How the destination touches its memory, and what it does before the first frame |
+| [size.md](size.md) | How stalls are kept from growing with the guests |
 | [compression.md](compression.md) | Going below the floor on real memory |
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |

@@ -23,3 +23,24 @@ three times.
 | **it waits in line for the link** (f06ed38) | 99.9% at 25 Gbit/s, together with [fast-links.md](fast-links.md). |
 
 The lesson: react only to the delay that the thing being rationed can cause.
+
+That rule still let a checkpoint wait in line for a round trip plus 10 ms, though the round trip is no
+part of that wait. At 400 Mbit/s, 30 ms and 0.1% loss:
+
+| wait allowed, beyond 10 ms | worst stall, ms | least work kept, % |
+| --- | --- | --- |
+| a round trip | 153, 156, 168 | 97.7–97.9 |
+| half of one | 136, 151 | 97.6–97.8 |
+| a quarter | 146, 146 | 97.7–97.8 |
+| **none** | 120, 127 | 97.4–97.7 |
+
+## The size of a parcel
+
+At 300 Mbit/s the stall was 57 ms, with a credit worth only 17. A trace showed parcels of 128 pages,
+which take that link 15 ms each. A parcel is acknowledged whole, and meanwhile the guests run up the next.
+It is now an eighth of the credit, from 16 to 128 pages.
+
+| worst stall, ms (least work kept, %) | 100 Mbit/s | 200 | 300 |
+| --- | --- | --- | --- |
+| 128 pages | 72 (73.8) | 60 (97.9) | 59 (97.9) |
+| **an eighth of the credit** | 61 (72.4) | 31 (97.6) | 31 (97.3) |

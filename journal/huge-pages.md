@@ -60,8 +60,13 @@ Shorter scheduler slices changed nothing. Real-time priority saved 0.09 cores in
 a stall of 69 ms. Windows three times as large gained 1 to 2% at 25 Gbit/s, which is within the noise, and
 nothing at 10. Twice the background threads were slower (1.28).
 
+Preparing 4 GiB from the first frame on took an unshaped drain from 0.79–0.85 s to 0.73–0.77 s, on a faster
+day than the figures above. But a slow link would pay for all that at once. Looking 2 or 4 s ahead, which
+spares it, gained nothing clear (0.79–0.86 s), so it stays at half a second.
+
 ## What is left
 
 At 1 Gbit/s the destination still takes 0.50 to 0.62 cores. The largest parts are the cipher (0.09),
-waking guests (0.05) and the kernel's TCP (0.1). On an unshaped link the source's lock is held two
+waking guests (0.05) and the kernel's TCP (0.1). Kernel TLS would have a faster cipher than Debian's
+OpenSSL, but our machines' kernel lacks it. On an unshaped link the source's lock is held two
 thirds of the time, over half of that by the survey and the audit.

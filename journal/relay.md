@@ -58,3 +58,22 @@ The first lent two heavy guests for the whole drain, for almost no gain. The sec
 far too timid on a long link, where writes merge over a longer checkpoint and clients, who wait for
 each reply, write less. Rates at home predict neither. (The last row also has the fixes of
 [credit.md](credit.md) and [queues.md](queues.md).)
+
+## When the last wave goes
+
+It went as soon as its coldest pages would mostly be written again before the handover. That is right
+for the drain's time. But at 100 Mbit/s it left 27 s of pages to push, and all that while every lent guest
+shared a way back that carried a seventh of their writes. So the planner now estimates the work that they
+would lose, and goes on copying while that is too much and the backlog still shrinks.
+
+| most work at stake | over floor | least work kept |
+| --- | --- | --- |
+| no limit | 1.27 | 72% |
+| 25% | 1.40 | 82% |
+| **20%** | 1.58 | 87% |
+| 5% | 1.71 | 90% |
+
+Such guests are promised 80%. The estimate is meant as an upper bound, so we took the promise itself, and not
+the 25% that happens to pass here. At 200 and 300 Mbit/s even 5% changed nothing.
+
+Giving more credit to the guests that have lost most would, on paper, have reached only 79%. It was not built.

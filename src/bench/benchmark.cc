@@ -142,9 +142,13 @@ class Trial {
   }
 
   Status come_late() {
+    // An old address answers for only a minute after its own guest's commit.
+    const bool may_be_gone =
+        testbed_.options().migration.commit_each() && result_.drain_time > 1min;
     for (const BenchGuest& guest : testbed_.guests()) {
-      ASSIGN_OR_RETURN(const Duration wait, time_first_reply(guest.first_address, kClientPatience));
-      result_.late_client_wait = std::max(result_.late_client_wait, wait);
+      const Result<Duration> wait = time_first_reply(guest.first_address, kClientPatience);
+      if (!wait.ok() && !may_be_gone) return wait.status();
+      result_.late_client_wait = std::max(result_.late_client_wait, wait.value_or(0s));
     }
     return ok();
   }

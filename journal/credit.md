@@ -25,14 +25,16 @@ three times.
 The lesson: react only to the delay that the thing being rationed can cause.
 
 That rule still let a checkpoint wait in line for a round trip plus 10 ms, though the round trip is no
-part of that wait. At 400 Mbit/s, 30 ms and 0.1% loss:
+part of that wait. At 400 Mbit/s, 30 ms and 0.1% loss, scale 1/32, two runs each:
 
-| wait allowed, beyond 10 ms | worst stall, ms | least work kept, % |
-| --- | --- | --- |
-| a round trip | 153, 156, 168 | 97.7–97.9 |
-| half of one | 136, 151 | 97.6–97.8 |
-| a quarter | 146, 146 | 97.7–97.8 |
-| **none** | 120, 127 | 97.4–97.7 |
+| the credit shrinks when | lumenfield: worst stall, ms | 500 guests: worst stall | their least work, % |
+| --- | --- | --- | --- |
+| a wait is over a round trip plus 10 ms | 147, 150 | 189, 203 | 92.5, 92.7 |
+| a wait is over 10 ms (6930488) | 118, 128 | 164, 173 | 84.3, 84.5 |
+| **the shortest wait in a round trip is over 10 ms** | 144, 151 | 178, 182 | 91.7, 92.7 |
+
+We took the second at first, having tried only lumenfield, where it costs nothing. But a line also forms
+behind each lost packet, and clears by itself. The third tells that from a standing line, as CoDel does.
 
 ## The size of a parcel
 
@@ -44,3 +46,7 @@ It is now an eighth of the credit, from 16 to 128 pages.
 | --- | --- | --- | --- |
 | 128 pages | 72 (73.8) | 60 (97.9) | 59 (97.9) |
 | **an eighth of the credit** | 61 (72.4) | 31 (97.6) | 31 (97.3) |
+
+That broke `--max-stall 10ms` at 1 Gbit/s, where the least work fell from 99% to 87%. The lane paused for
+a millisecond after any small parcel, so 16 pages at a time were half of the link. It now pauses only if the
+parcel was not full, and the work is 99% again.

@@ -16,7 +16,6 @@ constexpr Duration kKeepAliveInterval = 500ms;
 
 // Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
 constexpr Duration kLinger = 1ms;
-constexpr size_t kWorthSendingAtOnce = 256 << 10;
 
 }  // namespace
 
@@ -112,9 +111,7 @@ Status Link::send(const Pump& pump) {
     const bool compress = compress_ && bulk && !parcel.message.has_padding() &&
                           (turn == Turn::kLinkBusy || outflow.backed_up());
     RETURN_IF_ERROR(transmit(pump, parcel, compress ? &compressor : nullptr));
-    if (parcel.message.has_checkpoints() && parcel.payload.size() < kWorthSendingAtOnce) {
-      std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
-    }
+    if (parcel.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
   return error(Code::kCancelled, "the link was closed");
 }

@@ -10,6 +10,7 @@ namespace {
 // Pages that a guest can dirty past its limit: its client pages, and a step that is under way.
 constexpr uint32_t kOvershootPages = 32;
 constexpr double kLeastCredit = 16;
+constexpr size_t kWorthSendingAtOnce = 64;  // Pages.
 // A guest that only reads is checkpointed too: its owner reports its steps, and may resume it.
 constexpr Duration kReadersInterval = 100ms;
 
@@ -95,6 +96,7 @@ Result<bool> Borrower::pack(Parcel& parcel) {
   }
   if (stops.empty()) return false;
   set_polled(true);
+  parcel.can_gather = frames.size() < std::min(enough_pages, kWorthSendingAtOnce);
 
   host_.environment().unlocked([&] {
     parcel.payload.resize(frames.size() * kPageBytes);
@@ -156,12 +158,15 @@ Status Borrower::acknowledge(const wire::Applied& applied) {
 }
 
 // The way back may be slower than the way here, or busy. Then checkpoints have to wait in line for
-// it, and the credit shrinks. Delay anywhere else is no reason to slow the guests.
+// it, and the credit shrinks. Delay anywhere else is no reason to slow the guests, and nor is a
+// line that clears by itself, as after a lost packet. So it goes by the shortest wait in a round
+// trip.
 void Borrower::adapt(Duration wait_in_line) {
   const Instant now = host_.environment().now();
+  shortest_wait_ = std::min(shortest_wait_, wait_in_line);
   if (now - adapted_at_ < wait_in_line + round_trip_ + 5ms) return;
   adapted_at_ = now;
-  if (wait_in_line > max_stall_ / 5) {
+  if (std::exchange(shortest_wait_, Duration::max()) > max_stall_ / 5) {
     credit_pages_ = std::max(least_credit_pages_, credit_pages_ * 0.9);
   } else if (slowed_ > 0) {
     credit_pages_ *= 1.05;

@@ -84,6 +84,7 @@ class Borrower {
   double least_credit_pages_ = 0;
   uint32_t slowed_ = 0;
   Instant adapted_at_{};
+  Duration shortest_wait_ = Duration::max();  // In line, since then.
 };
 
 }  // namespace caravan

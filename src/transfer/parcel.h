@@ -46,12 +46,14 @@ struct Parcel {
 
   wire::Message message;
   Payload payload;
+  bool can_gather = false;  // Little is waiting, so the lane may pause for more to come together.
 
   size_t wire_bytes() const { return kPrefixBytes + message.ByteSizeLong() + payload.size(); }
   void fill_with_padding(size_t pages);
   void clear() {
     message.Clear();
     payload.resize(0);
+    can_gather = false;
   }
 };
 

@@ -79,7 +79,7 @@ Status Link::receive(const Pump& pump) {
     const uint64_t before = stream.bytes_read();
     RETURN_IF_ERROR(stream.read(parcel.message, &parcel.payload));
     bytes_received_ += stream.bytes_read() - before;
-    if (keeper) keeper->received(stream.bytes_read() - before, sending_bytes_per_s_, Clock::now());
+    if (keeper) keeper->received(sending_bytes_per_s_, Clock::now());
     if (parcel.message.lossy_path()) lossy_path_ = true;
     if (parcel.message.kind_case() != wire::Message::KIND_NOT_SET)
       ports_.consume(pump.lane, parcel);

@@ -12,6 +12,8 @@ namespace {
 // Enough to cover the gaps between acknowledgements.
 constexpr Duration kStandingQueue = 700us;
 constexpr double kOpenWindowBytes = 16 << 20;
+// The other direction's queue is at times a little longer than it is meant to be.
+constexpr double kOppositeMargin = 1.3;
 
 // A sender that cannot fit a whole segment in the window waits for a timer, and the rate that the
 // window follows then never rises. On loopback a segment is 64 KiB.
@@ -32,15 +34,14 @@ QueueKeeper::QueueKeeper(int socket)
     ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof kBufferBytes);
 }
 
-void QueueKeeper::received(size_t bytes, double opposite_bytes_per_s, Instant now) {
+void QueueKeeper::received(double opposite_bytes_per_s, Instant now) {
   if (round_trip_ >= kShortPath) return;
-  bytes_ += bytes;
   if (now - since_ >= 10ms) sample(now);
 
   // While a lost packet is sent again, all that follows it stays in the window.
   const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
-  const double held =
-      std::max(peak_bytes_per_s_, opposite_bytes_per_s) * to_seconds(path + kStandingQueue);
+  const double held = std::max(peak_bytes_per_s_, kOppositeMargin * opposite_bytes_per_s) *
+                      to_seconds(path + kStandingQueue);
   const auto window = static_cast<int>(
       now < competing_until_ ? kOpenWindowBytes : std::max(least_window_bytes_, held));
   // The kernel's own tuning raises the clamp now and then, so it is set every time.
@@ -54,10 +55,12 @@ void QueueKeeper::sample(Instant now) {
   constexpr Duration kCompeteFor = 2s;
 
   const double elapsed_s = to_seconds(now - std::exchange(since_, now));
-  peak_bytes_per_s_ = std::max(peak_bytes_per_s_ * std::exp(-elapsed_s / to_seconds(kPeakMemory)),
-                               static_cast<double>(std::exchange(bytes_, 0)) / elapsed_s);
-
   const tcp_info info = info_of(socket_);
+  // As the kernel counts them: a reader that was held up catches up faster than any link.
+  const uint64_t bytes = info.tcpi_bytes_received - std::exchange(bytes_, info.tcpi_bytes_received);
+  peak_bytes_per_s_ = std::max(peak_bytes_per_s_ * std::exp(-elapsed_s / to_seconds(kPeakMemory)),
+                               static_cast<double>(bytes) / elapsed_s);
+
   if (info.tcpi_rcv_ooopack != std::exchange(out_of_order_, info.tcpi_rcv_ooopack))
     lossy_until_ = now + kPeakMemory;
   if (now < competing_until_ || info.tcpi_rcv_rtt * 1us < round_trip_ + kForeignQueue) {

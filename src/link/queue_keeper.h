@@ -8,7 +8,6 @@
 // that is scheduled late costs nothing. On a long path the queue is small beside the round trip,
 // and loss is the greater danger, so it is left to BBR.
 
-#include <cstddef>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -22,7 +21,7 @@ class QueueKeeper {
 
   // `opposite_bytes_per_s` is the bulk that goes the other way. Its queue holds up this stream's
   // acknowledgements, so this stream needs as large a window to get its due.
-  void received(size_t bytes, double opposite_bytes_per_s, Instant now);
+  void received(double opposite_bytes_per_s, Instant now);
 
  private:
   void sample(Instant now);

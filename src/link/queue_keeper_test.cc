@@ -15,7 +15,7 @@ TEST(QueueKeeper, TheWindowOfASlowStreamStillHoldsAWholeSegment) {
   ASSERT_TRUE(wait_for(listener.get(), POLLIN, 30s));
   const Fd receiver = accept_from(listener);
 
-  QueueKeeper(receiver.get()).received(1, 0, Clock::now());
+  QueueKeeper(receiver.get()).received(0, Clock::now());
 
   uint32_t window = 0;
   socklen_t size = sizeof window;

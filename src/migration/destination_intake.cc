@@ -213,7 +213,7 @@ bool Destination::audit_some() {
     receiver_->unprotect(sweep->guest, PageNumber{page});
   }
   report_if_audited(sweep->guest);
-  wake_(Duty::kWork);  // Another thread can take the next run of pages.
+  if (audit_->wants_more_threads()) wake_(Duty::kWork);
   return true;
 }
 

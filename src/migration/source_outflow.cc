@@ -23,7 +23,7 @@ bool Source::work() {
   const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
   if (!sweep) return false;
   verify(sweep->guest);
-  wake_(Duty::kWork);  // Another thread can take the next run of pages.
+  if (audit_.wants_more_threads()) wake_(Duty::kWork);
   return true;
 }
 

@@ -18,6 +18,11 @@ void Audit::prepare(GuestIndex guest) {
   host_.environment().yield();
 }
 
+void Audit::begin(GuestIndex guest) {
+  to_sweep_.push_back(guest);
+  ++begun_;
+}
+
 bool Audit::complete(GuestIndex guest) const {
   return guests_[guest].captured.count() == group_[guest]->memory().pages();
 }
@@ -38,6 +43,7 @@ std::optional<GuestIndex> Audit::next_guest() {
 std::optional<Audit::Sweep> Audit::sweep_some() {
   constexpr size_t kFramesPerSweep = 512;
   constexpr uint32_t kPrefetchPages = 48;
+  if (sweeping_ > 0 && !wants_more_threads()) return std::nullopt;
   const std::optional<GuestIndex> guest = next_guest();
   if (!guest) return std::nullopt;
   const AddressSpace& memory = group_[*guest]->memory();
@@ -64,9 +70,11 @@ std::optional<Audit::Sweep> Audit::sweep_some() {
   if (state.next_page == memory.pages()) to_sweep_.remove(*guest);
 
   std::vector<uint64_t> hashes(pages.size());
+  ++sweeping_;
   host_.environment().unlocked([&] {
     for (size_t i = 0; i < pages.size(); ++i) hashes[i] = hash(frames[i]);
   });
+  --sweeping_;
 
   for (size_t i = 0; i < pages.size(); ++i) {
     if (store_.references(frames[i]) != 1) {

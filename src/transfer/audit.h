@@ -34,7 +34,7 @@ class Audit {
   // Makes the guest's books while it still runs, and not when it has stopped. It yields.
   void prepare(GuestIndex guest);
   // The guest's memory is as it should be compared, apart from pages that are absent.
-  void begin(GuestIndex guest) { to_sweep_.push_back(guest); }
+  void begin(GuestIndex guest);
   // The page must be present. Capturing it again does nothing.
   void capture(GuestIndex guest, PageNumber page);
 
@@ -46,6 +46,9 @@ class Audit {
   // Captures a run of pages, hashing with the lock released, so several threads may sweep at once.
   // Empty if every page that is left is absent or being swept.
   std::optional<Sweep> sweep_some();
+  // Many would keep the copy from the lock for as long as a guest is large. So only one may sweep,
+  // unless the audit has fallen behind or has reached the last guest.
+  bool wants_more_threads() const { return to_sweep_.size() > 1 || begun_ == guests_.size(); }
 
   bool complete(GuestIndex guest) const;
   std::span<const uint64_t> digests(GuestIndex guest) const { return guests_[guest].blocks; }
@@ -74,6 +77,8 @@ class Audit {
   uint64_t seed_;
   PerGuest<Guest> guests_;
   std::list<GuestIndex> to_sweep_;
+  size_t begun_ = 0;
+  uint32_t sweeping_ = 0;  // Threads.
   SparseArray<FrameId, Remembered> shared_;
 };
 

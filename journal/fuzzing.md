@@ -5,7 +5,7 @@ parse the `<ranges>` of GCC 12). `./dev test` runs each fuzzer for 15 s. The lon
 `./dev fuzz -runs=10000000`.
 
 At 1137095 each had 10,080,000 inputs, on separate machines, and **none failed**; nor did as many at
-17af38f and at df5dc5c. Every run began with the corpus of earlier ones.
+17af38f, df5dc5c, 9c5fbc4 and f97549e. Every run began with the corpus of earlier ones.
 
 | fuzzer | runs | inputs a second, on one core |
 | --- | --- | --- |

@@ -75,15 +75,17 @@ at 17af38f, from 11,000,001 at df5dc5c, and from 12,000,001 at 1137095. Six fail
 | 10882497 | P3: a new owner without leave | The oracle's: it did not let a guest be handed back whose process had died after the commit. Mended in df5dc5c. |
 | 11680520 | things do not settle | The story's: its operator reclaimed where it had to discard. Mended in 1137095. |
 | 12108007 | P5: frames are left | A bug: a guest that had just been deleted ran on. Mended in 117c2fb. |
-| 12822000 | P4: a VM is lost | A race, though with the source crashed it broke no promise. Mended after the last long run; see `bugs.md`. |
+| 12822000 | P4: a VM is lost | A race, though with the source crashed it broke no promise. Mended in 8dafc39. |
 
-At 117c2fb, seeds 12,000,001 to 12,450,000 were run again, and passed.
+At 117c2fb, seeds 12,000,001 to 12,450,000 were run again, and passed. Then two more millions
+passed whole: from 15,000,000 at 9c5fbc4, and from 16,000,000 at f97549e.
 
 A seed takes 25 to 30 ms of processor time, so CI's 10,000 take 5 core-minutes, and a million 8 core-hours.
 The bugs that the simulator has found are in `bugs.md`. The worst, a guest that ran on stale pages,
 showed in one seed of 40,000, and only with a full destination; since then the story fills hosts on purpose.
 
-At 1137095 all 22 planted bugs were caught. The last column says whether a scripted test fails too.
+All 22 planted bugs were caught at f97549e. The table is from 1137095; its last column says
+whether a scripted test fails too.
 
 | planted | seed | caught as | scripted |
 | --- | --- | --- | --- |

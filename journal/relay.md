@@ -41,7 +41,8 @@ Near the end, lent guests fill 70 to 85% of the way back, so a backlog clears se
 than it builds. If a thread of either agent loses its processor for 10 ms then, every lent guest sees
 it. On a quiet machine lumenfield's worst stall is 7 to 16 ms; with seven benchmarks at once it was 39 to
 50. The one timeline that we examined had all of its long waits in the last 0.3 s. Lending fewer guests
-would buy slack with drain time, and has not been tried.
+would buy slack with drain time, and has not been tried. Much of this later proved to be
+[a fault in the window](size.md#and-still-it-grew), which made a hiccup last.
 
 ## Guests that the way back cannot carry
 

@@ -22,7 +22,7 @@ over 2 ms, with its stack, at scale 1/2.
 The books now grow with the survey, slice by slice, and large tables are cleared by the kernel as they
 are touched. What is left above 2 ms is mostly cold memory, which costs 10 µs a page here.
 
-## The largest was not in the agent
+## One was not in the agent
 
 After the commit, each of the source's turns at tidying held the lock for 12.5 ms, and came every 16 ms.
 No work is that regular: it was the scheduler, sharing a processor. The 40 retired guests were all
@@ -35,7 +35,7 @@ have all moved by then. A client that first came to the old address as the drain
 | | 1/16 | 1/4 | 1/2 |
 | --- | --- | --- | --- |
 | One `munmap` | 112 ms | 600 ms | not run |
-| **Slices of 8 MiB, for 0.2 ms in every millisecond** | | | 0.9 ms |
+| **Slices of 8 MiB, for 0.2 ms in every millisecond** | @L16 | @L4 | 0.9 ms |
 
 A thread of the lowest priority would finish sooner, but could be starved while it holds a kernel lock
 that the agent needs, to give frames back. It was not built.
@@ -43,7 +43,41 @@ that the agent needs, to give frames back. It was not built.
 `caravan bench` now has such a late client. It also reports the time that a hypervisor stole from the
 machine, so that a hiccup need not be guessed at again.
 
+A review then named five more holds from reading, of up to tens of milliseconds at full size: the first harvest
+under heavy writes, the audit's books at a handover, and three at the start and the end. They were
+bounded in the same ways, without being measured.
+
+## And still it grew
+
+With all that mended, 1/2 still stalled for 31 and 39 ms, on a machine from which nothing was stolen. The
+trace had eight episodes of up to 0.6 s, each just after a handover, and showed this chain:
+
+1. Eight threads audit the guest that was handed over. That lasts as long as the guest is large, and
+   meanwhile the thread that lands frames loses the race for the lock, for up to 9 ms.
+2. It then catches up from the socket, far faster than the link. The [window](queues.md) follows the
+   peak rate of *reading*, so it grew, and took a second to shrink again.
+3. The queue on the way there doubled. The way back has its acknowledgements in that queue, and a window
+   made for the short one, so it fell to 15,000 pages a second when it needed 20,000.
+
+So a delay that no client would have noticed became half a second of backlog, and so would any hiccup of
+the reader. The window now follows what the kernel received, the way back has a margin of 30%, and one
+thread audits unless the audit is behind. With the reader stopped on purpose once a second, at 1/16:
+
+| worst stall (p99 reply), ms | stopped for 8 ms | for 13 | for 18 |
+| --- | --- | --- | --- |
+| The rate of reading | 12 (5.2) | 48 (17.6) | 42 (17.6) |
+| The kernel's count | 19 (4.0) | 33 (7.0) | 35 (6.9) |
+| **and the margin** | 10 (3.5) | 23 (6.5) | 26 (6.8) |
+
+A margin of 100% was no better at 8 ms: 13 (3.5). At scale 1/2 the worst stall went from 39 to 7.8 ms.
+
 ## What still grows
 
-Creating or deleting a template walks it under the lock, for about 15 ms a GiB. That is no part of a
-drain, but residents that need a frame wait for it.
+- With `--commit each` the full size takes 1.067 times the floor and stalls for 41 ms, though only 1.018
+  times the footprint is sent. We suspect the source's return of each guest's memory, which takes the
+  lock from the copy slice after slice.
+- On an abort the destination's guests are killed, and the kernel closes their sockets only after it has
+  unmapped their memory. Their clients wait for that; it has not been measured apart from P4's 5 s.
+- A guest's digests go in one message ahead of checkpoints: 4 ms for 64 GiB at 1 Gbit/s.
+- Creating or deleting a template walks it under the lock, for about 15 ms a GiB. That is no part of a
+  drain, but residents that need a frame wait for it.

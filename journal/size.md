@@ -35,7 +35,7 @@ have all moved by then. A client that first came to the old address as the drain
 | | 1/16 | 1/4 | 1/2 |
 | --- | --- | --- | --- |
 | One `munmap` | 112 ms | 600 ms | not run |
-| **Slices of 8 MiB, for 0.2 ms in every millisecond** | @L16 | @L4 | 0.9 ms |
+| **Slices of 8 MiB, for 0.2 ms in every millisecond** | 0.5–0.9 ms | 0.5–1.2 ms | 0.9–1.4 ms |
 
 A thread of the lowest priority would finish sooner, but could be starved while it holds a kernel lock
 that the agent needs, to give frames back. It was not built.
@@ -78,6 +78,8 @@ A margin of 100% was no better at 8 ms: 13 (3.5). At scale 1/2 the worst stall w
   lock from the copy slice after slice.
 - On an abort the destination's guests are killed, and the kernel closes their sockets only after it has
   unmapped their memory. Their clients wait for that; it has not been measured apart from P4's 5 s.
+- On eight cores an independent check saw late clients wait for up to 44 ms, and once for 110, after a
+  group's second move. The cause was not found; forty guests unmapping may simply fill so few cores.
 - A guest's digests go in one message ahead of checkpoints: 4 ms for 64 GiB at 1 Gbit/s.
 - Creating or deleting a template walks it under the lock, for about 15 ms a GiB. That is no part of a
   drain, but residents that need a frame wait for it.

@@ -79,7 +79,9 @@ A margin of 100% was no better at 8 ms: 13 (3.5). At scale 1/2 the worst stall w
 - On an abort the destination's guests are killed, and the kernel closes their sockets only after it has
   unmapped their memory. Their clients wait for that; it has not been measured apart from P4's 5 s.
 - On eight cores an independent check saw late clients wait for up to 44 ms, and once for 110, after a
-  group's second move. The cause was not found; forty guests unmapping may simply fill so few cores.
+  group's second move. With 500 guests on 32 cores one waited 246 ms. The cause was not found. So many
+  guests may fill the cores, or queue for the lock on the arena's mappings, which each `munmap` takes;
+  `MADV_DONTNEED` would not take it, and is the next thing to try.
 - A guest's digests go in one message ahead of checkpoints: 4 ms for 64 GiB at 1 Gbit/s.
 - Creating or deleting a template walks it under the lock, for about 15 ms a GiB. That is no part of a
   drain, but residents that need a frame wait for it.

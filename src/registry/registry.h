@@ -29,9 +29,11 @@ struct Incarnation {
   uint64_t number = 0;
 };
 
-inline bool is_final(const api::Migration& status) {
-  return status.state() >= api::Migration::COMMITTED;
+inline bool is_final(api::Migration::State state) {
+  return state == api::Migration::COMMITTED || state == api::Migration::ABORTED ||
+         state == api::Migration::REFUSED || state == api::Migration::FITS;
 }
+inline bool is_final(const api::Migration& status) { return is_final(status.state()); }
 
 // What becomes of the VMs of a migration that has committed.
 struct Arrivals {

@@ -139,6 +139,19 @@ TEST_P(TemplatesTest, ARaceForANameHasOneWinner) {
   EXPECT_THAT(registry_.hold_template(a_, web("22")), FailsWith(Code::kAlreadyExists, ""));
 }
 
+TEST_P(TemplatesTest, OfTwoLastHoldersThatLetGoAtOnceOneIsRefused) {
+  must(registry_.hold_template(a_, web("11")));
+  must(registry_.hold_template(b_, web("11")));
+  EXPECT_THAT(registry_.drop_template_unless_last(c_, web("22")),
+              FailsWith(Code::kFailedPrecondition, "last copy"));
+
+  unruly_->before_next_write([&] { must(registry_.drop_template_unless_last(b_, web("11"))); });
+  EXPECT_THAT(registry_.drop_template_unless_last(a_, web("11")),
+              FailsWith(Code::kFailedPrecondition, "last copy"));
+  EXPECT_THAT(must(registry_.templates_held_by("a")), ElementsAre("web"));
+  EXPECT_THAT(must(registry_.templates_held_by("b")), IsEmpty());
+}
+
 TEST_P(TemplatesTest, LateWritesDoNotUndoLaterOnes) {
   unruly_->delay_next_write();
   EXPECT_THAT(registry_.hold_template(a_, web("11")), kTimedOut);

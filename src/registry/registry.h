@@ -84,6 +84,9 @@ class Registry {
   // ALREADY_EXISTS if the name stands for other bytes.
   Status hold_template(const Incarnation& self, const records::Template& record);
   Status drop_template(const Incarnation& self, const std::string& name);
+  // FAILED_PRECONDITION unless another host has the same bytes at the moment of the write. So of
+  // two last holders that ask at once, one is refused.
+  Status drop_template_unless_last(const Incarnation& self, const records::Template& record);
   Result<records::Template> find_template(const std::string& name);
   Result<std::vector<std::string>> templates_held_by(const std::string& host);
 

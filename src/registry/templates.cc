@@ -8,16 +8,16 @@
 namespace caravan {
 namespace {
 
-// The key of one holder of the name, if it has any.
-Result<Snapshot> read_one_holder(Store& store, const std::string& name) {
+// The keys of the name's first holders, if it has any.
+Result<Snapshot> read_holders(Store& store, const std::string& name, size_t most) {
   return store.transact(
-      {.reads = {{KeyRange::under(keys::template_holder(name)), 1}}, .ordered = true});
+      {.reads = {{KeyRange::under(keys::template_holder(name)), most}}, .ordered = true});
 }
 
 // What must stay true for the name to mean `record`.
 Result<Condition> claim_on_name(Store& store, const records::Template& record) {
   const std::string holders = keys::template_holder(record.name());
-  ASSIGN_OR_RETURN(const Snapshot found, read_one_holder(store, record.name()));
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 1));
   if (found.entries.empty()) return Condition::absent(KeyRange::under(holders));
 
   const auto& [key, entry] = *found.entries.begin();
@@ -30,6 +30,30 @@ Result<Condition> claim_on_name(Store& store, const records::Template& record) {
                  record.pages(), record.digest());
   }
   return Condition::equals(key, entry.value);
+}
+
+// What must stay true for a host other than `host` to have the template.
+Result<Condition> copy_elsewhere(Store& store, const records::Template& record,
+                                 const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 2));
+  for (const auto& [key, entry] : found.entries) {
+    ASSIGN_OR_RETURN(const auto held, decode<records::Template>(found, key));
+    if (key != keys::template_holder(record.name(), host) && held.digest() == record.digest())
+      return Condition::equals(key, entry.value);
+  }
+  return error(Code::kFailedPrecondition,
+               "host {} has the fleet's last copy of template '{}'; create it on another host "
+               "first, or delete it for good with --force",
+               host, record.name());
+}
+
+Transaction dropping(const Incarnation& self, const std::string& name, Revision seen) {
+  const std::string holder = keys::template_holder(name, self.host);
+  return {
+      .conditions = {is_current(self), Condition::not_written_since(KeyRange::only(holder), seen)},
+      .writes = {Write::erase(holder),
+                 Write::erase(keys::template_on(self.host, name)),
+                 {keys::removals(self.host), ""}}};
 }
 
 }  // namespace
@@ -46,20 +70,25 @@ Status Registry::hold_template(const Incarnation& self, const records::Template&
 }
 
 Status Registry::drop_template(const Incarnation& self, const std::string& name) {
-  const std::string holder = keys::template_holder(name, self.host);
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
-    return try_write(
-        *store_, {.conditions = {is_current(self), Condition::not_written_since(
-                                                       KeyRange::only(holder), snapshot.revision)},
-                  .writes = {Write::erase(holder),
-                             Write::erase(keys::template_on(self.host, name)),
-                             {keys::removals(self.host), ""}}});
+    return try_write(*store_, dropping(self, name, snapshot.revision));
+  });
+}
+
+Status Registry::drop_template_unless_last(const Incarnation& self,
+                                           const records::Template& record) {
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
+    Transaction drop = dropping(self, record.name(), snapshot.revision);
+    ASSIGN_OR_RETURN(Condition other, copy_elsewhere(*store_, record, self.host));
+    drop.conditions.push_back(std::move(other));
+    return try_write(*store_, drop);
   });
 }
 
 Result<records::Template> Registry::find_template(const std::string& name) {
-  ASSIGN_OR_RETURN(const Snapshot found, read_one_holder(*store_, name));
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 1));
   if (found.entries.empty()) {
     return error(Code::kNotFound, "no template is named '{}'; see `caravan template list`", name);
   }

@@ -215,24 +215,6 @@ grpc::Status Service::CancelMigration(Context* context, const api::Name* request
   return record(context, {"cancel", "the migration", request->name()}, outcome);
 }
 
-grpc::Status Service::ReclaimMigration(Context* context, const api::Name* request,
-                                       api::Names* reply) {
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Names> {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    return outbound->reclaim();
-  });
-  return record(context, {"reclaim", "the kept copies", request->name()}, outcome);
-}
-
-grpc::Status Service::DiscardMigration(Context* context, const api::Name* request,
-                                       api::Names* reply) {
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Names> {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    return outbound->discard();
-  });
-  return record(context, {"discard", "the kept copies", request->name()}, outcome);
-}
-
 grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
   return record(context, {"revive", "VM " + request->name()}, outcome);

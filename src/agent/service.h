@@ -51,8 +51,6 @@ class Service final : public api::Agent::Service {
                               api::Migration*) override;
   grpc::Status WatchMigration(Context*, const api::Name*, Writer<api::Migration>*) override;
   grpc::Status CancelMigration(Context*, const api::Name*, api::Migration*) override;
-  grpc::Status ReclaimMigration(Context*, const api::Name*, api::Names*) override;
-  grpc::Status DiscardMigration(Context*, const api::Name*, api::Names*) override;
   grpc::Status ReviveVm(Context*, const api::ReviveVmRequest*, api::Empty*) override;
   grpc::Status DiscardVm(Context*, const api::Name*, api::Empty*) override;
 

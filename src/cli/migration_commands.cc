@@ -172,18 +172,6 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   return report;
 }
 
-// Tells a migration's source what to do with the copies that it kept.
-auto resolve_with(Result<api::Names> (AgentClient::*resolve)(const std::string&) const,
-                  const char* verb) {
-  return [=](const Client& client, const std::string& id) -> Result<Report> {
-    ASSIGN_OR_RETURN(const Migration status, show_migration(client, id));
-    ASSIGN_OR_RETURN(const AgentClient source, client.agent(status.source()));
-    ASSIGN_OR_RETURN(const api::Names vms, (source.*resolve)(id));
-    return Report{as_json(vms), fmt::format("{} {} on {}.\n", verb,
-                                            count_of(vms.names_size(), "VM"), status.source())};
-  };
-}
-
 void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
   CLI::Option* const dry_run = command.add_flag(
@@ -241,10 +229,6 @@ void add_migration_commands(Program& program) {
   add("show", show, "Show a migration's figures");
   add("watch", watch, "Show its progress until it ends, and exit as the drain would");
   add("cancel", cancel, "Abort it, unless it has committed");
-  add("reclaim", resolve_with(&AgentClient::reclaim_migration, "Resumed"),
-      "Run the copies that the source kept when the destination died at the commit");
-  add("discard", resolve_with(&AgentClient::discard_migration, "Discarded"),
-      "Free those copies instead");
 }
 
 }  // namespace caravan

@@ -183,12 +183,4 @@ Result<api::Migration> AgentClient::cancel_migration(const std::string& id) cons
   return work(&Stub::CancelMigration, to_request(id));
 }
 
-Result<api::Names> AgentClient::reclaim_migration(const std::string& id) const {
-  return work(&Stub::ReclaimMigration, to_request(id));
-}
-
-Result<api::Names> AgentClient::discard_migration(const std::string& id) const {
-  return work(&Stub::DiscardMigration, to_request(id));
-}
-
 }  // namespace caravan

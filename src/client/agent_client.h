@@ -62,8 +62,6 @@ class AgentClient {
   Result<api::Census> survey(const Names& staying) const;
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
-  Result<api::Names> reclaim_migration(const std::string& id) const;
-  Result<api::Names> discard_migration(const std::string& id) const;
 
  private:
   using Stub = api::Agent::Stub;

@@ -118,15 +118,10 @@ void Inbound::finish() {
   std::unique_lock locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
-  const bool handed_back = destination_->handed_back();
   destination_->free_books();
   destination_.reset();
   locked.unlock();
-  std::optional<api::Migration> last = status();
-  // No guest that was handed back came here. But the record must show a commit that won, in case
-  // the source is gone before it has taken them back.
-  if (last && handed_back) last = settle_record(last->reason());
-  if (last) close_record(*last);
+  if (const std::optional<api::Migration> last = status()) close_record(*last);
 }
 
 api::Migration::State Inbound::state() const {

@@ -21,12 +21,6 @@ size_t bulk_streams_for(const records::Migration& record) {
   return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
 }
 
-std::vector<std::string> names_of(const std::vector<std::shared_ptr<Vm>>& vms) {
-  std::vector<std::string> names;
-  for (const auto& vm : vms) names.push_back(vm->name());
-  return names;
-}
-
 }  // namespace
 
 Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
@@ -105,36 +99,55 @@ void Outbound::attend() {
   }
   publish();
   attend_round();
-  if (!source_->keeping()) return;
-  if (source_->handed_back()) return take_back();
-  const std::string round = source_->round().id;
-
-  // The destination's word may have been lost with the link, but it leaves it in the registry too.
-  locked.unlock();
-  const Result<MigrationEntry> entry = host_.registry.migration(round);
-  if (!closed_ && is_final(status()))
-    closed_ = host_.registry.close_migration(status(), /*overwrite=*/true).ok();
-  locked.lock();
-  if (entry.ok() && entry->arrivals) source_->release(*entry->arrivals);
+  if (source_->needs_registry()) consult_registry();
+  if (source_->unconfirmed()) settle_arrivals();
 }
 
-// With `commit_each`: opens each round's record, and closes it when the round is over.
+void Outbound::consult_registry() {
+  const bool for_leave = source_->round_awaits_leave();
+  const records::Migration round = for_leave ? record_of_round(record_, source_->round()) : record_;
+  const bool own_record = round.status().id() != id_;
+  if (own_record) round_ = round.status();
+  Status answer;
+  host_.lock.unlocked([&] {
+    answer = own_record ? host_.registry.open_migration(host_.self, round)
+                        : host_.registry.migration(id_).status();
+  });
+  // While etcd is away the guests run on, and this is tried again.
+  if (answer.code() == Code::kUnavailable) return;
+  if (!answer.ok()) return source_->cancel(message_of(answer));
+  source_->registry_answered();
+  if (for_leave) source_->give_leave();
+}
+
+// The destination's word may have been lost with the link, but it leaves it in the registry too.
+void Outbound::settle_arrivals() {
+  const std::string round = source_->round().id;
+  const bool take_back = source_->wants_back();
+  Result<std::vector<records::Vm>> returned;
+  Result<MigrationEntry> entry;
+  host_.lock.unlocked([&, kept = source_->kept()] {
+    if (take_back) returned = host_.registry.reclaim(host_.self, round, kept);
+    entry = host_.registry.migration(round);
+  });
+  if (!entry.ok() || !entry->arrivals || source_->round().id != round) return;
+  source_->confirmed(*entry->arrivals);
+  if (!returned.ok() || source_->round().id != round) return;
+  std::map<std::string, Epoch> epochs;
+  for (const records::Vm& vm : *returned) epochs[vm.name()] = Epoch{vm.epoch()};
+  source_->taken_back(epochs);
+}
+
+// With `commit_each`: closes each round's record when the round is over.
 void Outbound::attend_round() {
   if (round_ && (round_->id() != source_->round().id || source_->round_over())) {
-    // Only a round that has committed is followed by another.
-    const bool committed = round_->id() != source_->round().id || source_->round_committed();
+    const api::Migration whole = source_->status();
+    for (const std::string& vm : round_->vms()) {
+      if (std::ranges::count(whole.committed_vms(), vm) > 0) round_->add_committed_vms(vm);
+    }
+    const bool committed = round_->committed_vms_size() == round_->vms_size();
     round_->set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
-    if (committed) *round_->mutable_committed_vms() = round_->vms();
     rounds_to_close_.push_back(*std::exchange(round_, std::nullopt));
-  }
-  if (source_->round_needs_record()) {
-    const records::Migration record = record_of_round(record_, source_->round());
-    round_ = record.status();
-    Status opened;
-    host_.lock.unlocked([&] { opened = host_.registry.open_migration(host_.self, record); });
-    if (opened.ok()) source_->round_recorded();
-    // While etcd is away the guests run on loan, and this is tried again.
-    if (!opened.ok() && opened.code() != Code::kUnavailable) source_->cancel(message_of(opened));
   }
   host_.lock.unlocked([&] { close_rounds().IgnoreError(); });
 }
@@ -149,7 +162,7 @@ Status Outbound::close_rounds() {
 void Outbound::publish() {
   const api::Migration::State state = source_->phase_for_operator();
   // An operator who sees a drain end must find its host cordoned.
-  if (state >= api::Migration::COMMITTED && !cordon_settled_) return;
+  if (is_final(state) && !cordon_settled_) return;
   // Pulses still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
   const std::lock_guard lock(mutex_);
@@ -195,52 +208,6 @@ void Outbound::cancel(const std::string& reason) {
 
 void Outbound::locate(const Vm& vm, api::Vm& description) const {
   if (source_ && vm.supervisor == &*source_) source_->locate(vm, description);
-}
-
-Status Outbound::check_keeping() const {
-  if (source_ && source_->keeping() && source_->lease_over() && !source_->handed_back())
-    return ok();
-  return error(Code::kFailedPrecondition, "host {} keeps no copies from migration {}", host_.name(),
-               id_);
-}
-
-Result<api::Names> Outbound::reclaim() {
-  const Locked locked(host_.lock);
-  RETURN_IF_ERROR(check_keeping());
-  return reclaim_kept();
-}
-
-// Any that the registry does not give back have been deleted.
-void Outbound::take_back() {
-  if (reclaim_kept().ok()) source_->release(names_of(source_->kept()));
-}
-
-Result<api::Names> Outbound::reclaim_kept() {
-  const std::vector<std::shared_ptr<Vm>> kept = source_->kept();
-  Result<std::vector<records::Vm>> reclaimed;
-  host_.lock.unlocked([&, names = names_of(kept), round = source_->round().id] {
-    reclaimed = host_.registry.reclaim(host_.self, round, names);
-  });
-  RETURN_IF_ERROR(reclaimed.status());
-
-  api::Names names;
-  for (const records::Vm& record : *reclaimed) {
-    const auto vm =
-        std::ranges::find(kept, record.name(), [](const auto& each) { return each->name(); });
-    if (source_ && vm != kept.end()) source_->reclaim(**vm, Epoch{record.epoch()});
-    names.add_names(record.name());
-  }
-  return names;
-}
-
-Result<api::Names> Outbound::discard() {
-  const Locked locked(host_.lock);
-  RETURN_IF_ERROR(check_keeping());
-  const std::vector<std::string> kept = names_of(source_->kept());
-  source_->release(kept);
-  api::Names names;
-  names.mutable_names()->Add(kept.begin(), kept.end());
-  return names;
 }
 
 }  // namespace caravan

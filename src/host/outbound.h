@@ -28,9 +28,6 @@ class Outbound {
   api::Migration next_status(const api::Migration& seen) const;
 
   void cancel(const std::string& reason);
-  // What to do with the copies that were kept after an unconfirmed commit.
-  Result<api::Names> reclaim();
-  Result<api::Names> discard();
   // With the lock.
   void locate(const Vm& vm, api::Vm& description) const;
 
@@ -43,9 +40,8 @@ class Outbound {
   void attend_round();
   void publish();
   void pass_fault_point();
-  Status check_keeping() const;
-  Result<api::Names> reclaim_kept();
-  void take_back();
+  void consult_registry();
+  void settle_arrivals();
 
   Host& host_;
   const std::string id_;
@@ -59,7 +55,6 @@ class Outbound {
   Instant published_at_{};
   bool published_end_ = false;
   // Only the running thread uses these, which say how things stand in the registry.
-  bool closed_ = false;
   std::optional<api::Migration> round_;
   std::vector<api::Migration> rounds_to_close_;
 

@@ -23,6 +23,7 @@ Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopt
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
+  restarted_ = true;
   reason_ = fmt::format("the agent on {} restarted", ticket_.destination);
 }
 
@@ -64,7 +65,6 @@ Status Destination::handle(Lane lane, const Parcel& parcel) {
     if (kind == Kind::kHandover) return on_handover(message.handover());
     if (kind == Kind::kApplied) return borrower_->acknowledge(message.applied());
     if (kind == Kind::kLeave) return on_leave(message.leave());
-    if (kind == Kind::kHandBack) return on_hand_back();
   }
   return protocol_error("message {} came out of turn", static_cast<int>(kind));
 }
@@ -166,16 +166,7 @@ bool Destination::give_way() {
   if (!receiving()) return true;
   giving_way_ = true;
   end_guests_before(Stage::kInRound);
-  if (phase_ == Phase::kInDoubt) send().mutable_hand_back();
   return !before(Stage::kInRound).empty();
-}
-
-Status Destination::on_hand_back() {
-  if (!giving_way_) return protocol_error("nobody asked to hand guests back");
-  if (phase_ != Phase::kInDoubt) return ok();  // The commit has won, so they are residents too.
-  handed_back_ = true;
-  abort(reason_);
-  return ok();
 }
 
 Status Destination::on_leave(const wire::Leave& leave) {
@@ -213,8 +204,11 @@ Status Destination::on_leave(const wire::Leave& leave) {
 
 std::optional<Outcome> Destination::proposal() const {
   if (phase_ != Phase::kInDoubt) return std::nullopt;
-  // Even after giving up, an earlier attempt to commit may win.
-  return reason_.empty() ? Outcome::kCommit : Outcome::kAbort;
+  // These copies may be the only ones, so they are given up only for a source that is there and
+  // has a guest that died here. A new agent cannot tell whether etcd has forgotten an abort.
+  const auto died = [&](GuestIndex guest) { return !group_[guest]->alive(); };
+  const bool source_has_more = link_up_ && std::ranges::any_of(round_guests_, died);
+  return restarted_ || source_has_more ? Outcome::kAbort : Outcome::kCommit;
 }
 
 void Destination::give_up(const std::string& reason) {
@@ -224,7 +218,8 @@ void Destination::give_up(const std::string& reason) {
 
 void Destination::on_abort(const wire::Abort& message) {
   give_up(message.reason().empty() ? "the source aborted" : message.reason());
-  decided(message.round_committed() ? Outcome::kCommit : Outcome::kAbort);
+  if (message.round_committed()) return decided(Outcome::kCommit);
+  if (receiving()) abort(reason_);
 }
 
 void Destination::decided(Outcome outcome) {
@@ -271,9 +266,7 @@ void Destination::confirm_if_stopped() {
     if (!group_[guest]->inert()) return;
   }
   phase_ = Phase::kAborted;
-  wire::Abort& last_word = *send().mutable_abort();
-  last_word.set_reason(reason_);
-  last_word.set_handed_back(handed_back_);
+  send().mutable_abort()->set_reason(reason_);
   wake_(Duty::kAttend);
 }
 
@@ -295,14 +288,18 @@ std::vector<std::string> Destination::committed_vms() const {
 
 void Destination::confirmed(std::span<const std::string> running,
                             std::span<const std::string> deleted) {
-  CHECK(confirming());
+  if (!confirming()) return;
   wire::Committed committed;
   committed.mutable_running()->Add(running.begin(), running.end());
   tally(*committed.mutable_tally());
   for (const GuestIndex guest : round_guests_) {
     const std::string& name = group_[guest]->name();
-    take_over(guest,
-              std::ranges::count(running, name) > 0 && std::ranges::count(deleted, name) == 0);
+    if (std::ranges::count(running, name) > 0) {
+      take_over(guest, std::ranges::count(deleted, name) == 0);
+    } else if (reason_.empty()) {
+      reason_ =
+          fmt::format("guest {} did not live to see its commit on {}", name, ticket_.destination);
+    }
     committed.add_longest_hold_us(borrower_ ? borrower_->longest_hold(guest) / 1us : 0);
   }
   *send().mutable_committed() = std::move(committed);

@@ -27,8 +27,8 @@ namespace caravan {
 // With leave it is in doubt, and does only what etcd or the source says. It goes back to receiving
 // if a round commits and guests are left.
 //
-// Even in doubt it gives way to its residents, if the source answers that it still has the guests.
-// Otherwise they may have no other copy.
+// It gives way to its residents only until it has leave. From then on its guests may have no other
+// copy, so they stay, and a resident that finds no frame waits.
 class Destination final : public Party, public Tenant {
  public:
   struct Guest {
@@ -58,15 +58,13 @@ class Destination final : public Party, public Tenant {
   bool sends_memory() const override { return false; }
 
   // After a commit, the driver tells the registry which guests have shown life since, and
-  // reports the list that stands there. The loan lasts until then, so an operator can safely give
-  // the source back any guest that is not on the list.
+  // reports the list that stands there. The loan lasts until then, so the source can safely take
+  // back any guest that is not on the list.
   bool confirming() const { return phase_ == Phase::kConfirming; }
   std::vector<std::string> survivors() const;
   void confirmed(std::span<const std::string> running, std::span<const std::string> deleted = {});
 
   bool committed() const { return phase_ == Phase::kCommitted; }
-  // It has ended the guests of a round without knowing the outcome.
-  bool handed_back() const { return handed_back_; }
   std::vector<std::string> committed_vms() const;
   const std::string& reason() const { return reason_; }
 
@@ -118,7 +116,6 @@ class Destination final : public Party, public Tenant {
   // destination.cc: the ending.
   Status on_leave(const wire::Leave& leave);
   void on_abort(const wire::Abort& message);
-  Status on_hand_back();
   void confirm_if_answered();
   void abort(const std::string& reason);
   void end_guests_before(Stage stage);
@@ -141,7 +138,7 @@ class Destination final : public Party, public Tenant {
   std::string reason_;  // For aborting. In the middle of a round, that waits for the outcome.
 
   bool giving_way_ = false;  // In the middle of a round. The guests outside it are gone.
-  bool handed_back_ = false;
+  bool restarted_ = false;
 
   Reservation reservation_{host_.store()};
   std::unique_ptr<Receiver> receiver_;

@@ -29,6 +29,8 @@ class Lender {
   // No checkpoint is applied after this, not even one that is being copied at this moment.
   void end();
   void end(GuestIndex guest) { guests_[guest].ended = true; }
+  // Whether the guest, once it is handed over, stands still until the commit.
+  bool stalls(GuestIndex guest) const { return checkpoint_pages_ == 0 || guests_[guest].ended; }
 
   uint64_t checkpoints_applied() const { return applied_; }
 

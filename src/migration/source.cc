@@ -40,8 +40,6 @@ void Source::recover() {
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
-  // Every round has committed, and those have been taken up on their own.
-  if (group_.empty() && status_.committed_vms_size() == status_.vms_size()) return go_on();
   give_up(fmt::format("the agent on {} restarted", status_.source()));
 }
 
@@ -64,14 +62,8 @@ Status Source::handle(Lane lane, const Parcel& parcel) {
     on_abort(message.abort());
     return ok();
   }
-  if (kind == Kind::kCommitted && (phase_ == Phase::kInDoubt || count(Stage::kKept) > 0)) {
+  if (kind == Kind::kCommitted && phase_ == Phase::kInDoubt) {
     on_committed(message.committed());
-    return ok();
-  }
-  // The destination may be in doubt of a commit that this host has seen.
-  if (kind == Kind::kHandBack &&
-      (phase_ == Phase::kInDoubt || (keeping() && kept().size() == round_guests_.size()))) {
-    on_hand_back();
     return ok();
   }
   if (phase_ > Phase::kInDoubt) return ok();
@@ -113,6 +105,8 @@ void Source::on_tick() {
   }
   if (copying()) hand_over_due();
   if (copying()) give_up_if_stuck();
+  if (copying()) give_up_if_etcd_holds_guests();
+  if (wants_back()) wake_(Duty::kAttend);
   if (phase_ == Phase::kRecalling) recall_if_safe();
   if (phase_ == Phase::kReleasing) wake_(Duty::kWork);
 }
@@ -135,17 +129,37 @@ void Source::begin_round_if_due() {
   if (options_.commit_each()) ++rounds_;
   begin_round(status_.id(), rounds_,
               guests_.where([](const Guest& guest) { return guest.stage == Stage::kVerified; }));
-  round_committed_ = false;
+  round_won_ = round_confirmed_ = false;
+  round_begun_at_ = now();
   for (const GuestIndex guest : round_guests_) guests_[guest].stage = Stage::kInRound;
-  if (!options_.commit_each()) give_leave();
   wake_(Duty::kAttend);
 }
 
-void Source::round_recorded() {
-  if (round_needs_record()) give_leave();
+bool Source::needs_registry() const {
+  const auto stalls = [&](GuestIndex guest) { return lender_.stalls(guest); };
+  return round_awaits_leave() ||
+         (phase_ == Phase::kCopying && std::ranges::any_of(not_committed(), stalls));
+}
+
+void Source::registry_answered() {
+  registry_answered_at_ = now();
+  if (copying()) hand_over_due();
+}
+
+void Source::give_up_if_etcd_holds_guests() {
+  const auto stands_still = [&](GuestIndex guest) {
+    return guests_[guest].stage >= Stage::kHandedOver && lender_.stalls(guest);
+  };
+  if (std::ranges::none_of(not_committed(), stands_still)) all_ran_at_ = now();
+  if (now() - std::max(all_ran_at_, registry_answered_at_) <= kRegistryWait) return;
+  give_up(fmt::format(
+      "{} has no frames to spare for a loan, and its guests stood still for {} while etcd did not "
+      "answer both hosts",
+      status_.source(), format_duration(kRegistryWait)));
 }
 
 void Source::give_leave() {
+  if (!round_awaits_leave()) return;
   phase_ = Phase::kInDoubt;
   wire::Leave& leave = *send().mutable_leave();
   leave.set_round(rounds_);
@@ -156,24 +170,15 @@ void Source::give_leave() {
 }
 
 void Source::on_abort(const wire::Abort& abort) {
-  if (abort.handed_back()) {
-    destination_stopped_ = handed_back_ = true;
-    wake_(Duty::kAttend);
-    return give_up(reason_for_giving_way(peer()));
-  }
-  if (keeping()) return;
   destination_stopped_ = true;
+  if (unconfirmed()) return give_up(abort.reason());
   end(api::Migration::ABORTED, wants_abort_ ? status_.reason() : abort.reason());
   recall_if_safe();
 }
 
-void Source::on_hand_back() {
-  give_up(reason_for_giving_way(peer()));
-  send().mutable_hand_back();
-}
-
 std::optional<Outcome> Source::proposal() const {
-  return phase_ == Phase::kInDoubt && wants_abort_ ? std::optional(Outcome::kAbort) : std::nullopt;
+  if (phase_ != Phase::kInDoubt || !wants_abort_ || round_won_) return std::nullopt;
+  return Outcome::kAbort;
 }
 
 void Source::give_up(const std::string& reason) {
@@ -190,25 +195,20 @@ void Source::refuse(const std::string& reason) {
 }
 
 void Source::decided(Outcome outcome) {
-  if (phase_ != Phase::kInDoubt) return;
+  if (phase_ != Phase::kInDoubt || round_won_) return;
   if (outcome == Outcome::kAbort) return end(api::Migration::ABORTED, status_.reason());
-  keep_round();
-  go_on();
-}
-
-void Source::keep_round() {
-  round_committed_ = true;
+  round_won_ = true;
+  phase_since_ = now();
   for (const GuestIndex guest : round_guests_) {
     guests_[guest].stage = Stage::kKept;
     group_[guest]->notes().committed = true;
-    lender_.end(guest);
-    status_.add_committed_vms(group_[guest]->name());
   }
+  if (round_guests_.empty()) go_on();
+  wake_(Duty::kAttend);
 }
 
 void Source::on_committed(const wire::Committed& committed) {
-  const bool news = phase_ == Phase::kInDoubt;
-  if (news) keep_round();
+  decided(Outcome::kCommit);
   note_tally(committed.tally());
   for (int i = 0; const GuestIndex guest : round_guests_) {
     Guest& state = guests_[guest];
@@ -217,23 +217,63 @@ void Source::on_committed(const wire::Committed& committed) {
       state.stall = std::max<Duration>(*state.stall, committed.longest_hold_us(i++) * 1us);
     }
   }
-  release(std::vector(committed.running().begin(), committed.running().end()));
-  if (news) go_on();
+  confirmed(std::vector(committed.running().begin(), committed.running().end()));
 }
 
-// After a round has committed.
-void Source::go_on() {
+void Source::confirmed(std::span<const std::string> arrivals) {
+  if (!unconfirmed() || std::exchange(round_confirmed_, true)) return;
+  for (const GuestIndex guest : round_guests_) {
+    if (std::ranges::count(arrivals, group_[guest]->name()) == 0) continue;
+    status_.add_committed_vms(group_[guest]->name());
+    settle(guest, false);
+  }
+  if (count(Stage::kKept) == 0) go_on();
   wake_(Duty::kAttend);
-  if (count(Stage::kKept) + count(Stage::kSettled) == group_.size()) {
+}
+
+bool Source::wants_back() const {
+  return unconfirmed() && (round_confirmed_ || now() - phase_since_ > kConfirmationWait);
+}
+
+std::vector<std::string> Source::kept() const {
+  std::vector<std::string> names;
+  for (const GuestIndex guest : round_guests_) {
+    if (guests_[guest].stage == Stage::kKept) names.push_back(group_[guest]->name());
+  }
+  return names;
+}
+
+void Source::taken_back(const std::map<std::string, Epoch>& epochs) {
+  if (!unconfirmed()) return;
+  const size_t unconfirmed_guests = count(Stage::kKept);
+  for (const GuestIndex guest : round_guests_) {
+    if (guests_[guest].stage != Stage::kKept) continue;
+    Vm& vm = *group_[guest];
+    if (const auto found = epochs.find(vm.name()); found != epochs.end()) {
+      vm.notes().epoch = found->second;
+      guests_[guest].stage = Stage::kInRound;
+    } else {
+      settle(guest, false);
+      vm.kill();  // It has been deleted, so there is nowhere to send its clients.
+    }
+  }
+  end(api::Migration::ABORTED,
+      fmt::format("{}{} did not confirm that it runs {} of the guests, so {} took them back",
+                  wants_abort_ ? status_.reason() + "; " : "", peer(), unconfirmed_guests,
+                  status_.source()));
+}
+
+// After the destination has confirmed all of a round.
+void Source::go_on() {
+  if (count(Stage::kSettled) == group_.size()) {
     status_.set_state(api::Migration::COMMITTED);
     status_.clear_reason();
-    *status_.mutable_committed_vms() = status_.vms();
     lender_.end();
-    return await_confirmation();
+    phase_ = Phase::kReleasing;
+    phase_since_ = now();
+    return wake_(Duty::kWork);
   }
   if (wants_abort_) return end(api::Migration::ABORTED, status_.reason());
-  if (count(Stage::kKept) > 0)
-    return end(api::Migration::ABORTED, fmt::format("a guest died on {} as it committed", peer()));
   phase_ = Phase::kCopying;
   begin_round_if_due();
 }
@@ -245,7 +285,9 @@ void Source::end(api::Migration::State state, const std::string& reason) {
   status_.set_reason(tidy_text(reason));
   wire::Abort& abort = *send().mutable_abort();
   abort.set_reason(status_.reason());
-  abort.set_round_committed(round_committed_);
+  abort.set_round_committed(round_won_ && std::ranges::any_of(round_.vms, [&](const auto& name) {
+                              return std::ranges::count(status_.committed_vms(), name) > 0;
+                            }));
   status_.set_state(state);
   lender_.end();
   for (const GuestIndex guest : not_committed()) {
@@ -266,56 +308,13 @@ void Source::recall_if_safe() {
   // Its word is waited for so that an operator who sees the end finds the destination clean.
   if (!destination_stopped_ && link_up_ && now() - phase_since_ < kSilenceLimit) return;
   for (const GuestIndex guest : not_committed()) settle(guest, true);
-  if (status_.committed_vms().empty()) return finish();
-  await_confirmation();
-}
-
-void Source::await_confirmation() {
-  phase_ = Phase::kKeeping;
-  phase_since_ = now();
-  release({});
-}
-
-std::vector<std::shared_ptr<Vm>> Source::kept() const {
-  std::vector<std::shared_ptr<Vm>> kept;
-  for (const GuestIndex guest : round_guests_) {
-    if (guests_[guest].stage == Stage::kKept) kept.push_back(group_[guest]);
-  }
-  return kept;
-}
-
-void Source::release(std::span<const std::string> names) {
-  for (const auto& vm : kept()) {
-    if (std::ranges::count(names, vm->name()) > 0) settle(index_of(*vm), false);
-  }
-  if (keeping() && kept().empty()) {
-    phase_ = Phase::kReleasing;
-    if (handed_back_ && round_committed_) report_round_aborted();
-  }
-  wake_(Duty::kWork);
-}
-
-void Source::report_round_aborted() {
-  const auto in_round = [&](const std::string& vm) {
-    return std::ranges::count(round_.vms, vm) > 0;
-  };
-  auto& listed = *status_.mutable_committed_vms();
-  listed.erase(std::remove_if(listed.begin(), listed.end(), in_round), listed.end());
-  status_.set_state(api::Migration::ABORTED);
-  status_.set_reason(reason_for_giving_way(peer()));
-}
-
-void Source::reclaim(Vm& vm, Epoch epoch) {
-  CHECK(lease_over());
-  if (vm.supervisor != this) return;
-  vm.notes().epoch = epoch;
-  settle(index_of(vm), true);
-  release({});
+  finish();
 }
 
 void Source::settle(GuestIndex guest, bool stays) {
   Vm& vm = *group_[guest];
   guests_[guest].stage = Stage::kSettled;
+  lender_.end(guest);
   vm.supervisor = nullptr;
   vm.busy.clear();
   if (stays) {

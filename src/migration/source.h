@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,12 +22,13 @@ namespace caravan {
 
 // The source's state machine. Every mode takes the same path; the Planner chooses when.
 //
-//   kSurveying ─▶ kOffering ─▶ kMapping ─▶ kCopying ◀─▶ kInDoubt ─▶ kKeeping ─▶ kReleasing ─▶ kDone
-//       │             ├─▶ kProbing │           │            │           ▲                        ▲
-//       └─────────────┴──────┴─────┴───────────┴────────────┴─▶ kRecalling ──────────────────────┘
+//   kSurveying ─▶ kOffering ─▶ kMapping ─▶ kCopying ◀─▶ kInDoubt ─▶ kReleasing ─▶ kDone
+//       │             ├─▶ kProbing │           │            │                        ▲
+//       └─────────────┴──────┴─────┴───────────┴────────────┴─▶ kRecalling ──────────┘
 //
 // Until it gives leave it aborts on its own, and that is final: without leave there can be no
-// `commit`. After that it is in doubt, and does only what etcd or the destination says. It goes
+// `commit`. After that it is in doubt, and does only what etcd or the destination says, until the
+// round has aborted or its guests are confirmed or taken back. The loan goes on meanwhile. It goes
 // back to copying if a round commits and guests are left.
 //
 // A guest that was handed over runs here again only when it surely does not run there: the
@@ -57,25 +59,24 @@ class Source final : public Party {
   void refuse(const std::string& reason);
   bool admitted() const { return admitted_; }
 
-  // A round that is not the whole group needs a record in the registry before it is given leave.
-  bool round_needs_record() const {
+  // Doubt lasts for as long as etcd is away. So a round is given leave, and a guest that cannot run
+  // on loan is stopped, only when etcd has just answered.
+  bool needs_registry() const;
+  void registry_answered();
+  bool round_awaits_leave() const {
     return phase_ == Phase::kCopying && count(Stage::kInRound) > 0;
   }
-  void round_recorded();
-  bool round_committed() const { return round_committed_; }
-  bool round_over() const { return round_committed_ || phase_ > Phase::kInDoubt; }
+  void give_leave();
+  bool round_over() const { return phase_ != Phase::kInDoubt && !round_awaits_leave(); }
 
-  // The commit won. A guest's copy here is kept, stopped, until the destination confirms that it
-  // runs that guest, or an operator says what to do with it.
-  bool keeping() const { return phase_ == Phase::kKeeping; }
-  std::vector<std::shared_ptr<Vm>> kept() const;
-  void release(std::span<const std::string> names);
-  // The registry says that a kept guest is this host's again. The lease must be over.
-  void reclaim(Vm& vm, Epoch epoch);
-  bool lease_over() const { return destination_stopped_ || now() >= last_grant_ + kLeaseWait; }
-  // The destination has ended its copies to make room, so those that are kept need no operator:
-  // reclaim them, and the migration ends as if the round had aborted.
-  bool handed_back() const { return handed_back_; }
+  // The round's commit has won. Its copies here are kept until the destination confirms that it
+  // runs those guests. If it leaves some out, or says nothing, they are taken back.
+  bool unconfirmed() const { return phase_ == Phase::kInDoubt && round_won_; }
+  void confirmed(std::span<const std::string> arrivals);
+  bool wants_back() const;
+  std::vector<std::string> kept() const;
+  // The registry has given these back, with new epochs. Any others that are kept have been deleted.
+  void taken_back(const std::map<std::string, Epoch>& epochs);
 
   // These grow with the guests and need no lock, so they are better freed without it. Afterwards
   // the Source can only be destroyed.
@@ -94,7 +95,6 @@ class Source final : public Party {
     kMapping,
     kCopying,  // Handovers and the audit included.
     kInDoubt,
-    kKeeping,
     kReleasing,
     kRecalling,  // Aborted, and waiting to be sure of the destination.
     kDone,
@@ -142,15 +142,11 @@ class Source final : public Party {
   // source.cc: the ending.
   void recover();
   void begin_round_if_due();
-  void give_leave();
+  void give_up_if_etcd_holds_guests();
   void on_abort(const wire::Abort& abort);
-  void on_hand_back();
   void end(api::Migration::State state, const std::string& reason);
   void recall_if_safe();
-  void keep_round();
   void go_on();
-  void await_confirmation();
-  void report_round_aborted();
   void on_committed(const wire::Committed& committed);
   void settle(GuestIndex guest, bool stays);
   void finish();
@@ -161,6 +157,7 @@ class Source final : public Party {
   void note_tally(const wire::Tally& tally);
 
   bool copying() const { return phase_ == Phase::kCopying || phase_ == Phase::kInDoubt; }
+  bool lease_over() const { return destination_stopped_ || now() >= last_grant_ + kLeaseWait; }
   size_t count(Stage stage) const;
   // Handed over, and not known to have committed.
   size_t count_away() const;
@@ -182,10 +179,13 @@ class Source final : public Party {
   uint32_t parcels_while_mapping_ = 0;
   uint64_t harvests_ = 0;
   uint32_t rounds_ = 0;
-  bool round_committed_ = false;
+  Instant round_begun_at_{};
+  bool round_won_ = false;
+  bool round_confirmed_ = false;
+  Instant registry_answered_at_{};
+  Instant all_ran_at_{};  // When no guest was last seen standing still for want of a loan.
   bool wants_abort_ = false;
   bool destination_stopped_ = false;
-  bool handed_back_ = false;
 
   Sender sender_;
   Audit audit_;

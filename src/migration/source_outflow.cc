@@ -115,7 +115,10 @@ void Source::send_stale(wire::Stale stale) {
 
 void Source::hand_over_due() {
   if (wants_abort_) return;
-  for (const GuestIndex guest : planner_.take_due()) {
+  // Without a loan a guest stands still until etcd has taken the commit.
+  const bool may_stop =
+      lender_.checkpoint_pages() > 0 || now() - registry_answered_at_ < kRegistryWait / 4;
+  for (const GuestIndex guest : may_stop ? planner_.take_due() : std::vector<GuestIndex>{}) {
     guests_[guest].stage = Stage::kStopping;
     guests_[guest].stopped_at = now();
     guests_[guest].stop = std::make_unique<Vm::Stop>(*group_[guest]);

@@ -5,13 +5,6 @@
 #include "migration/source.h"
 
 namespace caravan {
-namespace {
-
-// How long a commit may go unconfirmed before the operator is told that it is over.
-constexpr Duration kConfirmationWait = 5s;
-static_assert(kConfirmationWait > kSilenceLimit, "a hand-back must not change what was told");
-
-}  // namespace
 
 api::Migration::State Source::phase_for_operator() const {
   const size_t away = count_away();
@@ -24,6 +17,7 @@ api::Migration::State Source::phase_for_operator() const {
     case Phase::kMapping:
       return api::Migration::COPYING;
     case Phase::kInDoubt:
+      if (round_won_) return api::Migration::UNCONFIRMED;
       // Rounds come and go in the shadow of the copy, unless one is stuck.
       if (wants_abort_ || not_committed().size() == round_guests_.size())
         return api::Migration::COMMITTING;
@@ -32,9 +26,6 @@ api::Migration::State Source::phase_for_operator() const {
       if (away == not_committed().size() && sender_.frames_left() == 0)
         return api::Migration::AUDITING;
       return lent ? api::Migration::LENT : api::Migration::COPYING;
-    case Phase::kKeeping:
-      return handed_back_ || now() - phase_since_ < kConfirmationWait ? api::Migration::RELEASING
-                                                                      : status_.state();
     case Phase::kReleasing:
       return api::Migration::RELEASING;
     case Phase::kRecalling:
@@ -55,11 +46,13 @@ api::Migration Source::status() const {
   status.set_in_doubt(proposal().has_value());
   if (status.in_doubt()) {
     status.set_reason(fmt::format("in doubt until etcd answers, after: {}", status_.reason()));
-  } else if (keeping() && status.state() == status_.state()) {
+  } else if (unconfirmed()) {
     status.set_reason(fmt::format(
-        "{1} has not confirmed that it runs {2} of the guests, so {0} keeps their copies, stopped; "
-        "see `caravan migration reclaim` and `caravan migration discard`",
-        status.source(), status.destination(), kept().size()));
+        "{1} has not confirmed that it runs {2} of the guests, so {0} keeps their copies, which "
+        "may be the only ones, and takes them back unless it does",
+        status.source(), status.destination(), count(Stage::kKept)));
+  } else if (round_awaits_leave() && now() - round_begun_at_ > kRegistryWait / 2) {
+    status.set_reason("waiting for etcd, without which no leave to commit is given");
   }
 
   status.set_wire_bytes(bytes_sent_);
@@ -77,7 +70,7 @@ api::Migration Source::status() const {
     status.set_vms_lent(lender_.checkpoint_pages() > 0 ? count_away() : 0);
     status.set_vms_throttled(throttle_.guests_slowed() + gauge_.guests_slowed());
   }
-  if (phase_ >= Phase::kMapping && phase_ <= Phase::kReleasing && (admitted_ || keeping()))
+  if (phase_ >= Phase::kMapping && phase_ <= Phase::kReleasing && (admitted_ || unconfirmed()))
     describe_guests(status);
 
   std::vector<Duration> stalls;

@@ -27,6 +27,14 @@ inline constexpr Duration kLeaseWait = kLease + 200ms;
 static_assert(kSilenceLimit + kLeaseWait < 5s, "P4: a guest runs on the source again within 5 s");
 static_assert(kIdleStream <= kLeaseWait, "P4 again, if a cut hides that from the source");
 
+// After a commit, the destination has this long to confirm it, before the source takes the guests
+// back. A sound one needs milliseconds.
+inline constexpr Duration kConfirmationWait = 1500ms;
+static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
+
+// Guests that cannot run on loan wait for etcd for this long, and then go home.
+inline constexpr Duration kRegistryWait = 2s;
+
 // A guest stops within microseconds and boots within milliseconds. One that holds a migration up
 // for this long is frozen, and the others should not stay on loan for it.
 inline constexpr Duration kStuckLimit = 10s;

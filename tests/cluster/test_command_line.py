@@ -12,7 +12,7 @@ from harness.documents import assert_understood, command_tree
 
 def test_every_commands_help_has_examples_that_it_understands():
     commands = list(command_tree())
-    assert "caravan migration reclaim" in commands
+    assert "caravan migration cancel" in commands
     for command in commands:
         help = Cli()(*command.split()[1:], "--help")["help"].replace("\\\n", "")
         examples = re.findall(r"^  (.*caravan .*)", help.partition("Examples:")[2], re.M)

@@ -168,6 +168,4 @@ def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, f
     name, value = figure
     wait_until(lambda: metrics(address)[name] == value, f"{name} to be {value}")
     cluster.etcd.thaw()
-    if cluster.outcome(id)["state"] == "committed":
-        cluster.cli("migration", "reclaim", id)
     wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")

@@ -147,19 +147,4 @@ Status cancel(const Move& move) {
   });
 }
 
-Status reclaim(Move& move) {
-  move.reclaim_ordered = true;
-  return order(move, "reclaim", [](Outbound& outbound) { return outbound.reclaim().status(); });
-}
-
-Status discard(const Move& move) {
-  return order(move, "discard", [&](Outbound& outbound) {
-    ASSIGN_OR_RETURN(const api::Names names, outbound.discard());
-    World& world = move.source->world();
-    for (const std::string& name : names.names()) world.oracle.lives().at(name).promised = false;
-    world.chronicle.reach("an operator discarded a kept copy");
-    return ok();
-  });
-}
-
 }  // namespace caravan::sim

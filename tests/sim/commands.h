@@ -35,7 +35,5 @@ void remove_by_force(World& world, const std::string& vm);
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
                       const api::MigrationOptions& options, bool drain = false);
 Status cancel(const Move& move);
-Status reclaim(Move& move);
-Status discard(const Move& move);
 
 }  // namespace caravan::sim

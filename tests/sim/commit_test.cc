@@ -51,7 +51,6 @@ TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmed) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 
   EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
-  EXPECT_TRUE(reclaim(*move).ok());
   EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
 }
 

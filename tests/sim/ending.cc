@@ -33,22 +33,7 @@ std::string find_unsettled(World& world) {
 }
 
 void settle(World& world) {
-  const auto settled = [&] {
-    for (Move& move : world.oracle.moves()) {
-      const auto kept = [&](const Move::Member& member) {
-        const auto vm = move.source->agent().hypervisor().find(member.life->spec.name);
-        return vm && vm->notes().standing == Standing::kLent &&
-               vm->notes().migration.str().starts_with(move.id);
-      };
-      if (move.ending && move.source->healthy() && std::ranges::any_of(move.members, kept)) {
-        const auto wanted = [&](const Move::Member& each) {
-          return kept(each) && !each.life->deleted();
-        };
-        (std::ranges::any_of(move.members, wanted) ? reclaim(move) : discard(move)).IgnoreError();
-      }
-    }
-    return find_unsettled(world).empty();
-  };
+  const auto settled = [&] { return find_unsettled(world).empty(); };
   if (!world.await(settled, kSettleWithin, kInterval)) {
     world.chronicle.violation("things do not settle: {}", find_unsettled(world));
   }

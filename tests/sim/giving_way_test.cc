@@ -160,7 +160,6 @@ TEST_F(GivingWay, GuestsThatWereHandedBackToASourceThatForgetsItAreKeptForAnOper
 
   source.restart();
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
-  EXPECT_TRUE(reclaim(*move).ok());
 }
 
 }  // namespace

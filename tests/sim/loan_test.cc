@@ -189,7 +189,6 @@ TEST_F(Loan, AGuestThatDiedBeforeTheCommitIsNotConfirmedThoughItsAgentHasYetToHe
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
   destination.agent().deaf_to_guests = false;
 
-  EXPECT_TRUE(reclaim(*move).ok());
   EXPECT_TRUE(home_within(1s));
 }
 
@@ -202,7 +201,6 @@ TEST_F(Loan, AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
   world.kill(copy(only_there, source));
   source.restart();
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
-  ASSERT_TRUE(reclaim(*move).ok());
 
   destination.restart();
   EXPECT_TRUE(home_within(1s));

@@ -43,7 +43,6 @@ struct Move {
   // From the wire.
   bool accepted = false;
   bool leave_sent = false;
-  bool handed_back = false;  // As the source has heard.
   bool share_delivered = false;
   std::set<const Life*> given_leave;  // As the destination has heard.
   std::set<uint32_t> shares_sent;
@@ -52,9 +51,8 @@ struct Move {
 
   // From etcd, the source's status, and the operator.
   std::set<std::string> committed;
-  std::set<std::string> taken_back;  // After they had committed, and were handed back.
+  std::set<std::string> taken_back;  // After they had committed, and were never confirmed.
   std::optional<api::Migration> ending;
-  bool reclaim_ordered = false;
 };
 
 }  // namespace caravan::sim

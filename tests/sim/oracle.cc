@@ -149,13 +149,9 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
   Move* const move = life.move;
-  if (move != nullptr && move->handed_back && move->struck_before_commit.contains(&life) &&
-      owner == move->source->name()) {
+  if (move != nullptr && move->committed.contains(name) && owner == move->source->name()) {
     move->taken_back.insert(name);
     return chronicle.reach("a source took back guests whose commit had won");
-  }
-  if (move != nullptr && move->reclaim_ordered && owner == move->source->name()) {
-    return chronicle.reach("an operator reclaimed a guest");
   }
   if (move == nullptr || owner != move->destination->name() || !move->given_leave.contains(&life)) {
     return chronicle.violation("P3: etcd gives {} to {} without the source's leave", name, owner);

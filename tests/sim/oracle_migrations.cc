@@ -86,8 +86,6 @@ void Oracle::sent(const Crossing& crossing) {
   if (message.has_frames()) check_frames(move, message.frames());
   if (message.has_fetch()) check_fetch(move, message.fetch());
   if (message.has_refuse()) check_reason(move, message.refuse().reason());
-  if (message.abort().handed_back())
-    chronicle.reach("a destination in doubt handed its guests back");
   if (message.has_abort()) check_reason(move, message.abort().reason());
   move.leave_sent |= message.has_leave();
 }
@@ -99,16 +97,6 @@ void Oracle::delivered(const Crossing& crossing) {
   for (const uint32_t guest : message.leave().guests())
     move.given_leave.insert(move.members.at(guest).life);
 
-  // With the source's word that it has them, the destination's copies are as good as killed,
-  // unless it has seen their commit.
-  if (message.has_hand_back() && crossing.forward) {
-    for (const Life* const life : move.given_leave) {
-      const auto& notes = life->latest_on(*move.destination).notes();
-      if (notes.standing == Standing::kInDoubt && !notes.committed)
-        move.struck_before_commit.insert(life);
-    }
-  }
-  move.handed_back |= message.abort().handed_back();
   if (message.has_map() && move.share_delivered)
     world_.chronicle.reach("a share arrived before a map");
   move.share_delivered |= !message.frames().shares().empty();
@@ -178,15 +166,15 @@ void Oracle::check_ending(const Move& move) {
   for (const Life* const life : move.given_leave) {
     const std::string& name = life->spec.name;
     if (life->deleted() && listed.contains(name)) committed.insert(name);
-    const bool undone = move.taken_back.contains(name) || (move.handed_back && life->deleted());
+    const bool undone = move.taken_back.contains(name) || life->deleted();
     if (undone && !listed.contains(name)) committed.erase(name);
-    if (move.taken_back.contains(name) && listed.contains(name) && !move.reclaim_ordered)
+    if (move.taken_back.contains(name) && listed.contains(name))
       chronicle.violation("P8: {} lists {} as committed, but took it back", move.id, name);
   }
   const bool any_committed = !committed.empty();
   const bool all_committed = committed.size() == move.members.size();
   if (said_committed != all_committed ||
-      (any_committed && !all_committed && !move.options.commit_each())) {
+      (any_committed && !all_committed && !move.options.commit_each() && move.taken_back.empty())) {
     chronicle.violation("P8: the operator is told that {} is {}, and etcd disagrees", move.id,
                         state);
   }

@@ -146,9 +146,6 @@ class Story {
       remove_by_force(world_, dice_.pick(world_.oracle.moves().back().members).life->spec.name);
     } else if (whim == 9 && dice_.chance(0.2)) {
       fill(machine, 0);
-    } else if (whim > 4 && !world_.oracle.moves().empty()) {
-      Move& move = dice_.pick(world_.oracle.moves());
-      (whim == 5 ? discard(move) : reclaim(move)).IgnoreError();
     }
   }
 

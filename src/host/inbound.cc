@@ -2,21 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "host/fault_points.h"
 #include "json/json.h"
 
 namespace caravan {
-namespace {
-
-// Every round may have committed under an agent that ended before it could close the record.
-void complete(api::Migration& status, bool committed) {
-  if (!committed && status.committed_vms_size() < status.vms_size()) return;
-  *status.mutable_committed_vms() = status.vms();
-  status.set_state(api::Migration::COMMITTED);
-  status.clear_reason();
-}
-
-}  // namespace
 
 Inbound::Inbound(Host& host, std::string id, std::string source)
     : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
@@ -34,8 +25,8 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
 }
 
 void Inbound::recover(Group adopted) {
-  if (adopted.empty()) return recover_record();
   read_record();
+  if (adopted.empty()) return close_record(fmt::format("the agent on {} restarted", host_.name()));
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
@@ -53,34 +44,6 @@ void Inbound::read_record() {
         return ok();
       })
       .IgnoreError();
-}
-
-void Inbound::recover_record() {
-  const std::optional<api::Migration> last =
-      settle_record(fmt::format("the agent on {} restarted", host_.name()));
-  if (!last) return;
-  spdlog::info("migration={} state={} {}", id_, enum_name(last->state()), last->reason());
-  {
-    const std::lock_guard lock(mutex_);
-    status_ = last;
-  }
-  close_record(*last);
-}
-
-std::optional<api::Migration> Inbound::settle_record(const std::string& reason) {
-  read_record();
-  Result<Outcome> outcome;
-  const auto abort = [&] {
-    return (outcome = host_.registry.decide(host_.self, id_, Outcome::kAbort)).status();
-  };
-  if (!record_ || !driver_.insist(abort).ok()) return std::nullopt;
-  api::Migration last = record_->status();
-  if (!is_final(last)) {
-    last.set_state(api::Migration::ABORTED);
-    last.set_reason(reason);
-    complete(last, *outcome == Outcome::kCommit);
-  }
-  return last;
 }
 
 Destination::Ticket Inbound::fetch_ticket() {
@@ -118,16 +81,21 @@ void Inbound::finish() {
   std::unique_lock locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
+  const std::string reason = destination_->reason();
   destination_->free_books();
   destination_.reset();
   locked.unlock();
-  if (const std::optional<api::Migration> last = status()) close_record(*last);
+  // If the source is still there, its own account is the fuller one.
+  constexpr Duration kSourcesTurn = 2s;
+  if (record_) host_.platform.sleep(kSourcesTurn);
+  close_record(reason);
 }
 
 api::Migration::State Inbound::state() const {
-  if (destination_->finished())
-    return destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED;
-  return destination_->proposal() ? api::Migration::COMMITTING : api::Migration::COPYING;
+  if (!destination_->finished())
+    return destination_->proposal() ? api::Migration::COMMITTING : api::Migration::COPYING;
+  const bool all_arrived = record_ && record_->status().committed_vms_size() == record_->vms_size();
+  return all_arrived ? api::Migration::COMMITTED : api::Migration::ABORTED;
 }
 
 void Inbound::publish() {
@@ -141,10 +109,7 @@ void Inbound::publish() {
     status_->set_wire_bytes(traffic->received);
     status_->set_reverse_wire_bytes(traffic->sent);
   }
-  if (!destination_->finished()) return;
   *status_->mutable_committed_vms() = record_->status().committed_vms();
-  for (const std::string& vm : destination_->committed_vms()) status_->add_committed_vms(vm);
-  complete(*status_, destination_->committed());
 }
 
 std::optional<api::Migration> Inbound::status() const {
@@ -163,14 +128,51 @@ void Inbound::attend() {
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
   fault_point("confirmed");
   locked.lock();
+  for (const std::string& vm : survivors) {
+    if (std::ranges::count(arrivals->listed, vm) > 0) record_->mutable_status()->add_committed_vms(vm);
+  }
   destination_->confirmed(arrivals->listed, arrivals->deleted);
 }
 
-// In case the source is gone. If it is not, its own account takes the place of this one.
-void Inbound::close_record(const api::Migration& status) {
-  constexpr Duration kSourcesTurn = 2s;
-  host_.platform.sleep(kSourcesTurn);
-  driver_.insist([&] { return host_.registry.close_migration(status, /*overwrite=*/false); })
+Result<MigrationEntry> Inbound::settle_record() {
+  ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
+  if (!entry.open) return entry;
+  RETURN_IF_ERROR(host_.registry.decide(host_.self, id_, Outcome::kAbort).status());
+  ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
+  if (entry.account.unconfirmed_commits.empty()) return entry;
+  for (const records::Migration& commit : entry.account.unconfirmed_commits) {
+    // After a restart, each round that has guests here is taken up on its own.
+    if (has_guests_of(commit.status().id()))
+      return error(Code::kUnavailable, "{} is still to be confirmed", commit.status().id());
+    RETURN_IF_ERROR(host_.registry.confirm_arrivals(host_.self, commit, {}).status());
+  }
+  return host_.registry.migration(id_);
+}
+
+bool Inbound::has_guests_of(const std::string& id) const {
+  const Locked locked(host_.lock);
+  return !host_.hypervisor
+              .select([&](const Vm& vm) {
+                return !vm.busy.empty() && vm.notes().migration.str() == id;
+              })
+              .empty();
+}
+
+void Inbound::close_record(const std::string& reason) {
+  Result<MigrationEntry> entry;
+  if (!record_ || !driver_.insist([&] { return (entry = settle_record()).status(); }).ok()) return;
+  api::Migration last = status().value_or(record_->status());
+  last.set_reason(reason);
+  entry->account.apply_to(last);
+  if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
+  if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = last;
+  }
+  // An open record is how everybody knows that the source may hold the only copy of a guest.
+  if (!entry->open || !entry->account.left_out.empty()) return;
+  driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }
 

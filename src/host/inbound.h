@@ -27,13 +27,14 @@ class Inbound {
  private:
   Destination::Ticket fetch_ticket();
   void read_record();
-  void recover_record();
-  // With no guests here, only the record waits for the outcome. Returns the status to close it
-  // with, which gives `reason` if it has aborted.
-  std::optional<api::Migration> settle_record(const std::string& reason);
   void finish();
   void attend();
-  void close_record(const api::Migration& status);
+  // For when this end has no more guests to decide on, in case the source is gone. The record gives
+  // `reason` unless every VM has arrived.
+  void close_record(const std::string& reason);
+  // Aborts what is undecided, and says that no guest has arrived by a commit that has none here.
+  Result<MigrationEntry> settle_record();
+  bool has_guests_of(const std::string& id) const;
   // With the lock.
   api::Migration::State state() const;
   void publish();
@@ -41,7 +42,7 @@ class Inbound {
   Host& host_;
   const std::string id_;
   const std::string source_;
-  std::optional<records::Migration> record_;
+  std::optional<records::Migration> record_;  // Its status has the VMs confirmed so far.
   Driver driver_;
   std::optional<Destination> destination_;  // Guarded by the host's lock.
 

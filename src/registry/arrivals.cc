@@ -13,6 +13,20 @@
 namespace caravan {
 namespace {
 
+// The destination's say on a list that the source wrote.
+Status answer_for_ceded(Store& store, const Incarnation& self, const std::string& key,
+                        const records::Arrivals& ceded, std::span<const std::string> alive) {
+  records::Arrivals answered = ceded;
+  answered.set_ceded(false);
+  for (const std::string& vm : ceded.vms()) {
+    if (std::ranges::count(alive, vm) == 0) answered.add_missing(vm);
+  }
+  return store
+      .transact({.conditions = {is_current(self), Condition::equals(key, ceded.SerializeAsString())},
+                 .writes = {{key, answered.SerializeAsString()}}})
+      .status();
+}
+
 // Proposes a list, and returns the one that stands. The VMs' own keys are up to date afterwards.
 Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
                                  const records::Migration& move,
@@ -22,6 +36,7 @@ Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
   RETURN_IF_ERROR(transfer(store, move));
   records::Arrivals proposal;
   proposal.mutable_vms()->Add(names.begin(), names.end());
+  proposal.set_ceded(self.host != destination && !names.empty());
   const KeyRange key = KeyRange::only(keys::arrivals(id));
   ASSIGN_OR_RETURN(const auto after,
                    store.transact({.conditions = {is_current(self), Condition::absent(key)},
@@ -31,6 +46,8 @@ Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
                                              {KeyRange::under(keys::vm_on(destination))}}}));
   RETURN_IF_ERROR(check_current(self, after));
   ASSIGN_OR_RETURN(const auto standing, decode<records::Arrivals>(after, key.begin));
+  if (standing.ceded() && self.host == destination)
+    RETURN_IF_ERROR(answer_for_ceded(store, self, key.begin, standing, names));
 
   // The word of a deletion before the commit went to the source, so the destination learns of it
   // here.

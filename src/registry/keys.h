@@ -20,7 +20,7 @@
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
 //   migrations/ID/outcome     "commit" or "abort", written once
-//   migrations/ID/arrivals    records::Arrivals, written once after a commit
+//   migrations/ID/arrivals    records::Arrivals, whose list is written once after a commit
 //   migrations/ID/final       api::Migration, once it is closed
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
@@ -59,6 +59,7 @@ inline std::string vm_on(Name host, Name name = "") {
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }
+inline std::string rounds(Name id) { return migrations() + id + "."; }
 inline std::string migration_record(Name id) { return migration(id) + "record"; }
 inline std::string group(Name id) { return migration(id) + "group"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }

@@ -21,27 +21,50 @@ std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& i
   return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
 }
 
-// NOT_FOUND also when an abort is all that is known of it.
-Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
-  const bool opened = snapshot.has(keys::migration_record(id));
-  const bool closed = snapshot.has(keys::final_status(id));
-  if (!opened && !closed) {
-    return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
-  }
-  MigrationEntry entry{.outcome = outcome_in(snapshot, id), .open = !closed};
-  if (opened) {
-    ASSIGN_OR_RETURN(entry.record,
+Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
+  Decision decision{.outcome = outcome_in(snapshot, id)};
+  if (snapshot.has(keys::migration_record(id))) {
+    ASSIGN_OR_RETURN(decision.record,
                      decode<records::Migration>(snapshot, keys::migration_record(id)));
   }
   if (snapshot.has(keys::arrivals(id))) {
-    ASSIGN_OR_RETURN(const auto arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
-    entry.arrivals.emplace(arrivals.vms().begin(), arrivals.vms().end());
+    ASSIGN_OR_RETURN(decision.arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
   }
+  return decision;
+}
+
+Result<std::vector<Decision>> rounds_in(const Snapshot& snapshot, const std::string& id) {
+  std::vector<Decision> rounds;
+  for (uint32_t number = 1; snapshot.has(keys::migration_record(round_id(id, number))); ++number) {
+    ASSIGN_OR_RETURN(rounds.emplace_back(), decision_in(snapshot, round_id(id, number)));
+  }
+  return rounds;
+}
+
+// NOT_FOUND also when an abort is all that is known of it. If it is open, `snapshot` must have the
+// keys of its rounds too.
+Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
+  const bool closed = snapshot.has(keys::final_status(id));
+  if (!closed && !snapshot.has(keys::migration_record(id))) {
+    return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
+  }
+  ASSIGN_OR_RETURN(const Decision whole, decision_in(snapshot, id));
+  MigrationEntry entry{.record = whole.record, .outcome = whole.outcome, .open = !closed};
+  if (whole.arrivals)
+    entry.arrivals.emplace(whole.arrivals->vms().begin(), whole.arrivals->vms().end());
   if (closed) {
-    ASSIGN_OR_RETURN(*entry.record.mutable_status(),
-                     decode<api::Migration>(snapshot, keys::final_status(id)));
+    api::Migration& last = *entry.record.mutable_status();
+    ASSIGN_OR_RETURN(last, decode<api::Migration>(snapshot, keys::final_status(id)));
+    entry.account = {last.state(), {last.committed_vms().begin(), last.committed_vms().end()}};
+  } else {
+    ASSIGN_OR_RETURN(const std::vector<Decision> rounds, rounds_in(snapshot, id));
+    entry.account = account_of(whole, rounds);
   }
   return entry;
+}
+
+Result<Snapshot> read_with_rounds(Store& store, const std::string& id) {
+  return store.read({keys_of(id), KeyRange::under(keys::rounds(id))});
 }
 
 // Oldest first.
@@ -52,7 +75,13 @@ Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revis
   for (const auto some : batches_of(std::span(ids), kAtOnce)) {
     std::vector<KeyRange> ranges(some.size());
     std::ranges::transform(some, ranges.begin(), keys_of);
-    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read_at(revision, ranges));
+    ASSIGN_OR_RETURN(Snapshot snapshot, store.read_at(revision, ranges));
+    ranges.clear();
+    for (const std::string& id : some) {
+      if (!snapshot.has(keys::final_status(id))) ranges.push_back(KeyRange::under(keys::rounds(id)));
+    }
+    ASSIGN_OR_RETURN(Snapshot rounds, store.read_at(revision, ranges));
+    snapshot.entries.merge(rounds.entries);
     for (const std::string& id : some) {
       Result<MigrationEntry> entry = migration_in(snapshot, id);
       if (absl::IsNotFound(entry.status())) continue;
@@ -199,22 +228,22 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
 }
 
 Result<MigrationEntry> Registry::migration(const std::string& id) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({keys_of(id)}));
+  ASSIGN_OR_RETURN(const Snapshot snapshot, read_with_rounds(*store_, id));
   return migration_in(snapshot, id);
 }
 
 Result<MigrationEntry> Registry::settle_rounds(const Incarnation& self, const std::string& id) {
-  ASSIGN_OR_RETURN(MigrationEntry entry, migration(id));
-  for (uint32_t number = 1; entry.open; ++number) {
-    Result<MigrationEntry> round = migration(round_id(id, number));
-    if (absl::IsNotFound(round.status())) break;
-    RETURN_IF_ERROR(round.status());
-    if (!round->outcome) {
-      ASSIGN_OR_RETURN(round->outcome, decide(self, round_id(id, number), Outcome::kAbort));
-    }
-    if (round->outcome != Outcome::kCommit) break;
-    entry.record.mutable_status()->mutable_committed_vms()->MergeFrom(round->record.status().vms());
+  ASSIGN_OR_RETURN(const Snapshot snapshot, read_with_rounds(*store_, id));
+  ASSIGN_OR_RETURN(MigrationEntry entry, migration_in(snapshot, id));
+  ASSIGN_OR_RETURN(const std::vector<Decision> rounds, rounds_in(snapshot, id));
+  if (!entry.open || rounds.empty()) return entry;
+  // A round is opened only when the one before it has committed.
+  if (!rounds.back().outcome) {
+    RETURN_IF_ERROR(decide(self, rounds.back().record.status().id(), Outcome::kAbort).status());
+    ASSIGN_OR_RETURN(entry, migration(id));
   }
+  const std::vector<std::string>& confirmed = entry.account.confirmed;
+  entry.record.mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(), confirmed.end());
   return entry;
 }
 

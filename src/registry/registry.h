@@ -11,6 +11,7 @@
 #include "base/outcome.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
+#include "registry/account.h"
 #include "registry/store.h"
 
 namespace caravan {
@@ -46,6 +47,8 @@ struct MigrationEntry {
   std::optional<Outcome> outcome;
   std::optional<std::vector<std::string>> arrivals;  // See confirm_arrivals.
   bool open = false;  // Not closed yet: `record.status` is not final.
+  // With its rounds. Once it is closed, that is only the state and the VMs that were confirmed.
+  Account account;
 };
 
 struct MigrationFilter {
@@ -142,7 +145,7 @@ class Registry {
   Status close_migration(const api::Migration& status, bool overwrite);
   Result<MigrationEntry> migration(const std::string& id);
   // The same, for an agent that has restarted and forgotten the migration's rounds. It aborts one
-  // that is undecided, and adds the VMs of those that committed to the status.
+  // that is undecided, and puts the VMs that they have confirmed in the status's `committed_vms`.
   Result<MigrationEntry> settle_rounds(const Incarnation& self, const std::string& id);
   // Oldest first, without their rounds. It reads the records of only those that it gives.
   Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});

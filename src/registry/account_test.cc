@@ -1,0 +1,99 @@
+#include "registry/registry_testing.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+class AccountTest : public RegistryFixture {
+ protected:
+  AccountTest() {
+    must(registry_.add_vms(a_, vms_));
+    must(registry_.open_migration(a_, whole_));
+  }
+
+  void commit(const records::Migration& move) {
+    ASSERT_EQ(must(registry_.decide(b_, move.status().id(), Outcome::kCommit)), Outcome::kCommit);
+  }
+
+  records::Migration open_round(uint32_t number, const std::vector<records::Vm>& vms) {
+    const records::Migration round = move_of(vms, round_id("m1", number), b_);
+    must(registry_.open_migration(a_, round));
+    return round;
+  }
+
+  // Once every way of asking has agreed.
+  Account account() {
+    Account account = must(registry_.migration("m1")).account;
+    const Account listed = must(registry_.migrations()).at(0).account;
+    EXPECT_EQ(listed.state, account.state);
+    EXPECT_EQ(listed.confirmed, account.confirmed);
+    return account;
+  }
+
+  std::vector<records::Vm> vms_ = group_on(a_, 3);
+  records::Migration whole_ = move_of(vms_, "m1", b_);
+};
+ON_BOTH_STORES(AccountTest);
+
+TEST_P(AccountTest, ACommitIsUnconfirmedUntilTheDestinationListsItsGuests) {
+  EXPECT_EQ(account().state, std::nullopt);
+  commit(whole_);
+  EXPECT_EQ(account().state, Migration::UNCONFIRMED);
+  EXPECT_THAT(account().confirmed, IsEmpty());
+  must(registry_.confirm_arrivals(b_, whole_, Names{"vm0", "vm1", "vm2"}));
+  EXPECT_EQ(account().state, Migration::COMMITTED);
+  EXPECT_THAT(account().confirmed, ElementsAre("vm0", "vm1", "vm2"));
+}
+
+TEST_P(AccountTest, AListThatLeavesOneOutIsAnAbort) {
+  commit(whole_);
+  must(registry_.confirm_arrivals(b_, whole_, Names{"vm0", "vm2"}));
+  EXPECT_EQ(account().state, Migration::ABORTED);
+  EXPECT_THAT(account().confirmed, ElementsAre("vm0", "vm2"));
+  EXPECT_THAT(account().left_out, ElementsAre("vm1"));
+}
+
+TEST_P(AccountTest, WhatTheSourceCedesIsNotConfirmedByThat) {
+  commit(whole_);
+  must(registry_.reclaim(a_, "m1", Names{"vm0"}));
+  EXPECT_EQ(account().state, Migration::UNCONFIRMED);
+  EXPECT_THAT(account().confirmed, IsEmpty());
+
+  const Arrivals arrivals = must(registry_.confirm_arrivals(b_, whole_, Names{"vm0", "vm1"}));
+  EXPECT_THAT(arrivals.listed, ElementsAre("vm1", "vm2"));
+  EXPECT_EQ(account().state, Migration::ABORTED);
+  EXPECT_THAT(account().confirmed, ElementsAre("vm1"));
+}
+
+TEST_P(AccountTest, RoundsAddUp) {
+  const records::Migration first = open_round(1, {vms_[0], vms_[1]});
+  commit(first);
+  must(registry_.confirm_arrivals(b_, first, Names{"vm0", "vm1"}));
+  EXPECT_EQ(account().state, std::nullopt);
+  EXPECT_THAT(account().confirmed, ElementsAre("vm0", "vm1"));
+
+  const records::Migration second = open_round(2, {vms_[2]});
+  commit(second);
+  must(registry_.decide(a_, "m1", Outcome::kAbort));
+  EXPECT_EQ(account().state, Migration::UNCONFIRMED);
+  EXPECT_THAT(must(registry_.settle_rounds(a_, "m1")).record.status().committed_vms(),
+              ElementsAre("vm0", "vm1"));
+  must(registry_.confirm_arrivals(b_, second, Names{"vm2"}));
+  EXPECT_EQ(account().state, Migration::COMMITTED);
+}
+
+TEST_P(AccountTest, ARestartAbortsTheRoundThatIsUndecidedAndKeepsTheOthers) {
+  const records::Migration first = open_round(1, {vms_[0]});
+  commit(first);
+  must(registry_.confirm_arrivals(b_, first, Names{"vm0"}));
+  open_round(2, {vms_[1]});
+  EXPECT_EQ(must(registry_.settle_rounds(start("b"), "m1")).account.state, Migration::ABORTED);
+  EXPECT_THAT(account().confirmed, ElementsAre("vm0"));
+}
+
+}  // namespace
+}  // namespace caravan

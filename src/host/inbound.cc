@@ -129,7 +129,8 @@ void Inbound::attend() {
   fault_point("confirmed");
   locked.lock();
   for (const std::string& vm : survivors) {
-    if (std::ranges::count(arrivals->listed, vm) > 0) record_->mutable_status()->add_committed_vms(vm);
+    if (std::ranges::count(arrivals->listed, vm) > 0)
+      record_->mutable_status()->add_committed_vms(vm);
   }
   destination_->confirmed(arrivals->listed, arrivals->deleted);
 }

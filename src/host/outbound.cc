@@ -28,6 +28,7 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
       id_(order.status.id()),
       options_(order.options),
       drain_(drain && !options_.dry_run()),
+      recovered_(order.recovered),
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
@@ -75,18 +76,39 @@ Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination)
 
 void Outbound::finish() {
   driver_.run_to_end([this] { attend(); });
+  api::Migration own_ending;
   {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
     publish();
+    if (recovered_) own_ending = source_->status();
     host_.lock.on_release([books = source_->take_books()] {});
     source_.reset();
     if (host_.drain == id_) host_.drain.clear();
   }
   if (options_.dry_run()) return;
   driver_.insist([&] { return close_rounds(); }).IgnoreError();
+  if (recovered_) await_account(own_ending);
   driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
       .IgnoreError();
+}
+
+// A restarted agent knows only the guests that it found, and its rounds are taken up on their own.
+// So it is etcd that says how the migration has ended.
+void Outbound::await_account(const api::Migration& own_ending) {
+  constexpr Duration kPollInterval = 100ms;
+  for (;; host_.platform.sleep(kPollInterval)) {
+    Result<MigrationEntry> entry;
+    driver_.insist([&] { return (entry = host_.registry.migration(id_)).status(); }).IgnoreError();
+    api::Migration status = own_ending;
+    if (entry.ok()) entry->account.apply_to(status);
+    const std::lock_guard lock(mutex_);
+    if (status.state() != status_.state())
+      spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
+    status_ = status;
+    changed_.notify_all();
+    if (is_final(status)) return;
+  }
 }
 
 void Outbound::attend() {
@@ -163,6 +185,7 @@ void Outbound::publish() {
   const api::Migration::State state = source_->phase_for_operator();
   // An operator who sees a drain end must find its host cordoned.
   if (is_final(state) && !cordon_settled_) return;
+  if (is_final(state) && recovered_) return;  // See await_account.
   // Pulses still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
   const std::lock_guard lock(mutex_);

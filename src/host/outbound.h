@@ -34,6 +34,7 @@ class Outbound {
  private:
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
   void finish();
+  void await_account(const api::Migration& own_ending);
   void attend();
   Status close_rounds();
   // With the lock.
@@ -47,6 +48,7 @@ class Outbound {
   const std::string id_;
   const api::MigrationOptions options_;
   const bool drain_;
+  const bool recovered_;
   records::Migration record_;
   Driver driver_;
   std::optional<Source> source_;  // Guarded by the host's lock, as are the next four.

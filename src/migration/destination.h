@@ -64,7 +64,6 @@ class Destination final : public Party, public Tenant {
   std::vector<std::string> survivors() const;
   void confirmed(std::span<const std::string> running, std::span<const std::string> deleted = {});
 
-  bool committed() const { return phase_ == Phase::kCommitted; }
   std::vector<std::string> committed_vms() const;
   const std::string& reason() const { return reason_; }
 

@@ -22,8 +22,9 @@ Status answer_for_ceded(Store& store, const Incarnation& self, const std::string
     if (std::ranges::count(alive, vm) == 0) answered.add_missing(vm);
   }
   return store
-      .transact({.conditions = {is_current(self), Condition::equals(key, ceded.SerializeAsString())},
-                 .writes = {{key, answered.SerializeAsString()}}})
+      .transact(
+          {.conditions = {is_current(self), Condition::equals(key, ceded.SerializeAsString())},
+           .writes = {{key, answered.SerializeAsString()}}})
       .status();
 }
 

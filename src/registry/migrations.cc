@@ -78,7 +78,8 @@ Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revis
     ASSIGN_OR_RETURN(Snapshot snapshot, store.read_at(revision, ranges));
     ranges.clear();
     for (const std::string& id : some) {
-      if (!snapshot.has(keys::final_status(id))) ranges.push_back(KeyRange::under(keys::rounds(id)));
+      if (!snapshot.has(keys::final_status(id)))
+        ranges.push_back(KeyRange::under(keys::rounds(id)));
     }
     ASSIGN_OR_RETURN(Snapshot rounds, store.read_at(revision, ranges));
     snapshot.entries.merge(rounds.entries);
@@ -243,7 +244,8 @@ Result<MigrationEntry> Registry::settle_rounds(const Incarnation& self, const st
     ASSIGN_OR_RETURN(entry, migration(id));
   }
   const std::vector<std::string>& confirmed = entry.account.confirmed;
-  entry.record.mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(), confirmed.end());
+  entry.record.mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(),
+                                                                 confirmed.end());
   return entry;
 }
 

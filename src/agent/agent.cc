@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "agent/anchor.h"
 #include "agent/census.h"
 #include "agent/housekeeping.h"
 #include "agent/log.h"
+#include "agent/native_folder.h"
 #include "agent/native_platform.h"
 #include "agent/orphans.h"
 #include "agent/ports.h"
@@ -76,12 +76,6 @@ Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry
 Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
   const auto capacity = static_cast<uint32_t>(options.memory_bytes / kPageBytes);
   std::optional<Arena> left = std::move(orphans.arena);
-  if (left && left->capacity() != capacity && orphans.guests.empty()) {
-    RETURN_IF_ERROR(lock_arena(*left).status());
-    spdlog::warn("the cap has changed, so the host's templates are dropped");
-    left.reset();
-    orphans.dismiss_helpers();
-  }
   if (!left) return FrameStore::create(capacity, options.store_file);
   if (left->capacity() != capacity) {
     spdlog::warn("the cap stays at {} while the host has guests", format_frames(left->capacity()));
@@ -171,21 +165,24 @@ Cached<api::Census> census_of(Host& host) {
 }
 
 // Settles what the last agent left, and only then takes commands and migrations.
-[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
-                        const Spawner& spawner, Orphans& orphans, const sigset_t& endings) {
-  Anchor anchor(spawner, host.store().arena());
-  Templates templates(host, [&](bool holding) { anchor.set_needed(holding); });
+[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports, Orphans& orphans,
+                        const sigset_t& endings) {
+  NativeFolder folder(options.state_dir / "templates");
+  Templates templates(host, folder);
   Migrations migrations(host);
   Roster roster(host);
 
   const auto catch_up = [&](const std::function<Status()>& step) {
     if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
   };
-  catch_up([&] { return templates.reconcile(); });
   catch_up([&] { return migrations.recover(); });
   catch_up([&] { return roster.reconcile(); });
-  orphans.dismiss_helpers();
+  orphans.dismiss_tethers();
+  catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
+  host.platform.spawn("templates", [&] {
+    while (true) host.platform.sleep(templates.repair_files());
+  });
   std::thread([&] { keep_house(host, templates, migrations, options.history); }).detach();
   Cached<api::Census> census = census_of(host);
   ports.open(host, templates, migrations, census);
@@ -229,7 +226,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok()) self = enrol(registry, options, record, endings);
   if (!self.ok()) quit(self.status());
   Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
-  serve(options, host, ports, spawner, orphans, endings);
+  serve(options, host, ports, orphans, endings);
 }
 
 }  // namespace caravan

@@ -61,9 +61,8 @@ Status add_guest(ProcessHandle process, Orphans& orphans) {
 Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
   ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
   if (role == "--vm") return add_guest(std::move(process), orphans);
-  if (role == "--anchor") RETURN_IF_ERROR(find_arena(pid, orphans));
   // A tether is ended by its upper half. To kill the lower would be to kill the guests.
-  if (role == "--anchor" || ::getsid(pid) == pid) orphans.helpers.push_back(std::move(process));
+  if (::getsid(pid) == pid) orphans.tethers.push_back(std::move(process));
   return ok();
 }
 
@@ -86,10 +85,10 @@ Result<Orphans> find_orphans(const std::string& token) {
   return orphans;
 }
 
-void Orphans::dismiss_helpers() {
-  for (const ProcessHandle& helper : std::exchange(helpers, {})) {
-    helper.kill();
-    helper.reap();
+void Orphans::dismiss_tethers() {
+  for (const ProcessHandle& tether : std::exchange(tethers, {})) {
+    tether.kill();
+    tether.reap();
   }
 }
 

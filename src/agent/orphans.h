@@ -24,10 +24,10 @@ struct Orphans {
   std::string token;  // That they were found by.
   std::optional<Arena> arena;
   std::vector<Guest> guests;
-  std::vector<ProcessHandle> helpers;  // Anchors and tethers.
+  std::vector<ProcessHandle> tethers;
 
-  // Ends the helpers, once this agent has its own or needs none.
-  void dismiss_helpers();
+  // Ends the tethers, once this agent has its own or needs none.
+  void dismiss_tethers();
 };
 
 Result<Orphans> find_orphans(const std::string& token);

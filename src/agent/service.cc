@@ -108,8 +108,10 @@ grpc::Status Service::CreateTemplate(Context* context,
   return record(context, {"create-template", "template " + reply->name()}, outcome);
 }
 
-grpc::Status Service::DeleteTemplate(Context* context, const api::Name* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] { return templates_->remove(request->name()); });
+grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
+                                     api::Empty*) {
+  const grpc::Status outcome =
+      serve(context, [&] { return templates_->remove(request->name(), request->force()); });
   return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
 

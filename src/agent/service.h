@@ -37,7 +37,7 @@ class Service final : public api::Agent::Service {
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
-  grpc::Status DeleteTemplate(Context*, const api::Name*, api::Empty*) override;
+  grpc::Status DeleteTemplate(Context*, const api::DeleteTemplateRequest*, api::Empty*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;

@@ -18,6 +18,7 @@ struct TemplateFlags {
   std::optional<PageFile> file;
   std::optional<uint64_t> seed;
   double zero_fraction = 0;
+  bool force = false;
 };
 
 Result<Report> create(const Client& client, const TemplateFlags& flags) {
@@ -44,7 +45,7 @@ Result<Report> list(const Client& client) {
 
 Result<Report> remove(const Client& client, const TemplateFlags& flags) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  RETURN_IF_ERROR(agent.delete_template(flags.name));
+  RETURN_IF_ERROR(agent.delete_template(flags.name, flags.force));
   return Report{Json{{"name", flags.name}, {"host", flags.host}},
                 fmt::format("{} no longer holds {}.\n", flags.host, flags.name)};
 }
@@ -82,7 +83,8 @@ void add_template_commands(Program& program) {
   CLI::App& command =
       add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
                   "caravan template delete web --host h1");
-  add_name_and_host(command, program.on<TemplateFlags>(command, remove));
+  TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, remove));
+  command.add_flag("--force", flags.force, "Delete it even if it is the fleet's last copy");
 }
 
 }  // namespace caravan

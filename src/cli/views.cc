@@ -47,11 +47,11 @@ std::string format_list(const std::vector<api::Host>& hosts) {
 
 std::string format_list(const std::vector<api::Template>& templates) {
   constexpr size_t kDigestDigits = 12;
-  std::vector<Row> rows = {{"NAME", "HOST", "SIZE", "PRESENT", "HELD", "DIGEST"}};
+  std::vector<Row> rows = {{"NAME", "HOST", "SIZE", "PRESENT", "HELD", "DIGEST", "NOTE"}};
   for (const api::Template& image : templates) {
     rows.push_back({image.name(), image.host(), format_frames(image.pages()),
                     format_frames(image.frames()), image.held() ? "yes" : "no",
-                    image.digest().substr(0, kDigestDigits)});
+                    image.digest().substr(0, kDigestDigits), image.problem()});
   }
   return format_table(rows);
 }

@@ -130,8 +130,11 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
   return reply;
 }
 
-Status AgentClient::delete_template(const std::string& name) const {
-  return work(&Stub::DeleteTemplate, to_request(name)).status();
+Status AgentClient::delete_template(const std::string& name, bool force) const {
+  api::DeleteTemplateRequest request;
+  request.set_name(name);
+  request.set_force(force);
+  return work(&Stub::DeleteTemplate, request).status();
 }
 
 Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {

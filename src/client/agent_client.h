@@ -49,7 +49,8 @@ class AgentClient {
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
                                         const PageSource& pages = {}) const;
-  Status delete_template(const std::string& name) const;
+  // The fleet's last copy needs `force`.
+  Status delete_template(const std::string& name, bool force) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
   Result<Vms> pause_vms(const Names& names) const;
   Result<Vms> resume_vms(const Names& names) const;

@@ -26,7 +26,7 @@ Result<Side> side_of(const Client& client, const std::string& host) {
   ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
   Side side{std::move(agent)};
   for (const api::Template& image : figures.templates()) {
-    if (image.held()) side.templates_held_before.insert(image.name());
+    if (image.held() || image.on_disk()) side.templates_held_before.insert(image.name());
   }
   return side;
 }
@@ -138,7 +138,7 @@ Status Builder::undo(const Status& failure) {
   for (const Side& side : sides_) {
     if (!side.new_vms.empty()) removed.Update(side.agent.delete_vms(side.new_vms));
     for (const std::string& name : side.new_templates) {
-      removed.Update(side.agent.delete_template(name));
+      removed.Update(side.agent.delete_template(name, /*force=*/true));
     }
   }
   if (removed.ok()) return failure;

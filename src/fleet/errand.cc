@@ -1,5 +1,7 @@
 #include "fleet/errand.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -25,6 +27,19 @@ class Poll {
 };
 
 Status called_off() { return error(Code::kCancelled, "it was called off"); }
+
+// An agent corrects the registry before it answers, so the last holder to return sees the loss.
+Status check_templates_survive(const Client& client, const api::RollHost& host) {
+  std::vector<std::string> lost;
+  for (const std::string& name : host.templates()) {
+    const Status found = client.registry().find_template(name).status();
+    if (!absl::IsNotFound(found)) RETURN_IF_ERROR(found);
+    if (!found.ok()) lost.push_back(name);
+  }
+  if (lost.empty()) return ok();
+  return error(Code::kDataLoss, "it is back, but has lost the fleet's last copy of template {}",
+               fmt::join(lost, ", "));
+}
 
 }  // namespace
 
@@ -94,8 +109,12 @@ Status Errand::await_return() const {
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
       const Result<api::HostCheck> check = client.agent(now->name(), now->address()).check_host();
-      if (check.ok() && check->problems().empty()) return ok();
-      if (check.ok()) return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
+      if (check.ok() && check->problems().empty()) {
+        Status kept = check_templates_survive(client, host);
+        if (!absl::IsUnavailable(kept)) return kept;
+      } else if (check.ok()) {
+        return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
+      }
     }
     if (Clock::now() > deadline) {
       return error(Code::kDeadlineExceeded, "its agent has not {} after {}",

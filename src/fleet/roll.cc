@@ -1,5 +1,7 @@
 #include "fleet/roll.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "client/hosts.h"
@@ -51,6 +53,17 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
   } else {
     host.set_step(roll.options().exec().empty() ? RollHost::RETURNING : RollHost::SERVICING);
   }
+}
+
+// Other hosts have them, or this one would have failed. But no VM can be made from them here.
+std::string templates_missing(const RollHost& before, const api::Host& now) {
+  if (now.state() == api::Host::UNREACHABLE) return "";
+  std::vector<std::string> missing(before.templates().begin(), before.templates().end());
+  for (const api::Template& image : now.templates()) {
+    if (image.held()) std::erase(missing, image.name());
+  }
+  if (missing.empty()) return "";
+  return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
 }
 
 void begin(RollHost& host, const std::string& destination, const Fleet& fleet, int64_t now_ms) {
@@ -171,6 +184,10 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
   if (member == nullptr || !is_under_way(*member)) return;
   if (member->step() == RollHost::DRAINING) {
     member->set_incarnation(host.incarnation());
+    member->clear_templates();
+    for (const api::Template& image : host.templates()) {
+      if (image.held() || image.on_disk()) member->add_templates(image.name());
+    }
     end_drain(roll, *member, result, now_ms);
   } else if (!result.ok()) {
     finish(*member, RollHost::FAILED, message_of(result), now_ms);  // It stays cordoned.
@@ -178,7 +195,7 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
     member->set_step(RollHost::RETURNING);
   } else {
     member->set_cordoned(false);
-    finish(*member, RollHost::DONE, "", now_ms);
+    finish(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
   }
 }
 
@@ -242,6 +259,7 @@ Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
     ASSIGN_OR_RETURN(RollHost* const host, find_stuck(roll, name));
     finish(*host, RollHost::RETURNING, "", 0);
     host->clear_incarnation();  // The operator has vouched for it, restarted or not.
+    host->clear_templates();
   }
   reopen(roll);
   return ok();

@@ -43,6 +43,18 @@ std::string describe(const RollHost& host) {
   return host.reason().empty() ? line : fmt::format("{} ({})", line, host.reason());
 }
 
+// The hook may reboot the host, and what was `seen` of it is what its return is held against.
+Status check_ready_for_hook(const std::string& name, const std::vector<api::Host>& seen) {
+  const auto host = std::ranges::find(seen, name, &api::Host::name);
+  if (host == seen.end() || host->state() == api::Host::UNREACHABLE)
+    return error(Code::kUnavailable, "it is unreachable");
+  for (const api::Template& image : host->templates()) {
+    if (image.held() && !image.on_disk())
+      return error(Code::kFailedPrecondition, "template {}: {}", image.name(), image.problem());
+  }
+  return ok();
+}
+
 // One process's spell as the runner. Each host that is under way has a thread for its errand; all
 // else happens in the thread that calls `run`.
 class Runner {
@@ -217,6 +229,8 @@ class Runner {
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
     }
+    if (draining && ending.result.ok() && !errand.options.exec().empty())
+      ending.result = check_ready_for_hook(host.name(), ending.seen);
     return ending;
   }
 

@@ -1,13 +1,10 @@
-// caravan-guest. It runs one of four things:
+// caravan-guest. It runs one of three things:
 //
 //   --vm      a guest (process.h)
 //   --replay  a guest's twin (replay.h)
-//   --anchor  a process that only keeps the arena's descriptors open, and so the memory in being
 //   --tether  see tether.h
 //
-// The last two are here because this program is tiny, and like guests they outlive their agent.
-
-#include <unistd.h>
+// The last is here because this program is tiny, and like a guest it outlives its agent.
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -81,30 +78,22 @@ Status replay(const ReplayOptions& options) {
   return image.flush() ? ok() : os_error("cannot write {}", options.image_path);
 }
 
-[[noreturn]] void run_anchor() {
-  while (true) ::pause();
-}
-
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
   app.add_option("--agent", "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
-  const CLI::Option* const anchor =
-      app.add_flag("--anchor")->description("Only keep the host's memory in existence");
   int tethered = 0;
   app.add_option("--tether", tethered, "Only pass its group's signals on to so many processes");
   ReplayOptions options;
   const CLI::Option* const replaying = add_replay_options(app, options);
   try {
     app.parse(argc, argv);
-    if (!*vm && !*replaying && !*anchor && tethered == 0)
-      throw CLI::RequiredError("--vm or --replay");
+    if (!*vm && !*replaying && tethered == 0) throw CLI::RequiredError("--vm or --replay");
   } catch (const CLI::ParseError& failure) {
     return app.exit(failure) == 0 ? 0 : 2;
   }
 
-  if (*anchor) run_anchor();
   const Status status = *replaying     ? replay(options)
                         : tethered > 0 ? run_tether(tethered)
                                        : run_guest_process();

@@ -131,7 +131,7 @@ def test_a_guest_on_a_full_host_waits_visibly_until_there_is_room(cluster):
     assert a.show()["vms_waiting_for_memory"] == 1
     assert cluster.vms()["hungry"]["steps"] < 1000
 
-    cluster.cli("template", "delete", "ballast", "--host", "a")
+    cluster.cli("template", "delete", "ballast", "--host", "a", "--force")
     cluster.wait_for_steps(1000)
     assert not cluster.vms()["hungry"]["waiting_for_memory"]
     assert_cap_held(a)
@@ -141,7 +141,7 @@ def test_a_source_with_no_free_frame_is_drained(make_cluster, way):
     full, roomy = make_cluster(), make_cluster()
     a = fill_host_until_a_guest_waits(full)
     fill_host_until_a_guest_waits(roomy)
-    roomy.cli("template", "delete", "ballast", "--host", "a")
+    roomy.cli("template", "delete", "ballast", "--host", "a", "--force")
     full.add_host("b")
 
     full.cli("drain", "a", "--to", "b", *way)

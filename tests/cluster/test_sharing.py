@@ -132,7 +132,7 @@ def test_stayers_and_residents_are_left_alone(cluster, way):
     for group, expected in zip((stayers, residents, movers), before):
         snapshot(cluster, group).assert_equals(expected)
     for template in ("web", "db"):
-        cluster.cli("template", "delete", template, "--host", "a")
+        cluster.cli("template", "delete", template, "--host", "a", "--force")
     a.wait_for_frames(len(frames_of(cluster, stayers)))
     cluster.assert_no_leaks()
 

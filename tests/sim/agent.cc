@@ -94,12 +94,15 @@ void Agent::live() {
   insist([&] { return (self = registry_.register_host(record)).status(); });
 
   host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
-  templates_.emplace(*host_);
+  templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
   Roster roster(*host_);
-  insist([&] { return templates_->reconcile(); });
   insist([&] { return migrations_->recover(); });
   insist([&] { return roster.reconcile(); });
+  insist([&] { return templates_->restore(); });
+  spawn("templates", [this] {
+    while (true) sleep(templates_->repair_files());
+  });
   machine_.world().network.listen(machine_.name(), process_,
                                   std::bind_front(&Migrations::receive, &*migrations_));
   serving_ = true;

@@ -24,10 +24,7 @@ Status order(const Move& move, const char* verb, absl::FunctionRef<Status(Outbou
 
 Status change_templates(Machine& machine, const std::string& what,
                         absl::FunctionRef<Status(Templates&)> change) {
-  if (std::exchange(machine.changing_templates, true)) return invalid("one at a time");
-  Status status = order(machine, what, [&](Agent& agent) { return change(agent.templates()); });
-  machine.changing_templates = false;
-  return status;
+  return order(machine, what, [&](Agent& agent) { return change(agent.templates()); });
 }
 
 api::Names only(const std::string& name) {
@@ -81,8 +78,9 @@ Status create_template(Machine& machine, const Image& image) {
 }
 
 Status drop_template(Machine& machine, const std::string& name) {
-  return change_templates(machine, "delete template " + name,
-                          [&](Templates& templates) { return templates.remove(name); });
+  return change_templates(machine, "delete template " + name, [&](Templates& templates) {
+    return templates.remove(name, /*force=*/true);
+  });
 }
 
 Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count) {

@@ -7,6 +7,7 @@
 
 #include "sim/agent.h"
 #include "sim/copy.h"
+#include "sim/memory_folder.h"
 
 namespace caravan::sim {
 
@@ -42,8 +43,7 @@ class Machine {
   // Starts an agent, if there is none.
   void restart();
 
-  // An agent holds a real mutex over such a command, for which no fiber must ever wait.
-  bool changing_templates = false;
+  MemoryFolder disk;
   // Keeps a thread of the agent in a gap for as long as this says so.
   std::function<bool(std::string_view thread, Gap)> holds_thread = [](auto, Gap) { return false; };
 

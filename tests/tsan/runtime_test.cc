@@ -20,7 +20,8 @@ class Recorder final : public api::Agent::Service {
  public:
   explicit Recorder(bool locked) : locked_(locked) {}
 
-  grpc::Status DeleteTemplate(grpc::ServerContext*, const api::Name* name, api::Empty*) override {
+  grpc::Status DeleteTemplate(grpc::ServerContext*, const api::DeleteTemplateRequest* name,
+                              api::Empty*) override {
     meet(arrived_);
     {
       const absl::MutexLockMaybe lock(locked_ ? &mutex_ : nullptr);
@@ -56,7 +57,7 @@ std::string record_calls(const Security& host, const Security& caller, bool lock
   api::Agent::Stub stub(channel_to_agent(caller, "a", fmt::format("127.0.0.1:{}", port)));
   const auto call = [&] {
     grpc::ClientContext context;
-    api::Name name;
+    api::DeleteTemplateRequest name;
     name.set_name("web ");
     api::Empty reply;
     EXPECT_TRUE(stub.DeleteTemplate(&context, name, &reply).ok());

@@ -53,7 +53,7 @@ class Drain:
         self.guests.hold("web", destination)
         for name, template in zip(self.movers, ("web", "web", "base")):
             self.guests.create(name, destination, template)
-        self.rig.cli("template", "delete", "web", "--host", destination)
+        self.rig.cli("template", "delete", "web", "--host", destination, "--force")
         self.rig.cli("migrate", *self.movers, "--to", self.hosts[SOURCE].name, *self._mode_flags)
         self.witnesses.wait_for_service(self.movers)
         self.etcd_leader = self.rig.etcd.leader()

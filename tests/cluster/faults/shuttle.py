@@ -63,7 +63,8 @@ class Remote(Cluster):
                 self.cli("vm", "delete", "--force", *names)
             for template in self.cli("template", "list"):
                 if template["held"]:
-                    self.cli("template", "delete", template["name"], "--host", template["host"])
+                    copy = (template["name"], "--host", template["host"])
+                    self.cli("template", "delete", *copy, "--force")
             for host in hosts:
                 self.cli("host", "uncordon", host)
             figures = self.cli("host", "list")

@@ -138,11 +138,12 @@ def test_a_guest_that_was_struck_off_meanwhile_is_not_adopted(cluster, host, gue
 
 
 def test_vms_that_died_with_their_host_are_lost(cluster, host, guests):
+    templates = cluster.cli("template", "list")
     host.kill()
     assert cluster.placement() == {("a", "lost")}
     host.start()
     assert cluster.placement() == {("a", "lost")}
-    assert cluster.cli("template", "list") == []
+    assert cluster.cli("template", "list") == templates
     cluster.cli("vm", "delete", "--force", *NAMES)
     cluster.assert_no_leaks()
 

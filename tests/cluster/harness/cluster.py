@@ -230,7 +230,8 @@ class Cluster:
             self.cli("vm", "delete", *names)
         for template in self.cli("template", "list"):
             if template["held"]:
-                self.cli("template", "delete", template["name"], "--host", template["host"])
+                copy = (template["name"], "--host", template["host"])
+                self.cli("template", "delete", *copy, "--force")
         for host in self.hosts.values():
             host.wait_for_frames(0)
             wait_until(lambda: host.store_bytes() == 0, f"{host.name} to give its memory back")

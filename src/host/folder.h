@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace caravan {
+
+// Files that outlive a reboot of the host. A change is atomic, and is durable when its call
+// returns; after a failure it may or may not have been made.
+//
+// Calls block, so make them without the host's lock. Different files may be used at once.
+class Folder {
+ public:
+  struct Extent {
+    uint64_t offset;
+    std::span<const std::byte> bytes;
+  };
+
+  virtual ~Folder() = default;
+
+  virtual Result<std::vector<std::string>> list() = 0;
+  // Fails if the file ends before `bytes` is full.
+  virtual Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) = 0;
+  // Makes or replaces a file. What no extent covers reads as zeros, and takes no space.
+  virtual Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) = 0;
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // One that is not there will do.
+  virtual Status remove(const std::string& file) = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,234 @@
+"""Templates outlive a reboot, and the fleet's last copy of one is guarded."""
+
+import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import DONE, FAILED, MIB, PAGE, wait_until
+
+pytestmark = pytest.mark.sanitize
+
+
+@pytest.fixture
+def image(tmp_path):
+    """4 MiB, of which the first and third are noise and the others zeros."""
+    path = tmp_path / "image"
+    path.write_bytes(b"".join(random.Random(i).randbytes(MIB) + bytes(MIB) for i in range(2)))
+    return path
+
+
+@pytest.fixture
+def host(cluster, image):
+    """It holds the image as `web`."""
+    host = cluster.add_host("a")
+    cluster.cli("template", "create", "web", "--host", "a", "--from", image)
+    return host
+
+
+def file_of(host, template="web"):
+    return host.state_dir / "templates" / template
+
+
+def reboot(host):
+    host.kill()
+    host.start()
+
+
+def generate(cluster, template, host, size="1MiB", *flags, expect=DONE):
+    words = ("template", "create", template, "--host", host, "--size", size, *flags)
+    return cluster.cli(*words, expect=expect)
+
+
+def make_vm(cluster, name="web-0", host="a"):
+    flags = ("--host", host, "--template", "web", "--private-fraction", 0, "--paused")
+    cluster.cli("vm", "create", name, *flags)
+
+
+def assert_gives_image(cluster, image, host="a"):
+    name = f"fresh-{host}"
+    make_vm(cluster, name, host)
+    # A guest's first pages are its own.
+    assert cluster.cli.run("vm", "dump", name).stdout[MIB // 2 :] == image.read_bytes()[MIB // 2 :]
+
+
+def flip_bit(path, offset):
+    contents = bytearray(path.read_bytes())
+    contents[offset] ^= 1
+    path.write_bytes(contents)
+
+
+def test_templates_outlive_a_reboot_and_take_little_disk(cluster, host, image):
+    generate(cluster, "generated", "a", "8MiB", "--zero-fraction", 0.3)
+    generate(cluster, "deleted", "a")
+    cluster.cli("template", "delete", "deleted", "--host", "a", "--force")
+    before = cluster.inventory()
+    (host.state_dir / "templates" / "web~draft").write_text("as a crash leaves it")
+    reboot(host)
+    assert cluster.inventory() == before
+    assert_gives_image(cluster, image)
+    assert sorted(path.name for path in file_of(host).parent.iterdir()) == ["generated", "web"]
+    assert file_of(host).stat().st_blocks * 512 < 3 * MIB
+    assert file_of(host, "generated").stat().st_size == PAGE
+    cluster.assert_no_leaks()
+
+
+DAMAGES = {
+    "a page": lambda path: flip_bit(path, MIB // 2),
+    "a hole": lambda path: flip_bit(path, -1),
+    "the label": lambda path: flip_bit(path, 1),
+    "the length": lambda path: path.write_bytes(path.read_bytes()[:-PAGE]),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_damaged_file_is_reported_and_never_used(cluster, host, image, damage):
+    cluster.add_host("b")
+    cluster.cli("template", "create", "web", "--host", "b", "--from", image)
+    DAMAGES[damage](file_of(host))
+    reboot(host)
+    (listed,) = host.show()["templates"]
+    assert "damaged" in listed["problem"] and not listed["held"] and not listed["on_disk"]
+    assert host.show()["frames_used"] == 0
+    assert "does not hold" in cluster.cli.error(
+        "vm", "create", "v", "--host", "a", "--template", "web"
+    )
+    assert "last copy" in cluster.cli.error(
+        "template", "delete", "web", "--host", "b", expect=FAILED
+    )
+
+    cluster.cli("template", "create", "web", "--host", "a", "--from", image)
+    reboot(host)
+    assert_gives_image(cluster, image)
+
+
+@pytest.mark.parametrize("loss", ["wiped", "damaged", "wiped under the agent"])
+def test_a_file_is_written_again_from_memory(cluster, host, image, loss):
+    make_vm(cluster)  # Its process keeps the host's memory in existence.
+    if loss == "damaged":
+        flip_bit(file_of(host), MIB // 2)
+    else:
+        shutil.rmtree(host.state_dir)
+    if loss != "wiped under the agent":
+        host.kill_agent()
+        host.start()
+    wait_until(lambda: "written again" in host.log(), "the file to be written")
+    reboot(host)
+    assert_gives_image(cluster, image)
+
+
+@pytest.mark.parametrize("successor", ["a", "b"])
+def test_an_old_folder_does_not_bring_back_a_name_that_means_other_bytes(cluster, host, successor):
+    cluster.add_host("b")
+    old = file_of(host).read_bytes()
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    generate(cluster, "web", successor)
+    file_of(host).write_bytes(old)
+    for _ in range(2):
+        reboot(host)
+        (listed,) = host.show()["templates"]
+        assert "other bytes" in listed["problem"] and not listed["held"]
+
+    delete = ("template", "delete", "web", "--host", "a")
+    assert "last copy" in cluster.cli.error(*delete, expect=FAILED)
+    cluster.cli(*delete, "--force")
+    assert list(file_of(host).parent.iterdir()) == []
+
+
+def test_a_template_that_does_not_fit_waits_on_disk(cluster, host, image):
+    cluster.add_host("b")
+    memory = host.command.index("--memory") + 1
+    host.command[memory] = "1MiB"
+    reboot(host)
+    (listed,) = host.show()["templates"]
+    assert "room" in listed["problem"] and listed["on_disk"] and not listed["held"]
+    assert "other bytes" in generate(cluster, "web", "b", expect=None)["error"]
+
+    host.command[memory] = "4MiB"
+    reboot(host)
+    assert_gives_image(cluster, image)
+
+
+def test_a_full_disk_fails_the_command_and_changes_nothing(cluster, image):
+    folder = cluster.directory / "a" / "state" / "templates"
+    folder.mkdir(parents=True)
+    mount = f'mount -t tmpfs -o size=1m small {folder} && exec "$@"'
+    cluster.add_host("a", prefix=("unshare", "--map-root-user", "--mount", "sh", "-c", mount, "-"))
+    before = cluster.inventory()
+    create = ("template", "create", "web", "--host", "a", "--from", image)
+    assert "No space left" in cluster.cli.error(*create, expect=FAILED)
+    assert cluster.inventory() == before
+    generate(cluster, "web", "a")  # Neither the name nor the disk is left taken.
+
+
+def test_of_deletes_at_once_one_is_refused_the_last_copy(cluster):
+    names = [host.name for host in cluster.add_hosts("a", "b", "c")]
+
+    def delete(host):
+        return cluster.cli.run("template", "delete", "web", "--host", host, expect=None).returncode
+
+    for _ in range(5):
+        for name in names:
+            generate(cluster, "web", name)
+        with ThreadPoolExecutor() as pool:
+            assert sorted(pool.map(delete, names)) == [DONE, DONE, FAILED]
+        assert len(cluster.cli("template", "list")) == 1
+
+
+def roll(cluster, service, *flags):
+    """Rolls the fleet with a hook that waits for `service(host)`, and returns the last status."""
+    hook = 'cd "%s/$1"; touch due; while test -e due; do sleep 0.02; done' % cluster.directory
+    words = ("fleet", "roll", "--exec", hook, "--expect-restart", "--max-failures", 9, *flags)
+    with cluster.cli.daemon(cluster.directory / "runner", *words) as runner:
+
+        def over():
+            for host in cluster.hosts.values():
+                if (due := host.directory / "due").exists():
+                    service(host)
+                    due.unlink()
+            return not runner.running()
+
+        wait_until(over, "the roll to end")
+    return cluster.cli("fleet", "status")
+
+
+def test_vms_can_be_made_after_a_roll_that_reboots_every_host(cluster, host, image):
+    cluster.add_host("b")
+    cluster.cli("template", "create", "web", "--host", "b", "--from", image)
+    make_vm(cluster)
+    assert roll(cluster, reboot)["state"] == "done"
+    for name in cluster.hosts:
+        assert_gives_image(cluster, image, name)
+    cluster.assert_no_leaks()
+
+
+def test_a_roll_that_wipes_the_last_copy_says_so(cluster, host, image):
+    cluster.add_host("b")
+    cluster.cli("template", "create", "web", "--host", "b", "--from", image)
+
+    def reinstall(host):
+        host.kill()
+        shutil.rmtree(host.state_dir)
+        host.start()
+
+    status = roll(cluster, reinstall)
+    assert status["state"] == "incomplete"
+    reasons = {host["step"]: host["reason"] for host in status["hosts"]}
+    assert "no longer holds these templates: web" in reasons["done"]
+    assert "last copy of template web" in reasons["failed"]
+
+    cluster.cli("fleet", "accept", *(h["name"] for h in status["hosts"] if h["step"] == "failed"))
+    assert cluster.cli("fleet", "resume")["state"] == "done"
+
+
+def test_a_roll_does_not_reboot_a_host_whose_template_is_not_on_disk(cluster, host):
+    make_vm(cluster)
+    cluster.add_host("b")
+    host.kill_agent()
+    shutil.rmtree(file_of(host).parent)
+    file_of(host).parent.touch()  # No folder can be made there.
+    host.start()
+    status = roll(cluster, reboot, "--retries", 0)
+    assert status["state"] == "incomplete"
+    assert "a reboot would lose it" in status["hosts"][0]["reason"]
+    assert host.show()["templates"][0]["held"]

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "host/folder.h"
+
+namespace caravan::sim {
+
+// A machine's disk, which outlives its crashes.
+class MemoryFolder final : public Folder {
+ public:
+  Result<std::vector<std::string>> list() override {
+    const auto names = std::views::keys(files);
+    return std::vector(names.begin(), names.end());
+  }
+
+  Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override {
+    const auto found = files.find(file);
+    if (found == files.end() || found->second.size() < offset + bytes.size())
+      return error(Code::kDataLoss, "{} is missing or cut short", file);
+    std::ranges::copy(std::span(found->second).subspan(offset, bytes.size()), bytes.begin());
+    return ok();
+  }
+
+  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override {
+    RETURN_IF_ERROR(check_writable());
+    const std::span contents = files[file] = std::vector<std::byte>(size);
+    for (const auto& [offset, bytes] : extents) std::ranges::copy(bytes, &contents[offset]);
+    return ok();
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    RETURN_IF_ERROR(check_writable());
+    files[to] = std::move(files.extract(from).mapped());
+    return ok();
+  }
+
+  Status remove(const std::string& file) override {
+    if (files.contains(file)) RETURN_IF_ERROR(check_writable());
+    files.erase(file);
+    return ok();
+  }
+
+  std::map<std::string, std::vector<std::byte>> files;
+  bool read_only = false;
+
+ private:
+  Status check_writable() const {
+    return read_only ? error(Code::kInternal, "the disk is read-only") : ok();
+  }
+};
+
+}  // namespace caravan::sim

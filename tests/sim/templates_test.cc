@@ -1,0 +1,83 @@
+// A host's memory, its disk and the registry agree about a template, wherever a crash falls.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+class TemplatesOnDisk : public Stage {
+ protected:
+  TemplatesOnDisk() { await_agent(); }
+
+  void await_agent() {
+    CHECK(world.await([&] { return source.healthy(); }, 1min));
+  }
+  void reboot() {
+    source.crash();
+    source.restart();
+    await_agent();
+  }
+
+  bool in_memory() {
+    return source.agent().hypervisor().store().templates().held_as(image.name).has_value();
+  }
+  bool on_disk() { return source.disk.files.contains(image.name); }
+  bool recorded() { return world.etcd.truth().find_template(image.name).ok(); }
+
+  // Cuts the power at the command's first gap, then at its second, and so on until it gets through.
+  void crash_at_every_step(const std::function<void()>& prepare,
+                           const std::function<Status()>& command) {
+    bool crashed = true;
+    for (int step = 0; crashed; ++step) {
+      prepare();
+      crashed = false;
+      int gaps = 0;
+      source.holds_thread = [&](std::string_view thread, Gap) {
+        if (thread != "call" || gaps++ < step) return false;
+        crashed = true;
+        source.crash();
+        return true;
+      };
+      const Status status = command();
+      release();
+      ASSERT_EQ(status.ok(), !crashed) << status;
+      EXPECT_TRUE(on_disk() || !recorded()) << "after a crash at step " << step;
+      reboot();
+      EXPECT_EQ(in_memory(), on_disk()) << "after a crash at step " << step;
+      EXPECT_EQ(recorded(), on_disk()) << "after a crash at step " << step;
+    }
+  }
+};
+
+TEST_F(TemplatesOnDisk, ACreationIsWholeOrNothing) {
+  crash_at_every_step([&] { drop_template(source, image.name).IgnoreError(); },
+                      [&] { return create_template(source, image); });
+  EXPECT_TRUE(in_memory());
+}
+
+TEST_F(TemplatesOnDisk, ADeletionIsWholeOrNothing) {
+  crash_at_every_step([&] { ASSERT_TRUE(create_template(source, image).ok()); },
+                      [&] { return drop_template(source, image.name); });
+  EXPECT_FALSE(in_memory());
+}
+
+TEST_F(TemplatesOnDisk, AReadOnlyDiskIsLoadedFromAndRefusesChanges) {
+  ASSERT_TRUE(create_template(source, image).ok());
+  source.disk.read_only = true;
+  reboot();
+  EXPECT_FALSE(create_template(source, {"other", 1, 9}).ok());
+  EXPECT_FALSE(world.etcd.truth().find_template("other").ok());
+  EXPECT_FALSE(drop_template(source, image.name).ok());
+  EXPECT_TRUE(in_memory() && recorded());
+  source.disk.read_only = false;
+}
+
+TEST_F(TemplatesOnDisk, OneThatEtcdHasForgottenIsRecordedAgain) {
+  ASSERT_TRUE(create_template(source, image).ok());
+  ASSERT_TRUE(world.etcd.truth().drop_template(source.agent().host().self, image.name).ok());
+  reboot();
+  EXPECT_TRUE(in_memory() && recorded());
+}
+
+}  // namespace
+}  // namespace caravan::sim

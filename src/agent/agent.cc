@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -43,10 +44,11 @@ void make_room_for_descriptors() {
 
 // Returns the signals that end the agent, which from here on only sigwait takes.
 sigset_t set_up_process(const std::string& name) {
-  start_logging(name);
   allow_all_descriptors();
   make_room_for_descriptors();
-  return hold_endings();
+  const sigset_t endings = hold_endings();
+  start_logging(name);
+  return endings;
 }
 
 // Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
@@ -87,10 +89,19 @@ std::filesystem::path guest_log(const AgentOptions& options) {
   return options.state_dir / "guests.log";
 }
 
+// Lent guests stay stopped until an agent runs, so a bad disk must not keep one from starting.
+Result<Fd> open_guest_log(const AgentOptions& options) {
+  Result<Fd> log = open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND);
+  if (log.ok()) return log;
+  spdlog::warn("{}; what new guests print is discarded", message_of(log.status()));
+  return open_file("/dev/null", O_WRONLY);
+}
+
 Result<Spawner> make_spawner(const AgentOptions& options, const std::string& token) {
-  RETURN_IF_ERROR(make_folder(options.state_dir));
+  if (const Status made = make_folder(options.state_dir); !made.ok())
+    spdlog::warn("{}", message_of(made));
   remember_token(options, token);
-  ASSIGN_OR_RETURN(Fd log, open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND));
+  ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   return Spawner{guest_program(), token, std::move(log)};
 }
 
@@ -144,6 +155,7 @@ Cached<api::Census> census_of(Host& host) {
 // Other threads are using everything, so the process ends without unwinding.
 [[noreturn]] void quit(const Status& why) {
   if (!why.ok()) spdlog::error("{}", message_of(why));
+  spdlog::default_logger()->flush();
   std::_Exit(why.ok() ? 0 : 1);
 }
 
@@ -196,6 +208,7 @@ Cached<api::Census> census_of(Host& host) {
 Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(check(options));
   const sigset_t endings = set_up_process(options.name);
+  const absl::Cleanup flush_log = [] { spdlog::default_logger()->flush(); };
   ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
   ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
                    connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));

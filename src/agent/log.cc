@@ -2,9 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include "agent/log_queue.h"
 #include "base/ids.h"
 #include "json/json.h"
 
@@ -48,7 +49,8 @@ void start_logging(const std::string& host) {
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<LogfmtFlag>('*').set_pattern(
       "time=%Y-%m-%dT%H:%M:%S.%fZ level=%l host=%n %*");
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(host));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>(host, std::make_shared<LogQueue>(STDERR_FILENO)));
   spdlog::set_formatter(std::move(formatter));
 }
 

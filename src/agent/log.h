@@ -12,7 +12,8 @@
 
 namespace caravan {
 
-// Sends spdlog's messages to standard error in that form.
+// Sends spdlog's messages to standard error in that form. Logging never waits for it, so call
+// `spdlog::default_logger()->flush()` before the process ends or stops. This starts a thread.
 void start_logging(const std::string& host);
 
 // What a line has after its host.

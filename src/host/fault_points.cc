@@ -21,7 +21,9 @@ bool fault_points_enabled() { return folder() != nullptr; }
 void fault_point(std::string_view name) {
   if (!fault_points_enabled()) return;
   spdlog::info("fault point {}", name);
-  if (::unlink(fmt::format("{}/{}", folder(), name).c_str()) == 0) std::raise(SIGSTOP);
+  if (::unlink(fmt::format("{}/{}", folder(), name).c_str()) != 0) return;
+  spdlog::default_logger()->flush();
+  std::raise(SIGSTOP);
 }
 
 }  // namespace caravan

@@ -133,6 +133,7 @@ std::optional<FrameId> Reservation::allocate(Fill fill) {
   if (!grow_to(1)) return std::nullopt;
   shrink_to(frames_ - 1);
   ++store_.used_;
+  ++allocated_;
 
   const FreeList::Frame frame = store_.free_list_.take();
   store_.records_[frame.id].references = 1;

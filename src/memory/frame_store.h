@@ -112,6 +112,7 @@ class Reservation {
   ~Reservation() { shrink_to(0); }
 
   uint32_t frames() const { return frames_; }
+  uint64_t allocated() const { return allocated_; }  // In its whole life.
   // Gets as near to `frames` as the cap allows, and returns whether it got there.
   bool grow_to(uint64_t frames);
   void shrink_to(uint64_t frames);
@@ -123,6 +124,7 @@ class Reservation {
  private:
   FrameStore& store_;
   uint32_t frames_ = 0;
+  uint64_t allocated_ = 0;
 };
 
 // Pins, which are dropped when this is destroyed. That must happen under the host's lock.

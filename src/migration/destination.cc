@@ -1,6 +1,7 @@
 #include "migration/destination.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/units.h"
 #include "migration/admission.h"
@@ -115,7 +116,7 @@ bool Destination::work() {
 }
 
 void Destination::on_tick() {
-  if (link_up_) tally(*send_pulse().mutable_tally());
+  if (link_up_) report(send_pulse());
   receive_rate_.sample(bytes_received_, now());
   if (filling()) {
     for (const GuestIndex guest : before(Stage::kInRound))
@@ -131,6 +132,14 @@ void Destination::on_tick() {
   if (phase_ == Phase::kStopping) confirm_if_stopped();
   if (receiving() && borrower_ && borrower_->review_all()) wake_(Duty::kSendBulk);
   wake_(Duty::kWork);
+}
+
+void Destination::report(wire::Pulse& pulse) {
+  constexpr Duration kRoomInterval = 500ms;
+  tally(*pulse.mutable_tally());
+  if (phase_ != Phase::kReceiving || now() - room_reported_at_ < kRoomInterval) return;
+  room_reported_at_ = now();
+  describe_room(*pulse.mutable_room());
 }
 
 void Destination::tally(wire::Tally& tally) const {
@@ -154,9 +163,13 @@ void Destination::guest_exited(Vm& vm) {
 }
 
 bool Destination::spare_frames() {
-  // Until the tables are built, the reservation is what the group is known to need.
-  if (!receiving() || reservation_.frames() == 0) return false;
-  reservation_.shrink_to(reservation_.frames() / 2);
+  // What the page tables have yet to take is not spare.
+  const uint64_t owed =
+      phase_ == Phase::kBuilding
+          ? admitted_frames_ - std::min(admitted_frames_, reservation_.allocated())
+          : 0;
+  if (reservation_.frames() <= owed) return false;
+  reservation_.shrink_to(std::midpoint<uint64_t>(owed, reservation_.frames()));
   return true;
 }
 

@@ -99,6 +99,7 @@ class Destination final : public Party, public Tenant {
   // destination_intake.cc: from the Offer to the last digest.
   Status on_offer(const wire::Offer& offer);
   void consider_offer();
+  void describe_room(wire::Capacity& capacity) const;
   Status take_in(uint64_t frames);
   bool build_some();
   void launch_next();
@@ -120,6 +121,7 @@ class Destination final : public Party, public Tenant {
   void end_guests_before(Stage stage);
   void confirm_if_stopped();
   void take_over(GuestIndex guest, bool runs);
+  void report(wire::Pulse& pulse);
   void tally(wire::Tally& tally) const;
 
   bool filling() const { return phase_ == Phase::kBuilding || receiving(); }
@@ -155,6 +157,7 @@ class Destination final : public Party, public Tenant {
   Instant warm_up_until_{};
 
   Instant offered_at_{};
+  Instant room_reported_at_{};
   Instant roll_called_at_{};
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;

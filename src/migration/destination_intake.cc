@@ -37,11 +37,11 @@ void Destination::consider_offer() {
 
   const wire::Offer& offer = receiver_->offer();
   wire::Capacity& capacity = *accept.mutable_capacity();
-  capacity.set_free_frames(host_.store().available());
+  describe_room(capacity);
   const Status admitted = [&]() -> Status {
     if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
     ASSIGN_OR_RETURN(const uint64_t frames,
-                     admit(offer, capacity.linked_frames(), host_.store(), ticket_.destination));
+                     admit(offer, capacity, host_.store(), ticket_.destination));
     admitted_frames_ = offer.frames() - std::min(offer.frames(), capacity.linked_frames());
     return offer.dry_run() ? ok() : take_in(frames);
   }();
@@ -55,6 +55,18 @@ void Destination::consider_offer() {
   *refuse.mutable_capacity() = capacity;
   refuse.set_reason(message_of(admitted));
   abort(message_of(admitted));
+}
+
+void Destination::describe_room(wire::Capacity& capacity) const {
+  constexpr double kLeastSplitsPerS = 0.1;
+  capacity.set_free_frames(uint64_t{host_.store().available()} + reservation_.frames());
+  for (const auto& [name, vm] : host_.vms()) {
+    if (vm->notes().standing != Standing::kResident || vm->splits_per_s() < kLeastSplitsPerS)
+      continue;
+    // Only a survey would tell how much it shares, so that is taken to be half.
+    *capacity.add_residents() =
+        growth_of(vm->splits_per_s(), vm->splits(), vm->memory().pages() / 2);
+  }
 }
 
 Status Destination::take_in(uint64_t frames) {

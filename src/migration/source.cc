@@ -101,7 +101,8 @@ void Source::on_tick() {
   if (phase_ == Phase::kProbing &&
       now() - phase_since_ > kProbeTime + 4 * heartbeat_.round_trip()) {
     status_.set_seconds_left(to_seconds(planner_.time_left()));
-    end(api::Migration::FITS, "");
+    const Status fits = growth_.check_offer(gauge_.pages_per_s(), peer());
+    end(fits.ok() ? api::Migration::FITS : api::Migration::REFUSED, message_of(fits));
   }
   if (copying()) hand_over_due();
   if (copying()) give_up_if_stuck();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/meters.h"
+#include "migration/growth_watch.h"
 #include "migration/lender.h"
 #include "migration/link_gauge.h"
 #include "migration/party.h"
@@ -194,6 +195,7 @@ class Source final : public Party {
   Throttle throttle_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   LinkGauge gauge_{options_.bandwidth_bits_per_s()};
+  GrowthWatch growth_{group_, sender_};
   RateMeter dirty_rate_{1s};
 };
 

@@ -33,10 +33,9 @@ void Source::send_offer() {
   sender_.describe(offer);
   for (const GuestIndex guest : group_.indexes())
     guests_[guest].private_pages = sender_.backlog(guest).size();
-  for (const auto& vm : group_) {
-    vm->sample(now());  // It may have begun to run since the host last looked.
-    offer.set_splits_per_s(offer.splits_per_s() + vm->splits_per_s());
-  }
+  // They may have begun to run since the host last looked.
+  for (const auto& vm : group_) vm->sample(now());
+  growth_.describe(offer);
   offer.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
   offer.set_max_stall_us(max_stall_ / 1us);
   offer.set_audit_seed(audit_seed_);
@@ -47,6 +46,7 @@ void Source::send_offer() {
 
 Status Source::on_accept(const wire::Accept& accept) {
   note_capacity(accept.capacity());
+  growth_.accepted(accept.capacity());
   admitted_ = true;
   RETURN_IF_ERROR(sender_.accept(accept));
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
@@ -79,6 +79,11 @@ void Source::on_pulse(const wire::Pulse& pulse) {
   if (phase_ == Phase::kProbing ||
       ((phase_ == Phase::kMapping || copying()) && sender_.frames_left() > 0)) {
     gauge_.delivered(std::min(pulse.bytes_received(), bytes_sent_), heartbeat_.round_trip(), now());
+  }
+  if (pulse.has_room() && phase_ == Phase::kCopying && gauge_.bytes_per_s() &&
+      sender_.frames_left() > 0) {
+    const Status fits = growth_.check_copy(pulse.room(), gauge_.pages_per_s(), peer());
+    if (!fits.ok()) give_up(message_of(fits));
   }
 }
 

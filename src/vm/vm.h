@@ -95,7 +95,8 @@ class Vm {
   // Grants a write to a page that is present. False if there is no frame for it.
   bool allow_write(PageNumber page, Access access, Reservation& reservation);
   bool waiting_for_memory() const { return waiting_for_memory_; }
-  // How fast its writes take new frames.
+  // How many new frames its writes have taken under this agent, and how fast.
+  uint64_t splits() const { return splits_; }
   double splits_per_s() const { return split_rate_.per_second(); }
   void sample(Instant now) { split_rate_.sample(splits_, now); }
 

@@ -1,6 +1,9 @@
 """The cap holds: admission, growth, residents, and memory that goes back to the system."""
 
+import contextlib
+
 import pytest
+from faults.network import Namespace, why_unavailable
 from harness import (
     ABORTED,
     DONE,
@@ -74,6 +77,57 @@ def test_a_group_that_outgrows_the_destination_never_passes_its_cap(cluster, mod
     assert cluster.placement() == {("a", "running")}
     assert_cap_held(b)
     b.wait_for_frames(0)
+
+
+def crowd_a_destination(cluster, growing):
+    """Host `c` has 8 MiB to spare beside a group of 64 MiB, which takes 27 s at 20mbit. Either the
+    group or a resident is to grow by 1 MiB a second. Returns the VMs that will, paused."""
+    cluster.add_hosts("a", "b")
+    splitter = {"private_fraction": 0, "reads_per_s": 0}
+    rate = 32 if growing == "group" else 0
+    names = apply_herd(cluster, "--paused", size="64MiB", writes_per_s=rate, **splitter)
+    if growing == "group":
+        cluster.add_host("c", "72MiB")
+        return names
+    cluster.add_host("c", "200MiB")
+    cluster.cli("template", "create", "own", "--host", "c", "--size", "128MiB")
+    hungry = (*SPLITTER, "--writes-per-s", 256, "--paused")
+    cluster.cli("vm", "create", "resident", "--host", "c", "--template", "own", *hungry)
+    return ["resident"]
+
+
+def grow(cluster, growing):
+    cluster.cli("vm", "resume", *crowd_a_destination(cluster, growing))
+    wait_until(lambda: sum(vm["steps"] for vm in cluster.vms().values()) > 300, "a rate to show")
+
+
+@pytest.mark.parametrize("growing", ["group", "resident"])
+@pytest.mark.parametrize("dry_run", [(), ("--dry-run",)])
+def test_measured_growth_that_will_not_fit_is_refused(cluster, growing, dry_run):
+    grow(cluster, growing)
+    drain = ("drain", "a", "--to", "c", "--bandwidth", "20mbit", *dry_run)
+    status = cluster.cli(*drain, expect=REFUSED)
+    assert "growth" in status["reason"] and status["shared_frames_sent"] == 0
+
+
+@pytest.fixture
+def slow_network():
+    """Whatever the test starts talks at 20 Mbit/s, which no agent is told."""
+    if reason := why_unavailable():
+        pytest.skip(reason)
+    with contextlib.closing(Namespace()) as namespace, namespace.entered():
+        namespace.run("ip link set lo mtu 1500")
+        namespace.run("tc qdisc add dev lo root tbf rate 20mbit burst 16kb latency 50ms")
+        yield
+
+
+@pytest.mark.parametrize("growing", ["group", "resident"])
+@pytest.mark.parametrize("flags, ending", [(("--dry-run",), REFUSED), ((), ABORTED)])
+def test_growth_is_forecast_on_the_measured_link(slow_network, cluster, growing, flags, ending):
+    grow(cluster, growing)
+    status = cluster.cli("drain", "a", "--to", "c", "--mode", "precopy", *flags, expect=ending)
+    assert "would add at least" in status["reason"]
+    assert cluster.vms()["web-0"]["host"] == "a"
 
 
 @pytest.mark.parametrize("spare_frames, ending", [(32, "aborted"), (1024, "committed")])

@@ -225,6 +225,25 @@ TEST_F(TrapOfGrowth, AGroupThatOutgrowsTheCapByOneFrameStaysHome) {
   EXPECT_THAT(move->ending->reason(), HasSubstr("outgrew"));
 }
 
+TEST_F(TrapOfGrowth, AResidentWritesWhileTheTablesAreBuilt) {
+  constexpr uint32_t kSlack = 3;
+  const Names vms = make_guests(1, 0.5);
+  const Image own{"own", image.pages, 8};
+  Machine& snug = world.add_machine(own.pages + image.pages + kSlack);
+  ASSERT_TRUE(create_template(snug, own).ok());
+  const WorkloadSpec idle{
+      .set = "resident", .private_fraction = 0, .writes_per_s = 0, .reads_per_s = 0};
+  ASSERT_TRUE(create_set(snug, own, idle, 1).ok());
+  held = every(Kind::kMap);
+  start(vms, Options::PRECOPY, &snug);
+  AWAIT(count(Kind::kMap) == 1);
+  ASSERT_EQ(snug.agent().hypervisor().store().available(), 0);
+
+  for (uint32_t page = 0; page < kSlack; ++page)
+    EXPECT_TRUE(Client(world, "resident-0").write(page, kPatience));
+  EXPECT_EQ(finish(), kCommitted);
+}
+
 // A frame may be shared with a guest that stays behind.
 
 TEST_F(Trap, AGuestThatStaysWritesAFrameThatItSharesWithALentOne) {

@@ -6,11 +6,13 @@ import { byName, bytes, count, duration, number, rate, time, words } from "./for
 import { bar, card, heading, hostLink, legend, memory, stats, table } from "./parts.js";
 
 const PHASES = ["admitting", "copying", "lent", "auditing", "committing", "releasing"];
+// A commit is unconfirmed only for a moment unless something is wrong, so that is no step.
+const UNFINISHED = [...PHASES, "unconfirmed"];
 const GUEST_PHASES = ["waiting", "copying", "handed_over", "verified", "kept", "settled"];
 const MOST_SAMPLES = 1200;
 const samplesById = new Map();
 
-export const isRunning = (status) => PHASES.includes(status.state);
+export const isRunning = (status) => UNFINISHED.includes(status.state);
 export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
 
 // The agents keep no history, so the chart is of what this page has seen.
@@ -129,6 +131,7 @@ function guests(status) {
   const moved = new Set(status.committed_vms);
   const otherwise = (name) => {
     if (moved.has(name)) return "moved";
+    if (status.state === "unconfirmed") return "unconfirmed";
     return isRunning(status) ? "waiting" : "stayed";
   };
   const all = status.vms.map((name, i) => ({ name, phase: otherwise(name), ...status.guests[i] }));

@@ -18,7 +18,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
   description.set_pages(vm.memory().pages());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (is_set_aside(vm)) {
-    description.set_state(api::Vm::LOST);
+    description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.busy);
   }
   if (vm.supervisor != nullptr) {

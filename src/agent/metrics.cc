@@ -69,16 +69,14 @@ void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
 }
 
 void add_direction(Scrape& scrape, const std::string& role, const MigrationTotals& totals) {
-  uint64_t running = 0;
-  for (int state = 0; state < api::Migration::COMMITTED; ++state) running += totals.by_state[state];
-  scrape.gauge("migrations_running", "Migrations under way.", running, {{"role", role}});
+  scrape.gauge("migrations_running", "Migrations under way.", totals.running, {{"role", role}});
   for (const api::Migration::State outcome :
        {api::Migration::COMMITTED, api::Migration::ABORTED, api::Migration::REFUSED}) {
     scrape.counter("migrations_total", "Migrations that have ended.", totals.by_state[outcome],
                    {{"role", role}, {"outcome", enum_name(outcome)}});
   }
-  scrape.counter("migrated_vms_total", "VMs whose move was committed.", totals.vms_committed,
-                 {{"role", role}});
+  scrape.counter("migrated_vms_total", "VMs that the destination has confirmed.",
+                 totals.vms_committed, {{"role", role}});
   for (const auto& [direction, bytes] :
        {std::pair{"forward", totals.wire_bytes}, {"reverse", totals.reverse_wire_bytes}}) {
     scrape.counter("wire_bytes_total", "Bytes that migrations have put on the wire.", bytes,

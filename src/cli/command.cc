@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "client/unsettled.h"
+
 namespace caravan {
 namespace {
 
@@ -65,6 +67,7 @@ void complain(const Status& failure) { tell(fmt::format("caravan: {}\n", message
 }  // namespace
 
 Exit exit_for(const Status& failure) {
+  if (is_unsettled(failure)) return Exit::kUnsettled;
   const bool bad_input = absl::IsInvalidArgument(failure) || absl::IsNotFound(failure) ||
                          absl::IsAlreadyExists(failure);
   return bad_input ? Exit::kBadInput : Exit::kFailed;
@@ -101,7 +104,8 @@ Examples:
   caravan drain h1 --to h2
   caravan down
 
-Exit codes: 0 done, 1 failed, 2 bad usage or input, 3 migration refused, 4 migration aborted.)");
+Exit codes: 0 done, 1 failed, 2 bad usage or input, 3 migration refused, 4 migration aborted,
+5 migration not settled: the source may hold the only copies, and must not be switched off.)");
 }
 
 Result<Settings> Program::settings() const {

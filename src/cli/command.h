@@ -17,7 +17,14 @@
 
 namespace caravan {
 
-enum class Exit { kDone = 0, kFailed = 1, kBadInput = 2, kRefused = 3, kAborted = 4 };
+enum class Exit {
+  kDone = 0,
+  kFailed = 1,
+  kBadInput = 2,
+  kRefused = 3,
+  kAborted = 4,
+  kUnsettled = 5
+};
 
 Exit exit_for(const Status& failure);
 

@@ -106,4 +106,17 @@ std::string format_details(const api::RollForecast& forecast) {
   return format_first(std::move(waves)) + format_table(rows);
 }
 
+std::string format_remains(const std::string& source, const Remains& remains) {
+  std::string text;
+  const auto add = [&](const std::string& what, const std::vector<std::string>& names) {
+    if (!names.empty()) text += fmt::format("{}: {}.\n", what, absl::StrJoin(names, ", "));
+  };
+  add("These were lost before they could move", remains.lost_vms);
+  add(source + " still has", remains.vms);
+  add("These migrations may yet bring it VMs", remains.migrations);
+  return text + source +
+         (remains.empty() ? " is empty, and may be switched off.\n"
+                          : " is not empty, and must not be switched off.\n");
+}
+
 }  // namespace caravan

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "fleet/drain.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -13,5 +14,8 @@ std::string format_details(const api::Placement& placement);
 // A count of each step, and the hosts that are under way or in trouble.
 std::string format_details(const api::Roll& roll);
 std::string format_details(const api::RollForecast& forecast);
+
+// Whether `source` may be switched off after its drain, and if not, why.
+std::string format_remains(const std::string& source, const Remains& remains);
 
 }  // namespace caravan

@@ -31,33 +31,67 @@ struct MoveFlags {
 
 std::atomic<bool> interrupted = false;
 
-// Shows progress until the migration ends, or until the operator has seen enough.
-Result<Migration> follow(const Client& client, const Migration& from) {
+// How long a command waits for what should take a moment, or should have happened by now.
+constexpr Duration kConfirmationPatience = 1s;
+constexpr Duration kAbortPatience = 5s;
+
+void catch_interrupts() {
   on_interrupt([](int) { interrupted = true; });
+}
+
+// When a migration that starts now should be over at the latest.
+std::optional<Instant> deadline_for(const api::MigrationOptions& options) {
+  if (options.timeout_ms() == 0) return std::nullopt;
+  return Clock::now() + options.timeout_ms() * 1ms + kAbortPatience;
+}
+
+// Shows progress until the migration ends, or until waiting would only hide that it has not: its
+// commit stays unconfirmed, it is unsettled at the deadline, or nobody can tell how it stands.
+Migration follow(const Client& client, Migration last, std::optional<Instant> deadline = {}) {
+  catch_interrupts();
   Progress progress = Progress::for_standard_error();
-  Result<Migration> last = watch_migration(client, from, [&](const Migration& status) {
-    tell(progress.update(status, Clock::now()));
-    return !interrupted;
+  Instant unconfirmed_since = Clock::now();
+  const Result<Migration> watched = watch_migration(client, last, [&](const Migration& status) {
+    const Instant now = Clock::now();
+    tell(progress.update(status, now));
+    // Each round of `--commit each` has its own time.
+    if (status.state() != Migration::UNCONFIRMED || last.state() != Migration::UNCONFIRMED ||
+        status.committed_vms_size() != last.committed_vms_size())
+      unconfirmed_since = now;
+    last = status;
+    const bool overdue = deadline && now > *deadline && status.state() != Migration::RELEASING;
+    return !interrupted && !overdue && now - unconfirmed_since < kConfirmationPatience;
   });
   tell(progress.finish());
+  if (!watched.ok()) last.set_reason(last.reason() + ", and the outcome is not known");
   return last;
 }
 
 // Other commands can find a migration by its id only once the source has put it in the registry.
 Result<Migration> wait_until_recorded(const Client& client, const Migration& started) {
   return watch_migration(client, started, [&](const Migration&) {
-    return absl::IsNotFound(client.registry().migration(started.id()).status());
+    return !interrupted && absl::IsNotFound(client.registry().migration(started.id()).status());
   });
 }
 
 Exit exit_for(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Exit::kRefused;
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
-  return is_final(status) || !interrupted ? Exit::kDone : Exit::kFailed;
+  return is_final(status) ? Exit::kDone : Exit::kUnsettled;
 }
 
-Report report_outcome(const Migration& status) {
-  return {as_json(status), format_outcome(status), exit_for(status)};
+// Nothing depends on a dry run, and all that `--detach` asks for is a start.
+Exit exit_for(const Migration& status, const MoveFlags& flags) {
+  if (is_final(status)) return exit_for(status);
+  if (flags.dry_run) return Exit::kFailed;
+  return flags.detach && !interrupted ? Exit::kDone : Exit::kUnsettled;
+}
+
+Report report_outcome(const Migration& status, const MoveFlags& flags = {}) {
+  const bool cut_short = flags.dry_run && !is_final(status);
+  return {as_json(status),
+          cut_short ? "The dry run did not end. Nothing was moved.\n" : format_outcome(status),
+          exit_for(status, flags)};
 }
 
 Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
@@ -77,54 +111,93 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   }
   *request.mutable_options() = flags.options;
   request.mutable_options()->set_dry_run(flags.dry_run);
+  catch_interrupts();
   ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+  const std::optional<Instant> deadline = deadline_for(flags.options);
   if (!flags.dry_run) {
     ASSIGN_OR_RETURN(status, wait_until_recorded(client, status));
-    if (flags.detach) return report_outcome(status);
+    if (flags.detach) return report_outcome(status, flags);
     tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, flags.destination));
   }
-  ASSIGN_OR_RETURN(status, follow(client, status));
-  return report_outcome(status);
+  return report_outcome(follow(client, status, deadline), flags);
 }
 
 // The groups of a split, as one migration that has fared like the worst of them.
-Report report_split(const std::vector<Migration>& groups) {
+Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags) {
   Migration whole =
       *std::ranges::max_element(groups, {}, [](const Migration& group) { return exit_for(group); });
   whole.clear_vms();
   whole.clear_committed_vms();
   std::string text;
+  Exit exit = Exit::kDone;
+  bool moving = false;
   for (const Migration& group : groups) {
     whole.mutable_vms()->MergeFrom(group.vms());
     whole.mutable_committed_vms()->MergeFrom(group.committed_vms());
-    text += format_outcome(group);
+    const Report part = report_outcome(group, flags);
+    text += part.text;
+    exit = std::max(exit, part.exit);
+    moving = moving || (group.state() != Migration::REFUSED && !flags.dry_run);
   }
-  if (whole.state() == Migration::REFUSED && !whole.committed_vms().empty())
-    whole.set_state(Migration::ABORTED);
+  // A refusal means that nothing has moved.
+  if (moving && exit == Exit::kRefused) exit = is_final(whole) ? Exit::kAborted : Exit::kUnsettled;
+  if (moving && whole.state() == Migration::REFUSED) whole.set_state(Migration::ABORTED);
   const Json summary = as_json(whole);
   Json json;
   for (const char* field : {"state", "reason", "source", "vms", "committed_vms"})
     json[field] = summary[field];
   json["groups"] = as_json(groups);
-  return {std::move(json), std::move(text), exit_for(whole)};
+  return {std::move(json), std::move(text), exit};
 }
 
-Result<Report> drain(const Client& client, const MoveFlags& flags) {
-  if (!flags.destination.empty()) return move(client, flags, /*drain=*/true);
+Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
   DrainOrder order{flags.source, flags.vms, flags.options, flags.split};
   order.options.set_dry_run(flags.dry_run);
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
+  const std::optional<Instant> deadline = deadline_for(flags.options);
   for (Migration& status : placed.migrations) {
     if (flags.detach || interrupted || is_final(status)) continue;
     tell(fmt::format("Migration {}: {} to {}\n", status.id(), flags.source, status.destination()));
-    ASSIGN_OR_RETURN(status, follow(client, status));
+    status = follow(client, status, deadline);
   }
 
-  Report report = placed.migrations.size() == 1 ? report_outcome(placed.migrations.front())
-                                                : report_split(placed.migrations);
+  Report report = placed.migrations.size() == 1 ? report_outcome(placed.migrations.front(), flags)
+                                                : report_split(placed.migrations, flags);
   report.json->update(as_json(placed.placement));
   if (flags.dry_run || report.exit == Exit::kRefused)
     report.text = format_details(placed.placement) + report.text;
+  return report;
+}
+
+// That the group has arrived does not yet mean that its host may be switched off.
+void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags& flags) {
+  if (!remains.ok()) {
+    report.text +=
+        fmt::format("It is not known whether {} is empty, so do not switch it off: {}.\n",
+                    flags.source, message_of(remains.status()));
+    report.exit = Exit::kUnsettled;
+    return;
+  }
+  report.json->update({{"source_empty", remains->empty()},
+                       {"remaining_vms", remains->vms},
+                       {"inbound_migrations", remains->migrations},
+                       {"lost_vms", remains->lost_vms}});
+  report.text += format_remains(flags.source, *remains);
+  const auto excepted = [&](const std::string& vm) {
+    return std::ranges::count(flags.vms, vm) > 0;
+  };
+  if (!remains->migrations.empty() || !std::ranges::all_of(remains->vms, excepted))
+    report.exit = Exit::kFailed;
+}
+
+Result<Report> drain(const Client& client, const MoveFlags& flags) {
+  // Found now, because etcd may be away afterwards.
+  ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
+  ASSIGN_OR_RETURN(Report report, flags.destination.empty() ? move_to_neighbours(client, flags)
+                                                            : move(client, flags, /*drain=*/true));
+  (*report.json)["source_empty"] = false;
+  if ((*report.json)["state"] == enum_name(Migration::COMMITTED))
+    add_remains(report, look_for_remains(client, flags.source, source), flags);
   return report;
 }
 
@@ -152,23 +225,30 @@ Result<Report> show(const Client& client, const std::string& id) {
 }
 
 Result<Report> watch(const Client& client, const std::string& id) {
-  ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
-  ASSIGN_OR_RETURN(status, follow(client, status));
-  return report_outcome(status);
+  ASSIGN_OR_RETURN(const Migration status, show_migration(client, id));
+  return report_outcome(follow(client, status));
 }
 
 // It is done once the VMs are known to stay where they were.
 Result<Report> cancel(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
   if (!is_final(status)) {
-    ASSIGN_OR_RETURN(const AgentClient source, client.agent(status.source()));
-    ASSIGN_OR_RETURN(status, source.cancel_migration(id));
-    ASSIGN_OR_RETURN(status, follow(client, status));
+    const Result<AgentClient> source = client.agent(status.source());
+    const Result<Migration> asked = source.ok() ? source->cancel_migration(id) : source.status();
+    if (asked.ok()) {
+      status = follow(client, *asked, Clock::now() + kAbortPatience);
+    } else {
+      status.set_reason(
+          fmt::format("it may not have been cancelled: {}", message_of(asked.status())));
+    }
   }
-  const bool too_late = status.state() == Migration::COMMITTED;
-  if (too_late) tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
   Report report = report_outcome(status);
-  report.exit = is_final(status) && !too_late ? Exit::kDone : Exit::kFailed;
+  if (status.state() == Migration::COMMITTED) {
+    tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
+    report.exit = Exit::kFailed;
+  } else if (is_final(status)) {
+    report.exit = Exit::kDone;
+  }
   return report;
 }
 
@@ -176,13 +256,20 @@ void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
   CLI::Option* const dry_run = command.add_flag(
       "--dry-run", flags.dry_run, "Say whether it fits and how long it should take; move nothing");
-  command.add_flag("--detach", flags.detach, "Start it and return at once")->excludes(dry_run);
+  command
+      .add_flag("--detach", flags.detach,
+                "Start it and return at once, with exit code 0 though it has not ended")
+      ->excludes(dry_run);
 }
 
 void add_drain(Program& program) {
   CLI::App& command = add_command(program.root(), "drain", "Cordon a host and move its VMs away",
                                   "caravan drain h1 --dry-run\n"
                                   "caravan drain h1 --to h2 --except db-0 --bandwidth 500mbit");
+  command.footer(
+      command.get_footer() +
+      "\n\nExit code 0 means that the host is empty and may be switched off, unless you "
+      "gave\n--except, --detach or --dry-run. With 5 it may hold the only copies of its VMs.");
   MoveFlags& flags = program.on<MoveFlags>(command, drain);
   add_name(command, "host", "host", flags.source, "The host to empty")->required();
   CLI::Option* const to =
@@ -227,8 +314,9 @@ void add_migration_commands(Program& program) {
         ->required();
   };
   add("show", show, "Show a migration's figures");
-  add("watch", watch, "Show its progress until it ends, and exit as the drain would");
-  add("cancel", cancel, "Abort it, unless it has committed");
+  add("watch", watch,
+      "Show its progress, and exit 0 if it commits, 3, 4, or 5 if it does not settle");
+  add("cancel", cancel, "Abort it, unless it has committed; exit 5 if that does not settle it");
 }
 
 }  // namespace caravan

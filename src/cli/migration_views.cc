@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "cli/table.h"
+#include "client/unsettled.h"
 #include "json/json.h"
 
 namespace caravan {
@@ -75,6 +76,19 @@ std::string format_abort(const Migration& status) {
                      status.reason(), whereabouts);
 }
 
+std::string format_unsettled(const Migration& status) {
+  std::string text = fmt::format(
+      fmt::runtime(status.state() == Migration::UNCONFIRMED ? "Migration {} is unconfirmed: {}.\n"
+                                                            : "Migration {} goes on: {}.\n"),
+      status.id(), route_of(status));
+  if (!status.reason().empty()) text += fmt::format("Note: {}.\n", status.reason());
+  return text + fmt::format(
+                    "Until it has ended, {1}.\n"
+                    "  to follow it:  caravan migration watch {0}\n"
+                    "  to stop it:    caravan migration cancel {0}\n",
+                    status.id(), only_copies_warning(status.source()));
+}
+
 }  // namespace
 
 std::string format_list(const std::vector<Migration>& migrations) {
@@ -96,6 +110,8 @@ std::string format_details(const Migration& status) {
       {"reason", status.reason()},
       {"moves", route_of(status)},
       {"VMs", absl::StrJoin(status.vms(), " ")},
+      {"arrived",
+       status.state() == Migration::COMMITTED ? "" : absl::StrJoin(status.committed_vms(), " ")},
       {"mode", enum_name(status.mode())},
       {"strategy", status.strategy()},
       {"started", fmt::format("{} by {}", start_of(status), status.started_by())},
@@ -149,11 +165,7 @@ std::string format_outcome(const Migration& status) {
     case Migration::REFUSED:
       return fmt::format("Refused: {}.\nNothing was moved.\n", status.reason());
     default:
-      return fmt::format(
-          "Migration {0} goes on: {1}.\n"
-          "  to follow it:  caravan migration watch {0}\n"
-          "  to stop it:    caravan migration cancel {0}\n",
-          status.id(), route_of(status));
+      return format_unsettled(status);
   }
 }
 

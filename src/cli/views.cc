@@ -23,6 +23,10 @@ std::string frames_and_bytes(uint64_t frames) {
   return fmt::format("{} ({})", format_frames(frames), count_of(frames, "frame"));
 }
 
+bool has_figures(const api::Vm& vm) {
+  return vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN;
+}
+
 std::string note_on(const api::Vm& vm) {
   if (!vm.note().empty()) return vm.note();
   if (vm.waiting_for_memory()) return "waiting for memory";
@@ -59,9 +63,9 @@ std::string format_list(const std::vector<api::Template>& templates) {
 std::string format_list(const std::vector<api::Vm>& vms) {
   std::vector<Row> rows = {{"NAME", "HOST", "STATE", "SIZE", "ADDRESS", "STEPS", "NOTE"}};
   for (const api::Vm& vm : vms) {
-    const bool lost = vm.state() == api::Vm::LOST;
+    const bool seen = has_figures(vm);
     rows.push_back({vm.name(), vm.host(), enum_name(vm.state()), format_frames(vm.pages()),
-                    lost ? "-" : vm.address(), lost ? "-" : to_string(vm.steps()), note_on(vm)});
+                    seen ? vm.address() : "-", seen ? to_string(vm.steps()) : "-", note_on(vm)});
   }
   return format_table(rows);
 }
@@ -103,7 +107,7 @@ std::string format_details(const api::Vm& vm) {
       {"host", vm.host()},
       {"state", enum_name(vm.state())},
       {"size", fmt::format("{} ({})", format_frames(vm.pages()), count_of(vm.pages(), "page"))}};
-  if (vm.state() != api::Vm::LOST) {
+  if (has_figures(vm)) {
     rows.insert(rows.end(), {{"address", vm.address()},
                              {"pid", to_string(vm.pid())},
                              {"steps", to_string(vm.steps())}});

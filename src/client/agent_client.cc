@@ -1,5 +1,6 @@
 #include "client/agent_client.h"
 
+#include "client/unsettled.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
@@ -40,12 +41,16 @@ AgentClient::AgentClient(std::string host, std::string address,
       channel_(std::move(channel)),
       stub_(api::Agent::NewStub(channel_)) {}
 
+bool AgentClient::is_silence(const grpc::Status& status) const {
+  return status.error_code() == grpc::DEADLINE_EXCEEDED || status.error_code() == grpc::CANCELLED ||
+         (status.error_code() == grpc::UNAVAILABLE &&
+          channel_->GetState(false) != GRPC_CHANNEL_READY);
+}
+
 // The agent's own errors are written for the operator already. The connection's are not.
 Status AgentClient::explain(const grpc::Status& status) const {
+  if (!is_silence(status)) return from_grpc(status);
   const bool late = status.error_code() == grpc::DEADLINE_EXCEEDED;
-  const bool broken =
-      status.error_code() == grpc::UNAVAILABLE && channel_->GetState(false) != GRPC_CHANNEL_READY;
-  if (!late && !broken) return from_grpc(status);
   return error(Code::kUnavailable, "host {} does not answer at {} ({}): check that its agent runs",
                host_, address_, late ? "timed out" : status.error_message());
 }
@@ -179,7 +184,16 @@ Result<api::Census> AgentClient::survey(const Names& staying) const {
 
 Result<api::Migration> AgentClient::start_migration(
     const api::StartMigrationRequest& request) const {
-  return work(&Stub::StartMigration, request);
+  // A call that fails does not say whether it was sent, so the way is tried with a harmless one.
+  if (channel_->GetState(false) != GRPC_CHANNEL_READY) RETURN_IF_ERROR(get_host().status());
+  grpc::ClientContext context;
+  api::Migration started;
+  const grpc::Status status = stub_->StartMigration(&context, request, &started);
+  if (status.ok()) return started;
+  if (!is_silence(status) || request.options().dry_run()) return explain(status);
+  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration, and "
+                                      "may have done so; see `caravan migration list --host {0}`",
+                                      host_));
 }
 
 Result<api::Migration> AgentClient::cancel_migration(const std::string& id) const {

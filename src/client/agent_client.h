@@ -61,6 +61,7 @@ class AgentClient {
   Status dump_vm(const std::string& name, const Sink& sink) const;
   Status get_page_map(const std::string& name, const Sink& sink) const;
   Result<api::Census> survey(const Names& staying) const;
+  // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
 
@@ -74,6 +75,7 @@ class AgentClient {
 
   Status ask(const Call& call) const;
   Status work(const Call& call) const;
+  bool is_silence(const grpc::Status& status) const;
   Status explain(const grpc::Status& status) const;
   template <typename Request, typename Reply>
   Result<Reply> ask(Method<Request, Reply> method, const Request& request) const;

@@ -9,6 +9,7 @@
 #include "base/testing.h"
 #include "client/hosts.h"
 #include "client/migrations.h"
+#include "client/unsettled.h"
 #include "client/vms.h"
 #include "registry/memory_store.h"
 
@@ -52,6 +53,12 @@ class ScriptedAgent : public api::Agent::Service {
     return {grpc::UNAVAILABLE, "gone"};
   }
 
+  grpc::Status StartMigration(grpc::ServerContext* context, const api::StartMigrationRequest*,
+                              api::Migration*) override {
+    context->TryCancel();  // The reply is lost.
+    return {};
+  }
+
   size_t vms_left() {
     const std::lock_guard lock(mutex_);
     return vms.size();
@@ -82,14 +89,13 @@ class ClientTest : public testing::Test {
 
   // Of a new VM, "web", from a to b.
   api::Migration open_migration() {
-    records::Migration record;
-    *record.add_vms() = add_vm(a_, "web");
-    api::Migration& status = *record.mutable_status();
+    *move_.add_vms() = add_vm(a_, "web");
+    api::Migration& status = *move_.mutable_status();
     status.set_id("m1");
     status.set_source("a");
     status.set_destination("b");
     status.add_vms("web");
-    must(registry_.open_migration(a_.self, record));
+    must(registry_.open_migration(a_.self, move_));
     return status;
   }
 
@@ -97,6 +103,7 @@ class ClientTest : public testing::Test {
   Registry& registry_ = client_.registry();
   ScriptedAgent a_{"a", registry_};
   ScriptedAgent b_{"b", registry_};
+  records::Migration move_;
 };
 
 TEST_F(ClientTest, ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt) {
@@ -114,7 +121,7 @@ TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
   EXPECT_EQ(hosts.at(0).state(), api::Host::UNREACHABLE);
   EXPECT_EQ(hosts.at(1).state(), api::Host::CORDONED);
   const auto vms = must(list_vms(client_));
-  EXPECT_EQ(vms.at(0).state(), api::Vm::LOST);
+  EXPECT_EQ(vms.at(0).state(), api::Vm::UNKNOWN);
   EXPECT_EQ(vms.at(1).state(), api::Vm::RUNNING);
 }
 
@@ -156,6 +163,25 @@ TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
   EXPECT_EQ(b_.vms_left(), 0);
 }
 
+TEST_F(ClientTest, AVmIsNotLostWhileItsSourceMayHaveACopy) {
+  api::Migration status = open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
+  must(registry_.confirm_arrivals(b_.self, move_, {}));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
+  status.set_state(api::Migration::ABORTED);
+  must(registry_.close_migration(status, /*overwrite=*/true));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::LOST);
+}
+
+TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {
+  EXPECT_TRUE(is_unsettled(must(client_.agent("a")).start_migration({}).status()));
+  b_.server->Shutdown();
+  const Status unsent = must(client_.agent("b")).start_migration({}).status();
+  EXPECT_THAT(unsent, FailsWith(Code::kUnavailable, "does not answer"));
+  EXPECT_FALSE(is_unsettled(unsent));
+}
+
 TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   const api::Migration started = open_migration();
   api::Migration& committing = a_.statuses.emplace_back(started);
@@ -165,9 +191,14 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   const api::Migration last =
       must(watch_migration(client_, started, [&](const api::Migration& status) {
         if (!status.reason().empty()) must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+        if (status.state() == api::Migration::UNCONFIRMED) {
+          EXPECT_THAT(status.committed_vms(), testing::IsEmpty());
+          must(registry_.confirm_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+        }
         return true;
       }));
   EXPECT_EQ(last.state(), api::Migration::COMMITTED);
+  EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
   EXPECT_EQ(last.wire_bytes(), 7);
   EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
 }

@@ -1,9 +1,12 @@
 #include "client/migrations.h"
 
+#include <absl/strings/str_join.h>
+
 #include <thread>
 
 #include "base/units.h"
 #include "client/parallel.h"
+#include "client/unsettled.h"
 
 namespace caravan {
 namespace {
@@ -11,25 +14,32 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPatience = 30s;
 
+std::string silence_of(const api::Migration& status) {
+  return fmt::format("the source, {}, does not answer", status.source());
+}
+
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   if (!entry.open) {
     // When it was the destination that closed the record, the source's last figures are newer.
     const api::Migration& closed = entry.record.status();
     if (closed.seconds() >= status.seconds()) return closed;
-    status.set_state(closed.state());
     status.set_reason(closed.reason());
-    status.set_in_doubt(false);
-    *status.mutable_committed_vms() = closed.committed_vms();
+    entry.account.apply_to(status);
     return status;
   }
-  if (!entry.outcome) return status;
-  const bool committed = *entry.outcome == Outcome::kCommit;
-  status.set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
-  status.set_in_doubt(false);
-  status.set_reason(fmt::format("the source, {}, does not answer; the outcome is from the registry",
-                                status.source()));
-  if (committed) *status.mutable_committed_vms() = status.vms();
+  // A round that has been confirmed is no end, but it is newer than either of these.
+  const bool outdated =
+      status.state() == api::Migration::ADMITTING || status.state() == api::Migration::UNCONFIRMED;
+  if (outdated && !entry.account.confirmed.empty()) status.set_state(api::Migration::COPYING);
+  entry.account.apply_to(status);
+  std::string reason = silence_of(status);
+  if (is_final(status)) reason += "; the outcome is from the registry";
+  if (const auto& left_out = entry.account.left_out; !left_out.empty()) {
+    reason += fmt::format(", and only {} can have copies of {}", status.source(),
+                          absl::StrJoin(left_out, ", "));
+  }
+  status.set_reason(reason);
   return status;
 }
 
@@ -41,10 +51,7 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
     status = live;
     return false;
   };
-  const bool live = source.ok() && source->sample_migration(status.id(), take_one).ok();
-  if (!live && !is_final(status)) {
-    status.set_reason(fmt::format("the source, {}, does not answer", status.source()));
-  }
+  if (source.ok()) source->sample_migration(status.id(), take_one).IgnoreError();
   return status;
 }
 
@@ -88,16 +95,17 @@ Result<api::Migration> watch_migration(
       last_sign = Clock::now();
       continue;
     }
-    status.set_reason(fmt::format("the source, {}, does not answer", status.source()));
+    status.set_reason(silence_of(status));
     const Result<MigrationEntry> entry = client.registry().migration(id);
     if (!report(entry.ok() ? as_recorded(status, *entry) : status)) break;
 
     if (is_attended(client, entry)) last_sign = Clock::now();
     if (Clock::now() - last_sign > kPatience) {
-      return error(Code::kUnavailable,
-                   "the source, {0}, has been silent for {1}, and the outcome of migration {2} is "
-                   "not known: ask again with `caravan migration show {2}`",
-                   status.source(), format_duration(kPatience), id);
+      return unsettled(status.source(),
+                       fmt::format("the source, {0}, has been silent for {1}, and the outcome of "
+                                   "migration {2} is not known: ask again with `caravan migration "
+                                   "show {2}`",
+                                   status.source(), format_duration(kPatience), id));
     }
     std::this_thread::sleep_for(kPollInterval);
     // A restarted agent may have a new address. Without etcd, the old one is the best guess.

@@ -18,6 +18,7 @@ Result<api::Migration> show_migration(const Client& client, const std::string& i
 // Follows a migration from `status`, as `start_migration` or `show_migration` gave it, and returns
 // the last status. That is final unless `on_status`, which sees each one, returned false. The watch
 // outlives the source, and fails only when nobody has been able to tell the outcome for a while.
+// That error `is_unsettled`.
 Result<api::Migration> watch_migration(const Client& client, api::Migration status,
                                        const std::function<bool(const api::Migration&)>& on_status);
 // Follows it until the destination has admitted or refused the group.

@@ -36,23 +36,25 @@ auto call_each_host(const Client& client, const NamesByHost& names, const Call& 
   return std::map<std::string, Answer>(answers.begin(), answers.end());
 }
 
-api::Vm lost(const records::Vm& record, const std::string& note) {
+api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::string& note) {
   api::Vm vm;
   vm.set_name(record.name());
   vm.set_host(record.host());
   vm.set_pages(record.pages());
-  vm.set_state(api::Vm::LOST);
+  vm.set_state(state);
   vm.set_note(note);
   return vm;
 }
 
 Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
   if (!answer.ok()) {
-    return {record, Sighting::Owner::kSilent, lost(record, "its host does not answer")};
+    return {record, Sighting::Owner::kSilent,
+            unseen(record, api::Vm::UNKNOWN, "its host does not answer")};
   }
   const auto found = std::ranges::find(*answer, record.name(), &api::Vm::name);
   if (found == answer->end()) {
-    return {record, Sighting::Owner::kDeniesIt, lost(record, "its host does not have it")};
+    return {record, Sighting::Owner::kDeniesIt,
+            unseen(record, api::Vm::LOST, "its host does not have it")};
   }
   Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
   sighting.vm.set_host(record.host());
@@ -85,6 +87,41 @@ std::set<std::string> slow_hosts(const Client& client, const std::vector<Sightin
   return hosts;
 }
 
+// The open migrations of the owners that have denied a VM.
+Result<std::vector<MigrationEntry>> migrations_of_deniers(const Client& client,
+                                                          const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.owner == Sighting::Owner::kDeniesIt) hosts.insert(sighting.record.host());
+  }
+  std::vector<MigrationEntry> all;
+  for (const std::string& host : hosts) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    all.insert(all.end(), open.begin(), open.end());
+  }
+  return all;
+}
+
+// A VM is not lost while the other end of a migration may have a copy that is yet to run.
+void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& open) {
+  if (sighting.owner != Sighting::Owner::kDeniesIt) return;
+  const std::string& name = sighting.record.name();
+  for (const MigrationEntry& entry : open) {
+    const api::Migration& status = entry.record.status();
+    const Account& account = entry.account;
+    const auto among = [&](const auto& names) { return std::ranges::count(names, name) > 0; };
+    const bool undecided = !account.state && among(status.vms()) && !among(account.confirmed);
+    if (!undecided && !among(account.unconfirmed) && !among(account.left_out)) continue;
+    const bool at_source = sighting.record.host() == status.source();
+    sighting.vm.set_state(api::Vm::UNKNOWN);
+    sighting.vm.set_migration(status.id());
+    sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",
+                                     at_source ? status.destination() : status.source(),
+                                     status.id()));
+    return;
+  }
+}
+
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an
 // owner that was silent may only be busy. So each of those is looked up once more before it is
 // called lost, and left out if it is gone.
@@ -92,6 +129,8 @@ Result<std::vector<Sighting>> look_for(const Client& client,
                                        const std::vector<records::Vm>& records) {
   std::vector<Sighting> first_look = ask_owners(client, records);
   const std::set<std::string> slow = slow_hosts(client, first_look);
+  // Before the records are read again, since a source takes a VM back before it closes its own.
+  ASSIGN_OR_RETURN(const auto open, migrations_of_deniers(client, first_look));
   const auto is_doubtful = [&](const Sighting& sighting) {
     return sighting.owner == Sighting::Owner::kDeniesIt || slow.contains(sighting.record.host());
   };
@@ -111,7 +150,7 @@ Result<std::vector<Sighting>> look_for(const Client& client,
     if (!is_doubtful(first)) {
       sightings.push_back(std::move(first));
     } else if (second != second_look.end() && second->record.name() == first.record.name()) {
-      sightings.push_back(*second++);
+      allow_for_copies(sightings.emplace_back(*second++), open);
     }
   }
   return sightings;
@@ -143,9 +182,10 @@ Result<Vms> change_state(const Client& client, const Names& names,
   NamesByHost by_host;
   for (const api::Vm& vm : before) {
     RETURN_IF_ERROR(check_not_migrating(vm));
-    if (vm.state() == api::Vm::LOST) {
-      return error(Code::kFailedPrecondition, "VM {} is lost ({}): see `caravan host show {}`",
-                   vm.name(), vm.note(), vm.host());
+    if (vm.state() == api::Vm::LOST || vm.state() == api::Vm::UNKNOWN) {
+      return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`",
+                   vm.name(), vm.state() == api::Vm::LOST ? "lost" : "in an unknown state",
+                   vm.note(), vm.host());
     }
     by_host[vm.host()].push_back(vm.name());
   }
@@ -256,7 +296,8 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
           "it is gone for good",
           other, name);
     }
-    if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::LOST) {
+    // An agent says UNKNOWN only of a copy that it has set aside.
+    if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::UNKNOWN) {
       return error(Code::kFailedPrecondition,
                    "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,
                    host);

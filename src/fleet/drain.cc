@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/ids.h"
 #include "base/random.h"
@@ -9,6 +10,7 @@
 #include "client/hosts.h"
 #include "client/migrations.h"
 #include "client/parallel.h"
+#include "client/unsettled.h"
 #include "fleet/placement.h"
 
 namespace caravan {
@@ -78,24 +80,67 @@ Result<Migration> refuse(const Client& client, const DrainOrder& order, const ap
 }
 
 // All groups start before any is followed, so that none depends on the caller staying.
-Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
-                                           const api::Placement& placement) {
-  std::vector<Migration> migrations;
+Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
+                    std::vector<Migration>& started) {
   for (const api::Placement::Group& group : placement.split()) {
     ASSIGN_OR_RETURN(const AgentClient source, client.agent(whole.source));
     api::StartMigrationRequest request;
     request.set_destination(group.destination());
     *request.mutable_vms() = group.vms();
     *request.mutable_options() = whole.options;
-    ASSIGN_OR_RETURN(migrations.emplace_back(), source.start_migration(request));
+    ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+    started.push_back(std::move(status));
   }
   bool admitted = false;
-  for (Migration& status : migrations) {
+  for (Migration& status : started) {
     ASSIGN_OR_RETURN(status, await_admission(client, status));
     admitted |= status.state() != Migration::REFUSED && !whole.options.dry_run();
   }
-  if (admitted) RETURN_IF_ERROR(client.registry().cordon(whole.source, client.operator_name()));
-  return migrations;
+  return admitted ? client.registry().cordon(whole.source, client.operator_name()) : ok();
+}
+
+Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
+                                           const api::Placement& placement) {
+  std::vector<Migration> started;
+  const Status status = start_groups(client, whole, placement, started);
+  if (status.ok()) return started;
+  if (started.empty() || whole.options.dry_run() || is_unsettled(status)) return status;
+  return unsettled(whole.source,
+                   fmt::format("{}; but {} of the groups had started, and go on: see `caravan "
+                               "migration list --host {}`",
+                               message_of(status), started.size(), whole.source));
+}
+
+// A migration is opened before its destination looks at its own cordon, so one that is not open by
+// now will be refused. One that is open may be about to be, and is given the time.
+Result<std::vector<std::string>> inbound_migrations(const Client& client, const std::string& host) {
+  constexpr Duration kRefusalTime = 3s;
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    std::vector<std::string> ids;
+    for (const MigrationEntry& entry : open) {
+      const Migration& status = entry.record.status();
+      if (status.destination() != host || entry.outcome || is_round(status.id())) continue;
+      // Without etcd, its source gives no leave to commit.
+      ASSIGN_OR_RETURN(const HostEntry source, client.registry().host(status.source()));
+      if (source.alive) ids.push_back(status.id());
+    }
+    if (ids.empty() || Clock::now() - began > kRefusalTime) return ids;
+  }
+}
+
+// In place of its agent's word: the VMs that it owns, and those that it may have copies of.
+Result<std::vector<std::string>> recorded_vms(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, client.registry().vms_on(host));
+  std::set<std::string> names;
+  for (const records::Vm& vm : owned) names.insert(vm.name());
+  for (const MigrationEntry& entry : open) {
+    if (entry.record.status().source() != host) continue;
+    names.insert(entry.account.unconfirmed.begin(), entry.account.unconfirmed.end());
+    names.insert(entry.account.left_out.begin(), entry.account.left_out.end());
+  }
+  return std::vector(names.begin(), names.end());
 }
 
 }  // namespace
@@ -157,6 +202,28 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
                      refuse(client, order, group, drain.placement));
   }
   return drain;
+}
+
+// Whatever is on its way in is looked for first, so that it cannot arrive between the two looks.
+Result<Remains> look_for_remains(const Client& client, const std::string& source,
+                                 const AgentClient& agent) {
+  const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
+  Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
+  const Result<std::vector<std::string>> recorded =
+      inbound.ok() ? recorded_vms(client, source) : inbound.status();
+  const Result<api::Host> host = agent.get_host();
+  const Result<AgentClient::Vms> held = host.ok() ? agent.list_vms({}) : host.status();
+  if (!held.ok()) {
+    ASSIGN_OR_RETURN(remains.vms, recorded);
+    return remains;
+  }
+  for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
+  // An agent counts a VM that is being made, but does not list it.
+  if (host->vms() > remains.vms.size()) remains.vms.emplace_back("a VM being created");
+  for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
+    if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
+  }
+  return remains;
 }
 
 }  // namespace caravan

@@ -32,4 +32,17 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order);
 Result<api::Migration> offer_drain(const Client& client, const DrainOrder& order,
                                    const std::string& destination);
 
+// What a drain has left on its source.
+struct Remains {
+  std::vector<std::string> vms;         // That it runs, or has copies of.
+  std::vector<std::string> migrations;  // That may yet bring it others.
+  std::vector<std::string> lost_vms;    // That were its own, and gone before they could move.
+
+  bool empty() const { return vms.empty() && migrations.empty(); }
+};
+
+// From the agent, from the registry, or from both. It fails if neither answers.
+Result<Remains> look_for_remains(const Client& client, const std::string& source,
+                                 const AgentClient& agent);
+
 }  // namespace caravan

@@ -58,7 +58,12 @@ Status Errand::empty_host() const {
 // its destination looks at its own cordon, so one that is not open by now will be refused.
 Result<uint32_t> Errand::count_vms_when_quiet() const {
   for (Poll poll; wish != Wish::kLeave; poll.pause()) {
-    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host.name()));
+    ASSIGN_OR_RETURN(auto open, client.registry().open_migrations_of(host.name()));
+    // Such a record is open only until its source has taken back what did not arrive here.
+    std::erase_if(open, [&](const MigrationEntry& entry) {
+      return entry.record.status().destination() == host.name() &&
+             entry.account.state == api::Migration::ABORTED && !entry.account.left_out.empty();
+    });
     ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");

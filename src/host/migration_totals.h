@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "proto/model.pb.h"
+#include "registry/registry.h"
 
 namespace caravan {
 
@@ -16,6 +16,7 @@ struct MigrationTotals {
   // One that is under way counts with what it has done so far.
   void add(const api::Migration& status) {
     ++by_state[status.state()];
+    if (!is_final(status)) ++running;
     vms_committed += status.committed_vms_size();
     wire_bytes += status.wire_bytes();
     reverse_wire_bytes += status.reverse_wire_bytes();
@@ -24,12 +25,13 @@ struct MigrationTotals {
     shared_frames_resent += status.shared_frames_resent();
 
     const double stall = status.stall_ms().max() / 1e3;
-    if (status.state() < api::Migration::COMMITTED || stall == 0) return;
+    if (!is_final(status) || stall == 0) return;
     ++stalls[std::ranges::lower_bound(kStallBoundsSeconds, stall) - kStallBoundsSeconds.begin()];
     stall_seconds += stall;
   }
 
   std::array<uint64_t, api::Migration::State_ARRAYSIZE> by_state{};
+  uint64_t running = 0;
   uint64_t vms_committed = 0;
   uint64_t wire_bytes = 0;
   uint64_t reverse_wire_bytes = 0;

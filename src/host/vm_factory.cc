@@ -148,6 +148,9 @@ class Litter {
     for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
     Status added;
     host_.lock.unlocked([&] {
+      // A drain that ended before these VMs were there to be seen has left the host cordoned.
+      added = host_.check_open();
+      if (!added.ok()) return;
       added = host_.registry.add_vms(host_.self, records);
       // It may have been written all the same.
       if (added.code() == Code::kUnavailable) host_.registry.remove_vms(records).IgnoreError();

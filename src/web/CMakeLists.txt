@@ -1,4 +1,5 @@
-caravan_library(web USES caravan::base caravan::json caravan::fleet_proto PkgConfig::httplib)
+caravan_library(web USES caravan::base caravan::json caravan::registry caravan::fleet_proto
+                    PkgConfig::httplib)
 
 # The files of web/ become string literals, so that the program needs nothing beside it.
 file(GLOB files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "json/json.h"
+#include "registry/registry.h"
 #include "web/files.h"
 
 namespace caravan {
@@ -27,7 +28,7 @@ Json summaries_of(std::vector<api::Migration> migrations) {
   Json summaries = Json::array();
   size_t ended = 0;
   for (api::Migration& status : migrations) {
-    if (status.state() >= api::Migration::COMMITTED && ++ended > Overview::kMostEnded) continue;
+    if (is_final(status) && ++ended > Overview::kMostEnded) continue;
     const int vms = status.vms_size();
     status.clear_vms();
     status.clear_committed_vms();

@@ -114,7 +114,7 @@ def test_twenty_hosts_are_rolled_though_a_host_and_the_runner_die(cluster, fleet
     after = cluster.vms()
     assert after.keys() == before.keys()
     for name, vm in after.items():
-        assert vm["state"] == ("lost" if vm["host"] == victim else "running")
+        assert vm["state"] == ("unknown" if vm["host"] == victim else "running")
         assert vm["host"] != before[name]["host"]
         if vm["host"] == victim:
             writers.pop(name, None)

@@ -140,7 +140,7 @@ def test_a_guest_that_was_struck_off_meanwhile_is_not_adopted(cluster, host, gue
 def test_vms_that_died_with_their_host_are_lost(cluster, host, guests):
     templates = cluster.cli("template", "list")
     host.kill()
-    assert cluster.placement() == {("a", "lost")}
+    assert cluster.placement() == {("a", "unknown")}
     host.start()
     assert cluster.placement() == {("a", "lost")}
     assert cluster.cli("template", "list") == templates

@@ -2,7 +2,7 @@
 
 # flake8: noqa (the imports are this package's exports)
 
-from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, PATH, REFUSED, ROOT, Cli
+from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, PATH, REFUSED, ROOT, UNSETTLED, Cli
 from .clients import GuestClient, Writers
 from .cluster import Cluster, Etcd, Host, free_address
 from .daemon import Daemon, assert_sound, output_of, wait_until

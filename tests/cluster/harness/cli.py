@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("CARAVAN_BIN", ROOT / "build/bin")).resolve()
 PATH = f"{BIN}:{os.environ['PATH']}"  # For scripts that say just `caravan`.
 
-DONE, FAILED, BAD_INPUT, REFUSED, ABORTED = range(5)
+DONE, FAILED, BAD_INPUT, REFUSED, ABORTED, UNSETTLED = range(6)
 
 
 class CommandFailed(AssertionError):

@@ -8,7 +8,7 @@ import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from .cli import ABORTED, DONE, REFUSED, Cli
+from .cli import ABORTED, DONE, REFUSED, UNSETTLED, Cli
 from .daemon import PATIENCE_S, Daemon, assert_sound, wait_until
 
 _ports = itertools.count(10_000)  # Below those that the kernel hands out.
@@ -207,7 +207,15 @@ class Cluster:
 
     def outcome(self, id):
         """Waits for a migration to end, and returns its last status."""
-        return self.cli("migration", "watch", id, expect=(DONE, REFUSED, ABORTED))
+
+        def ended():
+            status = self.cli("migration", "watch", id, expect=(DONE, REFUSED, ABORTED, UNSETTLED))
+            if status["state"] == "unconfirmed":  # The watch gives up on that after a second.
+                return None
+            assert status["state"] in ("committed", "aborted", "refused"), status
+            return status
+
+        return wait_until(ended, f"migration {id} to end")
 
     def each(self, function, items):
         """`function` of each item, a few at a time: for one command a VM."""

@@ -1,0 +1,171 @@
+"""P9: an exit code or a report claims no more, and no less, than is known."""
+
+import json
+import signal
+import subprocess
+
+import pytest
+from harness import ABORTED, DONE, FAILED, UNSETTLED, apply_herd, wait_until
+
+DRAIN = ("drain", "a", "--to", "b")
+WARNING = "a may hold the only copies of the VMs, and must not be switched off"
+
+
+@pytest.fixture
+def hosts(cluster):
+    """`a` with a herd, and `b`, which stops at the fault points that `stop_at` sets."""
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    apply_herd(cluster)
+    return a, b
+
+
+def stop_at(host, point):
+    """Returns a function that waits until the host has stopped there."""
+    file = host.directory / point
+    file.touch()
+    return lambda: wait_until(lambda: not file.exists(), f"{host.name} to reach {point}")
+
+
+def in_background(cluster, *words):
+    """Returns the process, and a function that waits for its exit code and its one JSON value."""
+    command = cluster.cli.command(*words, "-o", "json")
+    process = subprocess.Popen(command, env=cluster.cli.environment, stdout=subprocess.PIPE)
+
+    def result():
+        output = process.communicate()[0]
+        return process.returncode, json.loads(output)
+
+    return process, result
+
+
+def owned_by(cluster, host):
+    return sorted(name for name, vm in cluster.vms().items() if vm["host"] == host)
+
+
+def test_a_drain_whose_destination_dies_as_it_wins_does_not_exit_0(cluster, hosts):
+    a, b = hosts
+    stop_at(b, "won")
+    _, result = in_background(cluster, *DRAIN)
+    wait_until(lambda: "fault point won" in b.log(), "the commit")
+    b.kill()
+    code, status = result()
+    assert (code, status["state"], status["committed_vms"]) == (UNSETTLED, "unconfirmed", [])
+    assert not status["source_empty"]
+    assert cluster.outcome(status["id"])["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}
+
+
+def test_without_the_source_a_commit_is_unconfirmed_until_the_destination_has_its_say(
+    cluster, hosts
+):
+    a, b = hosts
+    reached = stop_at(b, "won")
+    id = cluster.begin(*DRAIN)
+    reached()
+    a.kill_agent()
+    b.kill()
+    for status in (cluster.migration(id), *cluster.cli("migration", "list")):
+        assert (status["state"], status["committed_vms"]) == ("unconfirmed", [])
+    for verb in ("watch", "cancel"):
+        assert WARNING in cluster.cli.run("migration", verb, id, expect=UNSETTLED).stdout.decode()
+    assert cluster.placement() == {("b", "unknown")}
+
+    b.start()
+    status = cluster.outcome(id)
+    assert (status["state"], status["committed_vms"]) == ("aborted", [])
+    assert cluster.placement() == {("b", "unknown")}
+    # The record that is left open for `a` must hold up nothing on `b`.
+    cluster.cli("host", "uncordon", "a")
+    cluster.add_host("c")
+    cluster.cli("fleet", "roll", "--retries", 0, "--max-failures", 1, expect=FAILED)
+    steps = {host["name"]: host["step"] for host in cluster.cli("fleet", "status")["hosts"]}
+    assert steps == {"a": "failed", "b": "done", "c": "done"}
+
+    a.start()
+    wait_until(lambda: cluster.placement() == {("a", "running")}, "the guests to come home")
+    assert cluster.outcome(id)["state"] == "aborted"
+
+
+def test_a_commit_that_both_hosts_die_with_is_not_called_committed(cluster, hosts):
+    a, b = hosts
+    reached = stop_at(b, "won")
+    id = cluster.begin(*DRAIN)
+    reached()
+    a.kill()
+    b.kill()
+    a.start()
+    assert cluster.cli("migration", "watch", id, expect=UNSETTLED)["state"] == "unconfirmed"
+    assert cluster.placement() == {("b", "unknown")}
+    b.start()
+    status = cluster.outcome(id)
+    assert (status["state"], status["committed_vms"]) == ("aborted", [])
+    wait_until(lambda: cluster.placement() == {("b", "lost")}, "the loss to be known")
+
+
+def test_rounds_are_reported_without_the_source(cluster, hosts):
+    a, b = hosts
+    id = cluster.begin_slow_drain("--commit", "each", bandwidth="20mbit")
+    cluster.wait_for_migration(id, lambda status: len(status["committed_vms"]) >= 2)
+    reached = stop_at(b, "confirmed")
+    reached()
+    a.kill_agent()
+    b.kill_agent()
+    moved = owned_by(cluster, "b")
+    assert len(moved) > 2 and sorted(cluster.migration(id)["committed_vms"]) == moved
+    b.start()
+    assert sorted(cluster.outcome(id)["committed_vms"]) == moved
+    assert cluster.placement() - {("a", "unknown")} == {("b", "running")}
+
+
+def test_a_vm_whose_agent_is_down_is_unknown(cluster, herd):
+    cluster.hosts["a"].kill_agent()
+    assert cluster.placement() == {("a", "unknown")}
+    assert "unknown" in cluster.cli.error("vm", "pause", herd[0], expect=FAILED)
+    cluster.hosts["a"].start()
+    assert cluster.placement() == {("a", "running")}
+
+
+def test_an_interrupted_wait_settles_nothing(cluster, herd):
+    process, result = in_background(cluster, *DRAIN, "--bandwidth", "2mbit")
+    wait_until(lambda: cluster.cli("migration", "list"), "the drain")
+    process.send_signal(signal.SIGINT)
+    code, status = result()
+    assert code == UNSETTLED and status["vms"] == herd
+
+
+def test_a_drain_that_is_in_doubt_does_not_outwait_its_timeout(cluster, hosts):
+    a, b = hosts
+    reached = stop_at(b, "proposing")
+    _, result = in_background(cluster, *DRAIN, "--timeout", "5s")
+    reached()
+    cluster.etcd.freeze()
+    code, status = result()
+    assert code == UNSETTLED and status["in_doubt"]
+    cluster.etcd.thaw()
+    b.kill()
+    cluster.cli("migration", "watch", status["id"], expect=ABORTED)
+
+
+def test_a_cancel_that_reaches_nobody_settles_nothing(cluster, herd):
+    id = cluster.begin_slow_drain()
+    for host in cluster.hosts.values():
+        host.freeze_agent()
+    assert (
+        "not have been cancelled"
+        in cluster.cli("migration", "cancel", id, expect=UNSETTLED)["reason"]
+    )
+
+
+def test_a_drain_says_what_it_leaves_behind(cluster, herd):
+    stays, dies = herd[0], herd[1]
+    subprocess.run(["kill", "-KILL", str(cluster.vms()[dies]["pid"])], check=True)
+    wait_until(lambda: cluster.vms()[dies]["state"] == "lost", "the guest's end")
+    assert not cluster.cli(*DRAIN, "--dry-run")["source_empty"]
+
+    report = cluster.cli(*DRAIN, "--except", stays)
+    assert (report["remaining_vms"], report["lost_vms"]) == ([stays], [dies])
+    assert not report["source_empty"]
+    assert b"must not be switched off" in cluster.cli.run(*DRAIN, "--except", stays).stdout
+    assert b"a is empty, and may be switched off" in cluster.cli.run(*DRAIN).stdout
+    assert cluster.cli(*DRAIN, expect=DONE)["source_empty"]

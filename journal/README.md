@@ -20,5 +20,6 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [compression.md](compression.md) | Going below the floor on real memory |
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
+| [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |
 | [simulation.md](simulation.md), [fuzzing.md](fuzzing.md) | How bugs are hunted |
 | [bugs.md](bugs.md) | Each bug that was found |

@@ -201,7 +201,8 @@ Each one that a test or a check found in code that had landed.
   lent was lost if the migration then aborted.
 - **Found by** reading the promises against the code; `test_restarts.py` and `test_endings.py` hold them now.
 - **Cause:** only processes keep shared memory in existence, and none can join another session's group.
-- **Fix:** the anchor, the tether, and a new process for the lent copy (`docs/promises.md`).
+- **Fix:** the anchor (since replaced by [files](templates.md)), the tether, and a new process for the
+  lent copy (`docs/promises.md`).
 
 ## One frozen guest held a drain for ever
 

@@ -30,8 +30,13 @@ def file_of(host, template="web"):
     return host.state_dir / "templates" / template
 
 
-def reboot(host):
+def power_off(host):
     host.kill()
+    wait_until(lambda: not host.running(), "its last thread to end, and free its port")
+
+
+def reboot(host):
+    power_off(host)
     host.start()
 
 
@@ -207,7 +212,7 @@ def test_a_roll_that_wipes_the_last_copy_says_so(cluster, host, image):
     cluster.cli("template", "create", "web", "--host", "b", "--from", image)
 
     def reinstall(host):
-        host.kill()
+        power_off(host)
         shutil.rmtree(host.state_dir)
         host.start()
 

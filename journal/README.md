@@ -21,5 +21,6 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |
+| [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
 | [simulation.md](simulation.md), [fuzzing.md](fuzzing.md) | How bugs are hunted |
 | [bugs.md](bugs.md) | Each bug that was found |

@@ -34,7 +34,7 @@ void remember_token(const AgentOptions& options, const std::string& token) {
 Result<std::string> recorded_token(Registry& registry, const std::string& host) {
   const Result<HostEntry> known = registry.host(host);
   if (known.ok()) return known->record.token();
-  if (known.status().code() != Code::kNotFound) return known.status();
+  if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
   return fmt::format("{}-{:016x}", host, fresh_seed());
 }
 

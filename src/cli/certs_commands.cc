@@ -7,6 +7,8 @@
 namespace caravan {
 namespace {
 
+constexpr const char* kNextStep = "Once etcd runs, `caravan etcd secure` admits it there.\n";
+
 struct IssueFlags {
   std::string directory;
   std::string host;
@@ -23,11 +25,13 @@ Result<Report> init(const std::string& directory) {
 }
 
 Result<Report> issue_for_operator(const IssueFlags& flags) {
+  RETURN_IF_ERROR(
+      check_distinct(flags.directory, {Principal::Role::kOperator, flags.operator_name}));
   RETURN_IF_ERROR(issue_operator_certificate(flags.directory, flags.operator_name));
   const std::string folder = folder_of_operator(flags.directory, flags.operator_name);
   return Report{Json{{"certs", folder}, {"files", {"ca.crt", "operator.crt", "operator.key"}}},
-                fmt::format("Made the folder {}, which is all that {} needs for --certs.\n", folder,
-                            flags.operator_name)};
+                fmt::format("Made the folder {}, which is all that {} needs for --certs.\n{}",
+                            folder, flags.operator_name, kNextStep)};
 }
 
 Result<Report> issue(const IssueFlags& flags) {
@@ -37,12 +41,14 @@ Result<Report> issue(const IssueFlags& flags) {
     return invalid(
         "say whom it is for, with --host NAME, --operator NAME or --etcd-address ADDRESS");
   }
+  if (for_host)
+    RETURN_IF_ERROR(check_distinct(flags.directory, {Principal::Role::kHost, flags.host}));
   RETURN_IF_ERROR(for_host ? issue_host_certificate(flags.directory, flags.host)
                            : issue_etcd_certificate(flags.directory, flags.etcd_addresses));
   const std::string stem = for_host ? "host-" + flags.host : "etcd";
   return Report{Json{{"certs", flags.directory}, {"files", {stem + ".crt", stem + ".key"}}},
-                fmt::format("Made {0}.crt and {0}.key in {1}. Their holder also needs ca.crt.\n",
-                            stem, flags.directory)};
+                fmt::format("Made {0}.crt and {0}.key in {1}. Their holder also needs ca.crt.\n{2}",
+                            stem, flags.directory, for_host ? kNextStep : "")};
 }
 
 }  // namespace

@@ -100,6 +100,7 @@ void add_bench_command(Program& program);
 void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
 void add_complete_command(Program& program);
+void add_etcd_commands(Program& program);
 void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
 void add_migration_commands(Program& program);

@@ -68,7 +68,7 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
   std::signal(SIGPIPE, [](int) {});  // Unlike ignoring it, this is not passed on to hooks.
   const auto say = [](const std::string& line) { tell(line + "\n"); };
   say(fmt::format("Roll {}: {}", roll.id(), enum_name(roll.state())));
-  ASSIGN_OR_RETURN(const Roll last, run_roll(client, {roll.id(), std::move(hook), leaving, say}));
+  ASSIGN_OR_RETURN(const Roll last, run_roll(client, {roll, std::move(hook), leaving, say}));
   return Report{as_json(last), format_details(last),
                 last.state() == hoped ? Exit::kDone : Exit::kFailed};
 }

@@ -4,6 +4,7 @@ int main(int argc, char** argv) {
   caravan::Program program;
   add_cluster_commands(program);
   add_certs_commands(program);
+  add_etcd_commands(program);
   add_agent_command(program);
   add_host_commands(program);
   add_template_commands(program);

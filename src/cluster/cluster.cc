@@ -10,6 +10,7 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "client/hosts.h"
+#include "registry/permissions.h"
 #include "security/authority.h"
 
 namespace caravan {
@@ -134,6 +135,7 @@ Status Cluster::start_etcd(const std::string& ip) {
 }
 
 Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
+  if (!settings_.insecure) RETURN_IF_ERROR(admit(hosts));
   for (const HostSpec& host : hosts) RETURN_IF_ERROR(start_agent(host));
   for (const HostSpec& host : hosts) {
     RETURN_IF_ERROR(wait_until_ready("the agent of " + host.name, agent(host.name),
@@ -142,11 +144,19 @@ Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
   return ok();
 }
 
+Status Cluster::admit(const std::vector<HostSpec>& hosts) const {
+  std::set<std::string> names;
+  for (const HostSpec& host : hosts) {
+    RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
+    names.insert(host.name);
+  }
+  return secure_etcd(settings_.etcd_urls, client_->security(), {}, names).status();
+}
+
 Status Cluster::start_agent(const HostSpec& host) {
   if (agents_.contains(host.name)) {
     return error(Code::kAlreadyExists, "the cluster has a host {} already", host.name);
   }
-  if (!settings_.insecure) RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
   const fs::path directory = directory_ / ("host-" + host.name);
   std::vector<std::string> command =
       own_command({"agent", "--name", host.name, "--memory", std::to_string(host.memory_bytes),

@@ -1,6 +1,6 @@
 #pragma once
 
-// A whole cluster on this machine: certificates, one etcd, and agents.
+// A whole cluster on this machine: certificates, one etcd with access control, and agents.
 
 #include <filesystem>
 #include <map>
@@ -66,6 +66,7 @@ class Cluster {
       : directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   Status start_etcd(const std::string& ip);
+  Status admit(const std::vector<HostSpec>& hosts) const;
   Status start_agent(const HostSpec& host);
   Result<Endpoint> start_page();
   std::vector<std::string> own_command(std::initializer_list<std::string> words) const;

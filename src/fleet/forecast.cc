@@ -43,7 +43,7 @@ class Rehearsal {
 
   api::RollForecast play() && {
     const size_t sites = count_spares();
-    for (advance(roll_, fleet_, now_ms_); !is_over(roll_); advance(roll_, fleet_, now_ms_)) {
+    for (advance(roll_, fleet_, date_ms()); !is_over(roll_); advance(roll_, fleet_, date_ms())) {
       for (const RollHost& host : roll_.hosts()) {
         if (is_under_way(host) && !steps_.contains(host.name())) begin_step(host);
       }
@@ -64,6 +64,9 @@ class Rehearsal {
     std::string destination;
     int wave = -1;  // Of a drain.
   };
+
+  // To a roll, the time 0 means never.
+  int64_t date_ms() const { return now_ms_ + 1; }
 
   // Returns the number of sites.
   size_t count_spares() {
@@ -127,7 +130,7 @@ class Rehearsal {
       if (step.ends_ms > now_ms_) return false;
       if (!step.destination.empty()) move_vms(fleet_.at(name), fleet_.at(step.destination));
       next_wave_ = std::max(next_wave_, step.wave + 1);
-      end_step(roll_, fleet_.at(name), step.result, now_ms_);
+      end_step(roll_, fleet_.at(name), step.result, date_ms());
       return true;
     });
   }

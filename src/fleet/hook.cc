@@ -1,6 +1,7 @@
 #include "fleet/hook.h"
 
 #include <absl/strings/escaping.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <openssl/hmac.h>
 #include <unistd.h>
 
@@ -11,9 +12,24 @@
 
 namespace caravan {
 
+std::string plan_of(const api::Roll& roll) {
+  api::Roll plan;
+  plan.set_id(roll.id());
+  *plan.mutable_options() = roll.options();
+  for (const api::RollHost& host : roll.hosts()) plan.add_hosts()->set_name(host.name());
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream sink(&bytes);
+    google::protobuf::io::CodedOutputStream stream(&sink);
+    stream.SetSerializationDeterministic(true);  // The selector is a map.
+    plan.SerializeToCodedStream(&stream);
+  }
+  return bytes;
+}
+
 std::string seal_of(const api::Roll& roll, const Security& security) {
   const std::string key = security ? security->key : "";
-  const std::string text = roll.id() + '\0' + roll.options().exec();
+  const std::string text = plan_of(roll);
   std::array<unsigned char, 32> seal{};
   CHECK(::HMAC(::EVP_sha256(), key.data(), static_cast<int>(key.size()),
                reinterpret_cast<const unsigned char*>(text.data()), text.size(), seal.data(),

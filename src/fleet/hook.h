@@ -2,9 +2,10 @@
 
 // The operator's hook.
 //
-// It is stored with the roll, for whoever takes over. But hosts can write to etcd too, and must not
-// be able to run commands on an operator's machine. So a stored hook is run only if it bears a seal
-// that takes the operator's own key to make.
+// It is stored with the roll, for whoever takes over. But etcd may let hosts write there too, and
+// they must not be able to run commands on an operator's machine, or to choose whom a hook is run
+// for. So a stored plan is followed only if it bears a seal that takes the operator's own key to
+// make.
 
 #include <string>
 
@@ -14,6 +15,8 @@
 
 namespace caravan {
 
+// What the operator ordered, which never changes: the roll's id, options and hosts, as bytes.
+std::string plan_of(const api::Roll& roll);
 std::string seal_of(const api::Roll& roll, const Security& security);
 
 // Runs `sh -c command` to its end, with the host's name as $1 and $CARAVAN_HOST. It has a session

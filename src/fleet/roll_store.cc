@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <set>
+
 #include "registry/access.h"
 #include "registry/keys.h"
 
@@ -16,13 +18,52 @@ constexpr std::chrono::seconds kRunnerTtl = 5s;
 
 std::string host_key(const std::string& name) { return "/caravan/roll/hosts/" + name; }
 
+Status validate_head(const api::Roll& head, const std::string& /*key*/) {
+  if (!head.hosts().empty()) return invalid("it lists hosts");
+  return check_name("roll", head.id());
+}
+
+Status validate_host(const api::RollHost& host, const std::string& key) {
+  if (key != host_key(host.name())) return invalid("it is the record of '{}'", host.name());
+  return host.destination().empty() ? ok() : check_name("host", host.destination());
+}
+
 Result<api::Roll> head_in(const Snapshot& snapshot) {
   if (snapshot.find(kHead) == nullptr) {
     return error(Code::kNotFound, "there has been no roll; see `caravan fleet roll --help`");
   }
-  ASSIGN_OR_RETURN(auto roll, decode<api::Roll>(snapshot, kHead));
+  ASSIGN_OR_RETURN(auto roll, decode<api::Roll>(snapshot, kHead, validate_head));
+  // The hook is a script, and is kept as it was written. Its seal vouches for it.
+  api::Roll written;
+  written.ParseFromString(snapshot.find(kHead)->value);
+  roll.mutable_options()->set_exec(written.options().exec());
   roll.set_runner_alive(snapshot.find(kAlive) != nullptr);
   return roll;
+}
+
+// In order, each once, and without any line that is not a name.
+std::set<std::string> members_in(const Snapshot& snapshot) {
+  const Snapshot::Entry* const members = snapshot.find(kMembers);
+  if (members == nullptr) return {};
+  std::set<std::string> names = absl::StrSplit(members->value, '\n');
+  std::erase_if(names, [](const std::string& name) { return !check_name("host", name).ok(); });
+  return names;
+}
+
+// If its record is damaged, nobody knows whether its hook has run.
+api::RollHost host_in(const Snapshot& snapshot, const std::string& roll, const std::string& name) {
+  api::RollHost host;
+  if (snapshot.has(host_key(name))) {
+    const auto stored = decode<api::RollHost>(snapshot, host_key(name), validate_host);
+    if (stored.ok() && stored->roll() == roll) return *stored;
+    if (!stored.ok()) {
+      host.set_step(api::RollHost::INTERRUPTED);
+      host.set_reason(std::string(message_of(stored.status())));
+    }
+  }
+  host.set_name(name);
+  host.set_roll(roll);
+  return host;
 }
 
 Condition unchanged(const StoredRoll& stored) {
@@ -69,17 +110,8 @@ Result<LeaseId> claim_alive(Store& store) {
 Result<StoredRoll> read_roll(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(kRoll)}));
   ASSIGN_OR_RETURN(api::Roll roll, head_in(snapshot));
-  const Snapshot::Entry* const members = snapshot.find(kMembers);
-  if (members == nullptr) return error(Code::kDataLoss, "etcd's key {} is missing", kMembers);
-  const std::vector<std::string> names = absl::StrSplit(members->value, '\n', absl::SkipEmpty());
-  for (const std::string& name : names) {
-    api::RollHost& host = *roll.add_hosts();
-    if (snapshot.find(host_key(name)) != nullptr) {
-      ASSIGN_OR_RETURN(host, decode<api::RollHost>(snapshot, host_key(name)));
-    }
-    if (host.roll() != roll.id()) host.Clear();
-    host.set_name(name);
-    host.set_roll(roll.id());
+  for (const std::string& name : members_in(snapshot)) {
+    *roll.add_hosts() = host_in(snapshot, roll.id(), name);
   }
   return StoredRoll{std::move(roll), snapshot.revision};
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/random.h"
@@ -89,8 +90,14 @@ class Runner {
   Result<bool> step() {
     RETURN_IF_ERROR(catch_up());
     const api::Roll& roll = stored_.roll;
-    if (roll.id() != options_.roll || is_over(roll) || (in_charge_ && roll.runner() != name_))
+    if (roll.id() != options_.roll.id() || is_over(roll) || (in_charge_ && roll.runner() != name_))
       return false;
+    if (plan_of(roll) != plan_) {
+      return error(Code::kDataLoss,
+                   "somebody has rewritten the hosts or options of roll {} in etcd; end it with "
+                   "`caravan fleet cancel`, and see docs/security.md",
+                   roll.id());
+    }
     RETURN_IF_ERROR(refresh_fleet());
 
     const bool leaving = options_.leaving;
@@ -104,14 +111,18 @@ class Runner {
     ASSIGN_OR_RETURN(const bool stored, store(decide(endings, leaving)));
     if (!stored) return true;
     in_charge_ = true;
+    // Hosts whose own agents have just said, under their certificates, that they are empty.
+    std::set<std::string> emptied;
     for (const auto& [host, ending] : endings) {
       errands_.erase(host);
+      if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
       const std::lock_guard locked(mutex_);
       endings_.erase(host);
     }
     if (leaving) return !errands_.empty();
     for (const RollHost& host : roll.hosts()) {
-      if (is_under_way(host) && !errands_.contains(host.name())) send_errand(host);
+      if (is_under_way(host) && !errands_.contains(host.name()))
+        send_errand(host, emptied.contains(host.name()));
     }
     return !is_over(roll);
   }
@@ -139,7 +150,9 @@ class Runner {
     }
     for (const RollHost& host : stored_.roll.hosts()) {
       if (fleet_.contains(host.name())) continue;
-      return error(Code::kDataLoss, "the roll's host {} is not in the registry", host.name());
+      api::Host& unknown = fleet_[host.name()];
+      unknown.set_name(host.name());
+      unknown.set_state(api::Host::UNREACHABLE);
     }
     next_refresh_ = Clock::now() + kFleetInterval;
     return ok();
@@ -204,22 +217,26 @@ class Runner {
     return read_roll(client_.store());
   }
 
-  void send_errand(const RollHost& host) {
+  void send_errand(const RollHost& host, bool emptied) {
     const Errand errand{client_, name_, stored_.roll.options(), host, wish_};
-    errands_[host.name()] = std::jthread([this, errand] {
-      Ending ending = perform(errand);
+    errands_[host.name()] = std::jthread([this, errand, emptied] {
+      Ending ending = perform(errand, emptied);
       const std::lock_guard lock(mutex_);
       endings_[errand.host.name()] = std::move(ending);
       ended_.signal();
     });
   }
 
-  Ending perform(const Errand& errand) const {
+  // etcd's word is not enough for a hook, which may reboot its host.
+  Status service(const std::string& host, bool emptied) const {
+    if (!options_.hook) return error(Code::kCancelled, "the roll was cancelled");
+    if (emptied) return run_hook(*options_.hook, host);
+    return error(Code::kDataLoss, "etcd says that it is drained, but this runner did not drain it");
+  }
+
+  Ending perform(const Errand& errand, bool emptied) const {
     const RollHost& host = errand.host;
-    if (host.step() == RollHost::SERVICING) {
-      return {host.step(), options_.hook ? run_hook(*options_.hook, host.name())
-                                         : error(Code::kCancelled, "the roll was cancelled")};
-    }
+    if (host.step() == RollHost::SERVICING) return {host.step(), service(host.name(), emptied)};
     // Kept so that all of the errand's calls share a connection.
     const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
@@ -237,6 +254,7 @@ class Runner {
   const Client& client_;
   const RunnerOptions& options_;
   const std::string name_ = runner_name();
+  const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
   StoredRoll stored_;
   Fleet fleet_;
@@ -294,7 +312,7 @@ Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
     const Result<api::Roll> head = read_roll_head(store);
     if (absl::IsUnavailable(head.status())) continue;
     RETURN_IF_ERROR(head.status());
-    if (head->id() != options.roll || is_over(*head)) break;
+    if (head->id() != options.roll.id() || is_over(*head)) break;
     if (head->runner_alive()) {
       if (std::exchange(announced, head->runner()) != head->runner()) {
         options.report(fmt::format("standing by while {} runs the roll", head->runner()));
@@ -305,8 +323,9 @@ Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
     if (lease.ok() && *lease != nullptr) RETURN_IF_ERROR(Runner(client, options).run());
   }
   ASSIGN_OR_RETURN(StoredRoll last, read_roll(store));
-  if (last.roll.id() == options.roll) return std::move(last.roll);
-  return error(Code::kAborted, "roll {} has ended, and {} has begun", options.roll, last.roll.id());
+  if (last.roll.id() == options.roll.id()) return std::move(last.roll);
+  return error(Code::kAborted, "roll {} has ended, and {} has begun", options.roll.id(),
+               last.roll.id());
 }
 
 }  // namespace caravan

@@ -20,7 +20,7 @@ Result<Fleet> read_fleet(const Client& client, bool live);
 Result<api::Roll> start_roll(const Client& client, api::Roll roll);
 
 struct RunnerOptions {
-  std::string roll;                 // Its id.
+  api::Roll roll;  // As it was ordered. The runner stops if etcd comes to hold another plan.
   std::optional<std::string> hook;  // Never taken from etcd. None is for winding a roll down.
   // Once set, nothing new begins, and the runner returns when its hooks have ended.
   const std::atomic<bool>& leaving;

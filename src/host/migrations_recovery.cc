@@ -43,7 +43,7 @@ Status Migrations::recover() {
   std::vector<MigrationEntry> unsettled;
   for (const std::string& id : ids) {
     Result<MigrationEntry> entry = host_.registry.settle_rounds(host_.self, id);
-    if (entry.status().code() == Code::kNotFound) continue;
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
     ASSIGN_OR_RETURN(unsettled.emplace_back(), std::move(entry));
   }
 

@@ -9,7 +9,8 @@ namespace caravan {
 std::vector<std::string> names_under(const Snapshot& snapshot, const std::string& prefix) {
   std::vector<std::string> names;
   for (const auto& [key, entry] : snapshot.within(KeyRange::under(prefix))) {
-    names.push_back(key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size()));
+    std::string name = key.substr(prefix.size(), key.find('/', prefix.size()) - prefix.size());
+    if (check_name("key", name).ok()) names.push_back(std::move(name));
   }
   std::ranges::sort(names);  // As keys, "a-b/" comes before "a/".
   names.erase(std::unique(names.begin(), names.end()), names.end());
@@ -29,7 +30,7 @@ Status check_current(const Incarnation& self, const Snapshot& snapshot) {
   }
   if (latest->value == std::to_string(self.number)) return ok();
   return error(Code::kAborted, "another agent has taken over host '{}' (incarnation {}, not {})",
-               self.host, latest->value, self.number);
+               self.host, printable(latest->value), self.number);
 }
 
 Status until_applied(const std::function<Result<bool>()>& attempt) {

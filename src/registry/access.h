@@ -10,17 +10,9 @@
 
 #include "registry/registry.h"
 #include "registry/store.h"
+#include "registry/validation.h"
 
 namespace caravan {
-
-// The record under `key`, which must be there.
-template <typename Record>
-Result<Record> decode(const Snapshot& snapshot, const std::string& key) {
-  const Snapshot::Entry* const entry = snapshot.find(key);
-  if (Record record; entry != nullptr && record.ParseFromString(entry->value)) return record;
-  return error(Code::kDataLoss, "etcd's key {} is missing or does not hold a {}", key,
-               Record::descriptor()->name());
-}
 
 // Cuts `items` into runs of at most `size`, for what would not fit one request.
 template <typename Item>
@@ -32,7 +24,8 @@ std::vector<std::span<const Item>> batches_of(std::span<const Item> items, size_
   return batches;
 }
 
-// What follows `prefix` in the keys, up to any '/': in order, and each once.
+// What follows `prefix` in the keys, up to any '/': in order, and each once. What is not a
+// well-formed name is left out.
 std::vector<std::string> names_under(const Snapshot& snapshot, const std::string& prefix);
 
 // An agent counts only while it is its host's latest incarnation: as the condition of a write, as a

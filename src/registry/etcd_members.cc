@@ -1,5 +1,6 @@
 #include "registry/etcd_members.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -104,10 +105,20 @@ class Race {
   std::deque<Attempt> attempts_;
 };
 
-// Whether etcd itself has spoken, so that asking another member would change nothing.
-bool is_answer(const grpc::Status& status) {
-  return status.ok() || status.error_code() == grpc::INVALID_ARGUMENT ||
-         status.error_code() == grpc::NOT_FOUND;
+// Whether etcd itself has spoken, so that asking again would change nothing.
+bool is_answer(const std::string& method, const grpc::Status& status) {
+  switch (status.error_code()) {
+    case grpc::OK:
+    case grpc::NOT_FOUND:
+      return true;
+    case grpc::INVALID_ARGUMENT:
+      // A change to any user voids every request that is in flight.
+      return !absl::StrContains(status.error_message(), "revision of auth store is old");
+    case grpc::FAILED_PRECONDITION:
+      return method.starts_with(EtcdMembers::kAuthService);
+    default:
+      return false;
+  }
 }
 
 }  // namespace
@@ -127,7 +138,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
   const size_t first = preferred_;
   const size_t count = channels_.size();
   Race race(method, request, response);
-  std::string trouble = "no reply";
+  grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
   for (Instant next_start = Clock::now(); Clock::now() < deadline;) {
     if (Clock::now() >= next_start) {
       const size_t member = (first + race.started()) % count;
@@ -137,18 +148,24 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     }
     const Race::Attempt* const ended = race.next_to_end(std::min(next_start, deadline));
     if (ended == nullptr) continue;
-    if (is_answer(ended->status)) {
+    if (is_answer(method, ended->status)) {
       preferred_ = ended->member;
       response.GetReflection()->Swap(&response, ended->response.get());
       return from_grpc(ended->status);
     }
-    trouble = ended->status.error_message();
+    trouble = ended->status;
     next_start = Clock::now() + (race.started() % count == 0 ? kPause : 0s);
+  }
+  if (trouble.error_code() == grpc::PERMISSION_DENIED) {
+    return error(Code::kUnavailable,
+                 "etcd at {} has not admitted this certificate; run `caravan etcd secure` with the "
+                 "folder in which it was issued",
+                 urls_);
   }
   return error(Code::kUnavailable,
                "etcd at {} did not answer within {} s ({}); check that most of its members run and "
                "can be reached",
-               urls_, to_seconds(kPatience), trouble);
+               urls_, to_seconds(kPatience), trouble.error_message());
 }
 
 }  // namespace caravan

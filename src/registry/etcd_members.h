@@ -19,6 +19,7 @@ namespace caravan {
 class EtcdMembers {
  public:
   static constexpr Duration kPatience = 3500ms;
+  static constexpr const char* kAuthService = "/etcdserverpb.Auth/";
 
   static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
                                                     const Security& security);
@@ -27,7 +28,9 @@ class EtcdMembers {
 
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
-  // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or else with UNAVAILABLE.
+  // than once. Fails with etcd's own INVALID_ARGUMENT or NOT_FOUND, or its auth service's
+  // FAILED_PRECONDITION, or else with UNAVAILABLE. A caller whom etcd has not admitted yet is thus
+  // treated as one who cannot reach it yet.
   Status call(const std::string& method, const google::protobuf::Message& request,
               google::protobuf::Message& response, bool urgent = false);
 

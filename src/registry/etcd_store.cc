@@ -3,12 +3,10 @@
 #include "base/ids.h"
 #include "proto/etcd.pb.h"
 #include "registry/etcd_members.h"
+#include "registry/keys.h"
 
 namespace caravan {
 namespace {
-
-// Never written. Erasing it changes nothing, but makes a transaction a write.
-constexpr const char* kUnusedKey = "/caravan/unused";
 
 template <typename Request>
 void set_range(Request& request, const KeyRange& range) {
@@ -48,7 +46,7 @@ void encode(const Transaction& transaction, etcd::TxnRequest& request) {
   for (const Condition& condition : transaction.conditions) {
     encode(condition, *request.add_compare());
   }
-  if (transaction.ordered) encode(Write::erase(kUnusedKey), *request.add_success());
+  if (transaction.ordered) encode(Write::erase(keys::unused()), *request.add_success());
   for (const Write& write : transaction.writes) encode(write, *request.add_success());
   for (const Transaction& part : transaction.parts) {
     encode(part, *request.add_success()->mutable_txn());

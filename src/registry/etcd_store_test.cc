@@ -26,7 +26,7 @@ TEST(EtcdStoreTest, WorksOverMutualTls) {
   const TestAuthority authority;
   const TestEtcd etcd(1, &authority);
   Registry registry(must(connect_to_etcd(etcd.urls(), authority.of_host("a"))));
-  must(registry.keep_alive(must(registry.register_host(host_at("a", "a:1")))));
+  must(registry.keep_alive(must(registry.register_host(host_at("a", "192.0.2.1:1")))));
 
   Credentials untrusted = TestAuthority().of_operator();
   Credentials distrustful = authority.of_operator();
@@ -60,7 +60,7 @@ INSTANTIATE_TEST_SUITE_P(, EtcdFailoverTest, testing::Values(SIGKILL, SIGSTOP),
 TEST_P(EtcdFailoverTest, LosingTheMemberInUseFailsNoCall) {
   const size_t follower = (etcd_.leader() + 1) % 3;
   Registry registry(etcd_.connect(follower));
-  const Incarnation a = must(registry.register_host(host_at("a", "a:1")));
+  const Incarnation a = must(registry.register_host(host_at("a", "192.0.2.1:1")));
   etcd_.signal(follower, GetParam());
   must(registry.keep_alive(a));
   must(registry.add_vms(a, group_on(a, 40)));
@@ -70,8 +70,8 @@ TEST_P(EtcdFailoverTest, LosingTheMemberInUseFailsNoCall) {
 TEST_P(EtcdFailoverTest, ACommitOutlivesTheLeader) {
   const size_t leader = etcd_.leader();
   Registry registry(etcd_.connect(leader));
-  const Incarnation a = must(registry.register_host(host_at("a", "a:1")));
-  const Incarnation b = must(registry.register_host(host_at("b", "b:1")));
+  const Incarnation a = must(registry.register_host(host_at("a", "192.0.2.1:1")));
+  const Incarnation b = must(registry.register_host(host_at("b", "192.0.2.2:1")));
   must(registry.add_vms(a, group_on(a, 40)));
   must(registry.open_migration(a, move_of(group_on(a, 40), "m1", b)));
 

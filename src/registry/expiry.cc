@@ -37,7 +37,7 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
     int64_t started = 0;
     if (absl::SimpleAtoi(claim.value, &started) && started >= ended_before_unix_ms) continue;
     const Result<MigrationEntry> entry = migration(key.substr(prefix.size()));
-    if (absl::IsNotFound(entry.status())) continue;
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
     RETURN_IF_ERROR(entry.status());
 
     const api::Migration& status = entry->record.status();

@@ -3,6 +3,7 @@
 // A name changes hands only while its `alive` key is absent, and that key goes only with its lease.
 // So an agent that can renew the key's lease has not been replaced, and one request tells it so.
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
 #include <map>
@@ -33,27 +34,28 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
   return HostEntry{.record = std::move(record),
                    .alive = snapshot.has(keys::alive(name)),
                    .cordoned = cordoned,
-                   .cordoned_by = std::string(cordoned ? by : ""),
+                   .cordoned_by = printable(std::string(cordoned ? by : "")),
                    .figures = figures_in(snapshot, name)};
 }
 
-// Ends the life of the agent before `host`, if that is allowed, and gives its incarnation.
+// Ends the life of the agent before `host`, if that is allowed, and gives its incarnation. A record
+// that is damaged keeps nobody out, so starting the agent again repairs it.
 Result<uint64_t> displace_predecessor(Store& store, const Snapshot& snapshot,
                                       const records::Host& host) {
-  const Result<HostEntry> earlier = host_in(snapshot, host.name());
-  if (absl::IsNotFound(earlier.status())) return 0;
-  RETURN_IF_ERROR(earlier.status());
-  if (earlier->alive) {
+  if (const Snapshot::Entry* const alive = snapshot.find(keys::alive(host.name()))) {
     // Two agents cannot listen on one address, so one that had ours is gone.
-    if (earlier->record.api_address() != host.api_address()) {
+    const Result<HostEntry> earlier = host_in(snapshot, host.name());
+    if (earlier.ok() && earlier->record.api_address() != host.api_address()) {
       return error(Code::kAlreadyExists,
                    "host '{}' already has an agent, at {}; choose another name, or stop that agent "
                    "and allow {} s for its lease to end",
                    host.name(), earlier->record.api_address(), kAliveTtl.count());
     }
-    RETURN_IF_ERROR(store.revoke_lease(snapshot.find(keys::alive(host.name()))->lease));
+    RETURN_IF_ERROR(store.revoke_lease(alive->lease));
   }
-  return earlier->record.incarnation();
+  const Snapshot::Entry* const latest = snapshot.find(keys::incarnation(host.name()));
+  uint64_t number = 0;
+  return latest != nullptr && absl::SimpleAtoi(latest->value, &number) ? number : 0;
 }
 
 // Gives the host a sign of life, unless it has one, and reads the host's keys.
@@ -109,7 +111,7 @@ Registry::Registry(std::shared_ptr<Store> store)
     : store_(std::move(store)), leases_(std::make_shared<Leases>()) {}
 
 Result<Incarnation> Registry::register_host(records::Host host) {
-  RETURN_IF_ERROR(check_name("host", host.name()));
+  RETURN_IF_ERROR(validate(host, keys::host_record(host.name())));
   Incarnation self{host.name()};
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(self.host))}));
@@ -168,7 +170,11 @@ Result<std::vector<HostEntry>> Registry::hosts() {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
   std::vector<HostEntry> hosts;
   for (const std::string& name : names_under(snapshot, keys::hosts())) {
-    ASSIGN_OR_RETURN(hosts.emplace_back(), host_in(snapshot, name));
+    const Result<HostEntry> entry = host_in(snapshot, name);
+    if (absl::IsNotFound(entry.status())) continue;
+    // A host whose record is damaged cannot be reached, but it may well have guests.
+    hosts.push_back(entry.value_or(HostEntry()));
+    hosts.back().record.set_name(name);
   }
   return hosts;
 }

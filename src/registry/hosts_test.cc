@@ -55,10 +55,10 @@ TEST_P(HostsTest, ARestartAtTheSameAddressTakesOverAtOnce) {
 }
 
 TEST_P(HostsTest, AnotherAddressMustWaitForTheLease) {
-  EXPECT_THAT(registry_.register_host(host_at("c", "elsewhere:1")),
-              FailsWith(Code::kAlreadyExists, "already has an agent, at c:7400"));
+  EXPECT_THAT(registry_.register_host(host_at("c", "192.0.2.2:1")),
+              FailsWith(Code::kAlreadyExists, "already has an agent, at 192.0.2.1:7400"));
   let_latest_lease_end();
-  must(registry_.register_host(host_at("c", "elsewhere:1")));
+  must(registry_.register_host(host_at("c", "192.0.2.2:1")));
   EXPECT_THAT(registry_.keep_alive(c_), kReplaced);
 }
 
@@ -66,7 +66,7 @@ TEST_P(HostsTest, AnAgentThatComesBackInTimeKeepsItsName) {
   let_latest_lease_end();
   EXPECT_FALSE(alive("c"));
   unruly_->before_next_write([&] { must(registry_.keep_alive(c_)); });
-  EXPECT_THAT(registry_.register_host(host_at("c", "elsewhere:1")),
+  EXPECT_THAT(registry_.register_host(host_at("c", "192.0.2.2:1")),
               FailsWith(Code::kAlreadyExists, ""));
   EXPECT_TRUE(alive("c"));
 }

@@ -8,11 +8,11 @@
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it
 //   hosts/HOST/struck/UID     the name of a VM that was deleted, until the agent has seen it ended
 //   hosts/HOST/figures        api::Host, as its agent last published it
-//   removals/HOST             rewritten when a VM or template leaves, so that a delayed copy of the
+//   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
+//   hosts/HOST/templates/NAME an index of templates/
 //
 //   templates/NAME/HOST       records::Template, the same for every holder
-//   templates-on/HOST/NAME    an index of those
 //
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
@@ -25,6 +25,10 @@
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
 //   claims/HOST/ID            when it started, for as long as that host may need its keys
+//
+//   unused                    never written: erasing it makes a transaction count as a write
+//
+// permissions.h says who may write which. A new family of keys must be added there.
 //
 // An index changes in the same transaction as what it indexes. With its last argument left out,
 // each function below gives the prefix of all such keys.
@@ -43,19 +47,19 @@ inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string struck(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
-inline std::string removals(Name host) { return "/caravan/removals/" + host; }
+inline std::string removals(Name name) { return host(name) + "removals"; }
 
+inline std::string templates() { return "/caravan/templates/"; }
 inline std::string template_holder(Name name, Name host = "") {
-  return "/caravan/templates/" + name + "/" + host;
+  return templates() + name + "/" + host;
 }
-inline std::string template_on(Name host, Name name = "") {
-  return "/caravan/templates-on/" + host + "/" + name;
+inline std::string template_on(Name holder, Name name = "") {
+  return host(holder) + "templates/" + name;
 }
 
 inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
-inline std::string vm_on(Name host, Name name = "") {
-  return "/caravan/vms-on/" + host + "/" + name;
-}
+inline std::string vms_on() { return "/caravan/vms-on/"; }
+inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }
@@ -70,6 +74,8 @@ inline std::string open(Name host, Name id = "") { return open() + host + "/" + 
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
 inline std::string claims() { return "/caravan/claims/"; }
 inline std::string claim(Name host, Name id = "") { return claims() + host + "/" + id; }
+
+inline std::string unused() { return "/caravan/unused"; }
 
 inline constexpr const char* kBy = "by ";
 inline constexpr const char* kNo = "no";

@@ -67,7 +67,7 @@ Result<Snapshot> read_with_rounds(Store& store, const std::string& id) {
   return store.read({keys_of(id), KeyRange::under(keys::rounds(id))});
 }
 
-// Oldest first.
+// Oldest first, and without those that are unknown or damaged.
 Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revision,
                                                     const std::vector<std::string>& ids) {
   constexpr size_t kAtOnce = 250;
@@ -85,8 +85,7 @@ Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revis
     snapshot.entries.merge(rounds.entries);
     for (const std::string& id : some) {
       Result<MigrationEntry> entry = migration_in(snapshot, id);
-      if (absl::IsNotFound(entry.status())) continue;
-      ASSIGN_OR_RETURN(entries.emplace_back(), std::move(entry));
+      if (entry.ok()) entries.push_back(*std::move(entry));
     }
   }
   std::ranges::stable_sort(entries, {}, [](const MigrationEntry& entry) {

@@ -34,6 +34,7 @@ Result<Ownership> Ownership::read(Store& store, std::vector<KeyRange> ranges, bo
   const std::vector<std::string> ids = names_under(snapshot, keys::moving());
 
   std::vector<KeyRange> record_keys;
+  record_keys.reserve(ids.size());
   for (const std::string& id : ids) {
     snapshot.entries.erase(keys::moving(id));
     record_keys.push_back(KeyRange::only(keys::migration_record(id)));
@@ -43,9 +44,10 @@ Result<Ownership> Ownership::read(Store& store, std::vector<KeyRange> ranges, bo
   Ownership ownership;
   ownership.revision_ = snapshot.revision;
   for (const KeyRange& key : record_keys) {
-    ASSIGN_OR_RETURN(ownership.moves_.emplace_back(), decode<records::Migration>(moves, key.begin));
+    Result<records::Migration> move = decode<records::Migration>(moves, key.begin);
+    if (move.ok()) ownership.moves_.push_back(*std::move(move));
   }
-  RETURN_IF_ERROR(ownership.add(snapshot));
+  ownership.add(snapshot);
   return ownership;
 }
 
@@ -57,14 +59,13 @@ Result<Ownership> Ownership::read_host(Store& store, const std::string& host) {
     sources.push_back(KeyRange::under(keys::vm_on(move.status().source())));
   }
   ASSIGN_OR_RETURN(const Snapshot arrivals, store.read_at(ownership.revision_, sources));
-  RETURN_IF_ERROR(ownership.add(arrivals));
+  ownership.add(arrivals);
   return ownership;
 }
 
-Status Ownership::add(const Snapshot& snapshot) {
+void Ownership::add(const Snapshot& snapshot) {
   for (const auto& [key, entry] : snapshot.entries) {
-    ASSIGN_OR_RETURN(const auto vm, decode<records::Vm>(snapshot, key));
-    vms_[vm.name()] = vm;
+    if (const auto vm = decode<records::Vm>(snapshot, key); vm.ok()) vms_[vm->name()] = *vm;
   }
   for (const records::Migration& move : moves_) {
     for (const records::Vm& before : move.vms()) {
@@ -74,7 +75,6 @@ Status Ownership::add(const Snapshot& snapshot) {
       }
     }
   }
-  return ok();
 }
 
 Status Ownership::settle(Store& store, std::span<const records::Vm> vms) const {

@@ -18,7 +18,7 @@
 
 namespace caravan {
 
-// Some VMs' keys, and every moving migration, at one revision.
+// Some VMs' keys, and every moving migration, at one revision. Damaged records count as absent.
 class Ownership {
  public:
   // Reads the keys of the VMs in `ranges`, by `store.read` or, if `glance`, by `store.glance`.
@@ -34,7 +34,7 @@ class Ownership {
   Status settle(Store& store, std::span<const records::Vm> vms) const;
 
  private:
-  Status add(const Snapshot& snapshot);
+  void add(const Snapshot& snapshot);
 
   Revision revision_ = Revision::kNone;
   std::vector<records::Migration> moves_;

@@ -105,7 +105,7 @@ inline records::Migration move_of(const std::vector<records::Vm>& vms, const std
 class RegistryFixture : public StoreFixture {
  protected:
   Incarnation start(const std::string& host) {
-    return must(registry_.register_host(host_at(host, host + ":7400")));
+    return must(registry_.register_host(host_at(host, "192.0.2.1:7400")));
   }
 
   std::shared_ptr<UnrulyStore> unruly_ = std::make_shared<UnrulyStore>(store_);

@@ -8,17 +8,25 @@
 namespace caravan {
 namespace {
 
-// The keys of the name's first holders, if it has any.
+// The keys of the name's first holders, if it has any, without those that are damaged.
 Result<Snapshot> read_holders(Store& store, const std::string& name, size_t most) {
-  return store.transact(
-      {.reads = {{KeyRange::under(keys::template_holder(name)), most}}, .ordered = true});
+  const KeyRange all = KeyRange::under(keys::template_holder(name));
+  ASSIGN_OR_RETURN(Snapshot found, store.transact({.reads = {{all, most}}, .ordered = true}));
+  const auto is_damaged = [&](const auto& entry) {
+    return !decode<records::Template>(found, entry.first).ok();
+  };
+  if (std::ranges::none_of(found.entries, is_damaged)) return found;
+  ASSIGN_OR_RETURN(found, store.read({all}));
+  std::erase_if(found.entries, is_damaged);
+  return found;
 }
 
 // What must stay true for the name to mean `record`.
 Result<Condition> claim_on_name(Store& store, const records::Template& record) {
   const std::string holders = keys::template_holder(record.name());
   ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 1));
-  if (found.entries.empty()) return Condition::absent(KeyRange::under(holders));
+  if (found.entries.empty())
+    return Condition::not_written_since(KeyRange::under(holders), found.revision);
 
   const auto& [key, entry] = *found.entries.begin();
   ASSIGN_OR_RETURN(const auto held, decode<records::Template>(found, key));

@@ -62,16 +62,21 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
                                          : running.host() == recorded.host();
 }
 
-Result<Transaction> plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
+Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.has(keys::struck(vm.host(), std::to_string(vm.uid())))) continue;
     const std::string key = keys::vm(vm.name());
-    std::optional<records::Vm> recorded;
-    if (snapshot.has(key)) {
-      ASSIGN_OR_RETURN(recorded, decode<records::Vm>(snapshot, key));
+    const Snapshot::Entry* const entry = snapshot.find(key);
+    const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
+    if (entry == nullptr) {
+      parts.push_back(plan_replacement(std::nullopt, vm));
+    } else if (!recorded.ok()) {
+      parts.push_back(
+          {.conditions = {Condition::equals(key, entry->value)}, .writes = writes_for(vm)});
+    } else if (supersedes(vm, *recorded)) {
+      parts.push_back(plan_replacement(*recorded, vm));
     }
-    if (!recorded || supersedes(vm, *recorded)) parts.push_back(plan_replacement(recorded, vm));
   }
   Transaction all;
   all.add_parts(std::move(parts));

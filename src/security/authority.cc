@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <optional>
 #include <vector>
 
 #include "base/file.h"
@@ -15,6 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kFirstOperator = "operator";
+
 Result<Identity> read_authority(const fs::path& directory) {
   Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
   if (authority.ok()) return authority;
@@ -25,6 +28,14 @@ Result<Identity> read_authority(const fs::path& directory) {
 Status issue(const fs::path& directory, const Profile& profile, const IdentityFiles& files) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
   return write_identity(make_identity(profile, &authority), files);
+}
+
+// The name in a certificate, if there is one of that unit at `path`.
+std::optional<std::string> holder_of(const fs::path& path, std::string_view unit) {
+  const Result<OpenSsl<X509>> certificate = read_certificate(path);
+  if (!certificate.ok() || subject_field(**certificate, NID_organizationalUnitName) != unit)
+    return std::nullopt;
+  return subject_field(**certificate, NID_commonName);
 }
 
 }  // namespace
@@ -47,7 +58,7 @@ Status init_authority(const fs::path& directory) {
   // A name of its own, so that one cluster's authority is never mistaken for another's.
   const std::string name = fmt::format("Caravan {:016x}", fresh_seed());
   RETURN_IF_ERROR(write_identity(make_identity({kAuthorityUnit, name}, nullptr), authority_files));
-  return issue(directory, {kOperatorUnit, "operator"}, operator_files);
+  return issue(directory, {kOperatorUnit, kFirstOperator}, operator_files);
 }
 
 Status issue_host_certificate(const fs::path& directory, std::string_view host) {
@@ -58,6 +69,34 @@ Status issue_host_certificate(const fs::path& directory, std::string_view host) 
 
 fs::path folder_of_operator(const fs::path& directory, std::string_view name) {
   return directory / fmt::format("operator-{}", name);
+}
+
+Holders holders_in(const fs::path& directory) {
+  Holders holders;
+  std::error_code missing;
+  for (const fs::path& entry : fs::directory_iterator(directory, missing)) {
+    const bool is_folder = fs::is_directory(entry, missing);
+    const fs::path file = is_folder ? IdentityFiles::of_operator(entry).certificate : entry;
+    if (file.extension() != ".crt") continue;
+    if (const auto name = holder_of(file, kHostUnit)) {
+      holders.hosts.insert(*name);
+    } else if (const auto person = holder_of(file, kOperatorUnit)) {
+      holders.operators.insert(*person);
+    }
+  }
+  return holders;
+}
+
+Status check_distinct(const fs::path& directory, const Principal& holder) {
+  const std::string& name = holder.name;
+  const fs::path folder = name == kFirstOperator ? directory : folder_of_operator(directory, name);
+  const IdentityFiles namesake = holder.role == Principal::Role::kHost
+                                     ? IdentityFiles::of_operator(folder)
+                                     : IdentityFiles::of_host(directory, name);
+  std::error_code unknown;
+  if (name != "root" && name != "etcd" && !fs::exists(namesake.certificate, unknown)) return ok();
+  return invalid("etcd would take {} for somebody else of that name; choose another",
+                 describe(holder));
 }
 
 Status issue_operator_certificate(const fs::path& directory, std::string_view name) {

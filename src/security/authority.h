@@ -11,11 +11,13 @@
 // Each holder needs only ca.crt and its own pair. Only issuing needs ca.key.
 
 #include <filesystem>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "base/status.h"
+#include "security/credentials.h"
 
 namespace caravan {
 
@@ -25,6 +27,17 @@ Status init_authority(const std::filesystem::path& directory);
 
 std::filesystem::path folder_of_operator(const std::filesystem::path& directory,
                                          std::string_view name);
+
+// Those whose certificates are in the folder.
+struct Holders {
+  std::set<std::string> operators;
+  std::set<std::string> hosts;
+};
+Holders holders_in(const std::filesystem::path& directory);
+
+// etcd tells certificates apart by name alone. So a name must be neither one of etcd's own, nor one
+// that the folder has given to the other role.
+Status check_distinct(const std::filesystem::path& directory, const Principal& holder);
 
 // These replace an earlier pair, which is how one is renewed. `addresses` are the IP addresses and
 // DNS names that appear in etcd's URLs.

@@ -94,18 +94,3 @@ def test_a_member_that_lost_its_disk_is_replaced(cluster, herd):
         assert cluster.cli("drain", "b", "--to", "a")["state"] == "committed"
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()
-
-
-def test_with_access_control_drains_work_and_a_host_cannot_touch_another(cluster):
-    cluster.etcd.follow("Letting etcd check who writes what")
-    for host in "ab":
-        cluster.etcd.follow("Admitting a host", HOST=host)
-    cluster.add_hosts("a", "b")
-    apply_herd(cluster)
-
-    for key in ("cordoned", "incarnation", "record"):
-        attempt = etcdctl(cluster, "host-a", "put", f"/caravan/hosts/b/{key}", "yes")
-        assert b"permission denied" in attempt.stderr
-    assert cluster.cli(*DRAIN)["state"] == "committed"
-    assert cluster.hosts["a"].show()["state"] == "cordoned"
-    cluster.assert_no_leaks()

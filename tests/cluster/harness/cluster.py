@@ -49,6 +49,9 @@ class Etcd(Daemon):
         super().close()
         shutil.rmtree(self.directory / "data", ignore_errors=True)
 
+    def admit(self):
+        """Lets in those who have been issued certificates. This etcd lets in anybody."""
+
     def _listening(self):
         assert self.running(), self.log()
         with contextlib.suppress(OSError), socket.create_connection(self.address.split(":"), 1):
@@ -129,8 +132,8 @@ class Host(Daemon):
 class Cluster:
     """Ends all that it started, and then fails if an agent crashed or a log shows a defect.
 
-    `make_etcd(cluster)` may give another etcd than the usual: anything with `url`, `start` and
-    `close`. The certificates exist by then.
+    `make_etcd(cluster)` may give another etcd than the usual: anything with `url`, `start`,
+    `admit` and `close`. The certificates exist by then.
     """
 
     def __init__(self, directory, make_etcd=lambda cluster: Etcd(cluster.directory / "etcd")):
@@ -156,6 +159,7 @@ class Cluster:
     def add_host(self, name, memory="256MiB", **options):
         """Takes Host's keywords."""
         self.cli("certs", "issue", self.certs, "--host", name)
+        self.etcd.admit()
         host = self.hosts[name] = Host(self, name, memory, **options)
         self._closing.callback(host.close)
         host.start()

@@ -17,7 +17,10 @@ def commands_under(heading):
 
 
 class DocumentedEtcd:
-    """Members that speak TLS and demand certificates. It suits Cluster's `make_etcd`."""
+    """Members that speak TLS and demand certificates, with access control.
+
+    It suits Cluster's `make_etcd`.
+    """
 
     def __init__(self, cluster, names=("one", "two", "three")):
         self._directory = cluster.directory / "etcd"
@@ -45,6 +48,10 @@ class DocumentedEtcd:
         for name in self.settings:
             self.start_member(name, "new")
         self.wait_until_healthy()
+        self.admit()
+
+    def admit(self):
+        self.follow("Turning on access control")
 
     def start_member(self, name, state):
         script = commands_under("Starting a member").replace("/etc/default/etcd", "settings")

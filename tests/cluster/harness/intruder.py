@@ -20,7 +20,7 @@ API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
 
 
 def _protoc(action, data):
-    command = ["protoc", "-I", ROOT / "proto", action, "wire.proto", "records.proto"]
+    command = ["protoc", "-I", ROOT / "proto", action, "wire.proto", "records.proto", "fleet.proto"]
     return subprocess.run(command, input=data, capture_output=True, check=True).stdout
 
 
@@ -29,13 +29,23 @@ def _encode(kind, text):
     return _protoc(f"--encode=caravan.wire.{kind}", text.encode())
 
 
-def etcdctl(cluster, identity, *words):
+def etcdctl(cluster, identity, *words, input=None):
     """Runs etcdctl with one of the cluster's identities, such as `host-a`."""
     stem = cluster.certs / identity
     flags = [f"--endpoints={cluster.etcd.url}", f"--cacert={cluster.certs}/ca.crt"]
     flags += [f"--cert={stem}.crt", f"--key={stem}.key"]
     environment = os.environ | {"ETCDCTL_API": "3"}
-    return subprocess.run(["etcdctl", *flags, *words], env=environment, capture_output=True)
+    command = ["etcdctl", *flags, *words]
+    return subprocess.run(command, env=environment, input=input, capture_output=True)
+
+
+def put(cluster, key, value, kind=None, identity="host-h1"):
+    """Writes bytes, or a message of that `kind` from protobuf's text format, if etcd allows it."""
+    if kind:
+        value = _protoc(f"--encode=caravan.{kind}", value.encode())
+    done = etcdctl(cluster, identity, "put", key, input=value)
+    assert done.returncode == 0 or b"permission denied" in done.stderr, done.stderr
+    return done.returncode == 0
 
 
 def api_channel(cluster, host, identity):

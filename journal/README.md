@@ -10,7 +10,7 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
-| [audit.md](audit.md) | How every page is checked without stopping anybody |
+| [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |
 | [relay.md](relay.md) | The order of pages and guests: pre-copy, post-copy, relay, auto |
 | [credit.md](credit.md) | How lent guests are slowed when checkpoints fall behind |
 | [queues.md](queues.md) | How a link is kept full and its queue empty |

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <limits>
 
+#include "abi/digest.h"
 #include "abi/gate.h"
 #include "base/clock.h"
 #include "base/ids.h"
@@ -39,7 +40,7 @@ struct FaultLine {
 };
 
 struct ControlBlock {
-  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0002;
+  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0003;
   static constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
   static constexpr size_t kMaxBootBytes = 1023;
 
@@ -54,6 +55,7 @@ struct ControlBlock {
 
   Gate gate;
   CpuState cpu;
+  Digest read_digest;  // Of its ReadSet.
 
   // Written by the guest.
 
@@ -79,6 +81,9 @@ struct ControlBlock {
   // The throttle: the workload waits while `pages_dirtied` has reached this, and rings when it
   // starts to. Clients are still served.
   std::atomic<uint64_t> dirty_limit = kUnlimited;
+  // Whether the guest keeps a ReadSet, as it must on loan, and how it hashes pages for that.
+  std::atomic<bool> tracks_reads = false;
+  std::atomic<uint64_t> hash_seed = 0;
   // Output commit. A reply made while `checkpoints_taken` is n may leave only once
   // `checkpoints_acknowledged` is above n. The first changes only while the guest is stopped.
   std::atomic<uint64_t> checkpoints_taken = 0;

@@ -11,8 +11,14 @@ constexpr size_t kNotesOffset = kPageBytes;
 constexpr size_t kDirtyLogOffset = kNotesOffset + GuestRegion::kNotesBytes;
 static_assert(sizeof(ControlBlock) <= kNotesOffset);
 
+constexpr size_t log_bytes(uint32_t pages) {
+  return DirtyLog::words_for(pages) * sizeof(DirtyLog::Word);
+}
+
+constexpr size_t read_set_offset(uint32_t pages) { return kDirtyLogOffset + log_bytes(pages); }
+
 constexpr size_t page_table_offset(uint32_t pages) {
-  return kDirtyLogOffset + DirtyLog::words_for(pages) * sizeof(DirtyLog::Word);
+  return read_set_offset(pages) + log_bytes(pages);
 }
 
 constexpr size_t region_bytes(uint32_t pages) {
@@ -54,6 +60,10 @@ std::string_view GuestRegion::boot() const {
 
 DirtyLog GuestRegion::dirty_log() const {
   return {file_.at<DirtyLog::Word>(kDirtyLogOffset), pages_};
+}
+
+ReadSet GuestRegion::read_set() const {
+  return {{file_.at<DirtyLog::Word>(read_set_offset(pages_)), pages_}, control()};
 }
 
 PageTable GuestRegion::page_table() const {

@@ -7,6 +7,7 @@
 #include "abi/control_block.h"
 #include "abi/dirty_log.h"
 #include "abi/page_table.h"
+#include "abi/read_set.h"
 #include "base/file.h"
 #include "base/status.h"
 
@@ -25,7 +26,7 @@ enum GuestFd : int {
 
 // The shared memory of one guest:
 //
-//   | control block | the agent's notes | dirty log | page table |
+//   | control block | the agent's notes | dirty log | read set | page table |
 class GuestRegion {
  public:
   static constexpr size_t kNotesBytes = 64 * 1024;
@@ -39,6 +40,7 @@ class GuestRegion {
   ControlBlock& control() const { return *file_.at<ControlBlock>(0); }
   std::string_view boot() const;
   DirtyLog dirty_log() const;
+  ReadSet read_set() const;
   PageTable page_table() const;
   // What the agent must remember even if it is killed. It starts as zeros; the guest ignores it.
   std::span<std::byte, kNotesBytes> notes() const;

@@ -47,6 +47,24 @@ std::string stall_of(const Migration& status) {
                      status.stall_ms().max());
 }
 
+// Empty if there are none.
+std::string suspects_of(const Migration& status) {
+  if (status.suspect_vms().empty()) return "";
+  std::vector<std::string> places;
+  for (const Migration::Mismatch& found : status.mismatches()) {
+    places.push_back(found.first_page() == found.last_page()
+                         ? fmt::format("page {} of {}", found.first_page(), found.vm())
+                         : fmt::format("pages {} to {} of {}", found.first_page(),
+                                       found.last_page(), found.vm()));
+  }
+  return fmt::format("{} may be running on damaged memory, as the hosts differed in {}",
+                     absl::StrJoin(status.suspect_vms(), ", "), absl::StrJoin(places, " and "));
+}
+
+std::string warning_of(const Migration& status) {
+  return status.suspect_vms().empty() ? "" : fmt::format("Warning: {}.\n", suspects_of(status));
+}
+
 std::string format_commit(const Migration& status) {
   const std::string headline =
       fmt::format("Committed: {} in {}.\n", route_of(status), format_seconds(status.seconds()));
@@ -108,6 +126,7 @@ std::string format_details(const Migration& status) {
       {"id", status.id()},
       {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
       {"reason", status.reason()},
+      {"suspect", suspects_of(status)},
       {"moves", route_of(status)},
       {"VMs", absl::StrJoin(status.vms(), " ")},
       {"arrived",
@@ -157,11 +176,11 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
 std::string format_outcome(const Migration& status) {
   switch (status.state()) {
     case Migration::COMMITTED:
-      return format_commit(status);
+      return format_commit(status) + warning_of(status);
     case Migration::FITS:
       return format_fit(status);
     case Migration::ABORTED:
-      return format_abort(status);
+      return format_abort(status) + warning_of(status);
     case Migration::REFUSED:
       return fmt::format("Refused: {}.\nNothing was moved.\n", status.reason());
     default:

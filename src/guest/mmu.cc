@@ -6,12 +6,15 @@ namespace caravan {
 
 const std::byte* Mmu::readable(PageNumber page) {
   const FrameId frame = table_.get(page).frame;
-  return arena_.absent(frame) ? nullptr : arena_.read(frame).data();
+  if (arena_.absent(frame)) return nullptr;
+  read_set_.add(page, arena_.read(frame));
+  return arena_.read(frame).data();
 }
 
 std::byte* Mmu::writable(PageNumber page) {
   const Mapping mapping = table_.get(page);
   if (!mapping.writable || arena_.absent(mapping.frame)) return nullptr;
+  read_set_.add(page, arena_.read(mapping.frame));
   return arena_.write(mapping.frame).data();
 }
 
@@ -27,7 +30,9 @@ bool Mmu::copy(PageNumber page, MutablePageView out) const {
     // Once the page has left a frame, another guest may write there. Reading the mapping again,
     // after the bytes, shows whether they were still ours.
     __sync_synchronize();  // GCC will not build std::atomic_thread_fence for ThreadSanitizer.
-    if (table_.get(page).frame == frame) return true;
+    if (table_.get(page).frame != frame) continue;
+    read_set_.add(page, out);
+    return true;
   }
 }
 

@@ -9,13 +9,14 @@
 
 namespace caravan {
 
-// A guest's memory through its page table and dirty log. Use it only inside the gate.
+// A guest's memory through its page table, dirty log and read set. Use it only inside the gate.
 class Mmu final : public Memory {
  public:
   Mmu(const GuestRegion& region, const Arena& arena)
       : arena_(arena),
         table_(region.page_table()),
         dirty_log_(region.dirty_log()),
+        read_set_(region.read_set()),
         pages_dirtied_(region.control().pages_dirtied) {}
 
   uint32_t pages() const { return table_.pages(); }
@@ -32,6 +33,7 @@ class Mmu final : public Memory {
   const Arena& arena_;
   PageTable table_;
   DirtyLog dirty_log_;
+  ReadSet read_set_;
   std::atomic<uint64_t>& pages_dirtied_;
 };
 

@@ -13,6 +13,9 @@ constexpr double kLeastCredit = 16;
 constexpr size_t kWorthSendingAtOnce = 64;  // Pages.
 // A guest that only reads is checkpointed too: its owner reports its steps, and may resume it.
 constexpr Duration kReadersInterval = 100ms;
+// The source hashes every page that was read, so a reply must not wait behind many of those.
+constexpr uint64_t kManyReads = 128;  // For one checkpoint.
+constexpr int kEnoughReads = 1024;    // For one parcel.
 
 }  // namespace
 
@@ -30,8 +33,11 @@ void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
   checkpoint_pages_ = checkpoint_pages;
   ControlBlock& control = group_[guest]->control();
   control.checkpoints_acknowledged = 0;
+  control.hash_seed = audit_seed_;
+  control.tracks_reads = true;
   control.lease_end = lease_end_;
   guests_[guest].checkpointed_at = host_.environment().now();
+  guests_[guest].steps_at_checkpoint = control.steps;
   guests_[guest].lent = true;
   lent_.push_back(guest);
   share_credit();
@@ -67,8 +73,10 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   const Guest& state = guests_[guest];
   const uint64_t dirtied = control.pages_dirtied;
   const Duration waited = host_.environment().now() - state.checkpointed_at;
-  if (dirtied == state.dirtied_at_checkpoint)
-    return control.steps != state.steps_at_checkpoint && waited >= kReadersInterval;
+  if (dirtied == state.dirtied_at_checkpoint) {
+    const uint64_t reads = control.steps - state.steps_at_checkpoint;
+    return (reads > 0 && waited >= kReadersInterval) || (reads >= kManyReads && state.sent.empty());
+  }
   // Waiting lets writes to one page merge, but the next reply would have to wait for them all.
   return dirtied >= control.dirty_limit || waited >= max_stall_ / 5;
 }
@@ -82,7 +90,9 @@ Result<bool> Borrower::pack(Parcel& parcel) {
   wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  for (auto next = line_.begin(); next != line_.end() && frames.size() < enough_pages;) {
+  int reads = 0;
+  for (auto next = line_.begin();
+       next != line_.end() && frames.size() < enough_pages && reads < kEnoughReads;) {
     const GuestIndex guest = *next;
     std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
     if (!stop) stop = std::make_unique<Vm::Stop>(*group_[guest]);
@@ -92,11 +102,14 @@ Result<bool> Borrower::pack(Parcel& parcel) {
     }
     next = line_.erase(next);
     stops.push_back(std::move(stop));
-    RETURN_IF_ERROR(take(guest, *checkpoints.add_checkpoints(), frames));
+    wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
+    RETURN_IF_ERROR(take(guest, checkpoint, frames));
+    reads += checkpoint.read_size();
   }
   if (stops.empty()) return false;
   set_polled(true);
-  parcel.can_gather = frames.size() < std::min(enough_pages, kWorthSendingAtOnce);
+  parcel.can_gather =
+      reads < kEnoughReads && frames.size() < std::min(enough_pages, kWorthSendingAtOnce);
 
   host_.environment().unlocked([&] {
     parcel.payload.resize(frames.size() * kPageBytes);
@@ -112,12 +125,18 @@ void Borrower::set_polled(bool polled) {
 Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames) {
   const Vm& vm = *group_[guest];
   ControlBlock& control = vm.control();
+  const ReadSet read_set = vm.region().read_set();
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
   vm.region().dirty_log().harvest([&](PageNumber page) {
     written.add_pages(raw(page));
-    frames.add(vm.memory().at(page).frame);
+    const FrameId frame = vm.memory().at(page).frame;
+    frames.add(frame);
+    // A write fault marks a page too, and the guest may not have touched it yet.
+    read_set.add(page, host_.store().arena().read(frame));
   });
+  *checkpoint.mutable_found() =
+      to_wire(read_set.take([&](PageNumber page) { checkpoint.add_read(raw(page)); }));
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
     return error(Code::kInternal, "guest {} wrote past its limit", vm.name());
   }

@@ -20,8 +20,12 @@ namespace caravan {
 // among ports: a lone writer may take much, and many writers get equal shares.
 class Borrower {
  public:
-  Borrower(Hypervisor& host, const Group& group, Duration max_stall)
-      : host_(host), group_(group), max_stall_(max_stall), guests_(group.size()) {}
+  Borrower(Hypervisor& host, const Group& group, Duration max_stall, uint64_t audit_seed)
+      : host_(host),
+        group_(group),
+        max_stall_(max_stall),
+        audit_seed_(audit_seed),
+        guests_(group.size()) {}
 
   // Sets up a guest that is about to run on loan. With `checkpoint_pages` 0, it may not.
   void borrow(GuestIndex guest, uint32_t checkpoint_pages);
@@ -73,6 +77,7 @@ class Borrower {
   Hypervisor& host_;
   const Group& group_;
   const Duration max_stall_;
+  const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;

@@ -91,7 +91,8 @@ Status Destination::take_in(uint64_t frames) {
   }
   audit_ = std::make_unique<Audit>(host_, group_, offer.audit_seed());
   borrower_.emplace(host_, group_,
-                    std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us);
+                    std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us,
+                    offer.audit_seed());
   phase_ = Phase::kBuilding;
   progressed_at_ = now();
   wake_(Duty::kWork);
@@ -232,9 +233,7 @@ bool Destination::audit_some() {
 void Destination::report_if_audited(GuestIndex guest) {
   if (stages_[guest] != Stage::kHandedOver || !audit_->complete(guest)) return;
   stages_[guest] = Stage::kAudited;
-  wire::Digests& digests = *send(Lane::kBulk).mutable_digests();
-  digests.set_guest(raw(guest));
-  digests.mutable_blocks()->Add(audit_->digests(guest).begin(), audit_->digests(guest).end());
+  *send(Lane::kBulk).mutable_digests() = audit_->digests(guest);
 }
 
 Status Destination::explain(const Status& status) const {

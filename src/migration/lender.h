@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "transfer/audit.h"
 #include "transfer/group.h"
+#include "transfer/mismatch.h"
 #include "transfer/parcel.h"
 #include "vm/hypervisor.h"
 
@@ -12,6 +14,9 @@ namespace caravan {
 
 // The source's side of a loan. It keeps each lent guest's copy up with the checkpoints that come
 // back, so that an abort loses nothing that a client has seen.
+//
+// A checkpoint is applied only if the guest found, in every page that it used, what this copy holds
+// there. So damage to the destination's memory does not spread here, and its replies stay held.
 class Lender {
  public:
   Lender(Hypervisor& host, const Group& group, Audit& audit)
@@ -23,9 +28,12 @@ class Lender {
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
   void lend(GuestIndex guest) { guests_[guest].lent = true; }
-  // Applies each checkpoint whole, and lists those that were applied. It releases the lock.
-  Status apply(const wire::Checkpoints& checkpoints, const Payload& payload,
-               wire::Applied& applied);
+  struct Receipt {
+    wire::Applied applied;
+    std::vector<Mismatch> refused;
+  };
+  // Applies each checkpoint whole, or not at all. It releases the lock.
+  Result<Receipt> apply(const wire::Checkpoints& checkpoints, const Payload& payload);
   // No checkpoint is applied after this, not even one that is being copied at this moment.
   void end();
   void end(GuestIndex guest) { guests_[guest].ended = true; }
@@ -37,8 +45,9 @@ class Lender {
  private:
   struct Guest {
     bool lent = false;
-    // It has committed, or else one of its checkpoints found no frames. Then it stalls on the
-    // destination until the commit, and its copy here stays the last that any client saw.
+    // It has committed, or else one of its checkpoints was refused or found no frames. Then it
+    // stalls on the destination until the end, and its copy here stays the last that any client
+    // saw.
     bool ended = false;
     uint64_t last_checkpoint = 0;
   };
@@ -47,12 +56,17 @@ class Lender {
     GuestIndex guest;
     uint64_t number;
     CpuState cpu;
+    std::span<const uint32_t> read;
+    Digest found;  // In the pages that were read, by the guest.
+    Digest held;   // In the same pages, here.
     std::vector<Notes::Redo::Page> pages;
   };
 
   Result<Staged> check(const wire::Checkpoints::Checkpoint& checkpoint);
   void apply_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes,
-                      wire::Applied& applied);
+                      Receipt& receipt);
+  // Copies the written pages into `frames`, and works out each `held`. It releases the lock.
+  void stage(std::span<Staged> checkpoints, const Pins& frames, std::span<const std::byte> bytes);
 
   Hypervisor& host_;
   const Group& group_;

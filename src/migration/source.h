@@ -108,7 +108,7 @@ class Source final : public Party {
     uint32_t private_pages = 0;  // As surveyed.
     std::unique_ptr<Vm::Stop> stop;
     wire::Ready::Guest there;
-    std::optional<std::vector<uint64_t>> digests;  // The destination's.
+    std::optional<wire::Digests> digests;  // The destination's.
     Instant stopped_at{};
     std::optional<Duration> stall;
   };

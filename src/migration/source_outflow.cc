@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "migration/admission.h"
+#include "migration/audit_report.h"
 #include "migration/source.h"
 
 namespace caravan {
@@ -241,8 +242,11 @@ Status Source::on_running(const wire::Running& running) {
 
 Status Source::on_checkpoints(const Parcel& parcel) {
   gauge_.checkpoints_arrived(parcel.wire_bytes());
-  wire::Applied applied;
-  RETURN_IF_ERROR(lender_.apply(parcel.message.checkpoints(), parcel.payload, applied));
+  ASSIGN_OR_RETURN(Lender::Receipt receipt,
+                   lender_.apply(parcel.message.checkpoints(), parcel.payload));
+  for (const Mismatch& mismatch : receipt.refused)
+    give_up(report_mismatch(mismatch, sender_, status_));
+  wire::Applied& applied = receipt.applied;
   for (const auto& checkpoint : applied.checkpoints()) verify(GuestIndex{checkpoint.guest()});
   if (!applied.checkpoints().empty()) *send().mutable_applied() = std::move(applied);
   return ok();
@@ -251,10 +255,10 @@ Status Source::on_checkpoints(const Parcel& parcel) {
 Status Source::on_digests(const wire::Digests& digests) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(digests.guest()));
   if (guests_[guest].stage != Stage::kHandedOver || sender_.backlog(guest).size() > 0 ||
-      std::cmp_not_equal(digests.blocks_size(), audit_.digests(guest).size())) {
+      std::cmp_not_equal(digests.blocks_size(), audit_.blocks(guest))) {
     return protocol_error("digests that were not expected");
   }
-  guests_[guest].digests.emplace(digests.blocks().begin(), digests.blocks().end());
+  guests_[guest].digests = digests;
   verify(guest);
   return ok();
 }
@@ -266,13 +270,8 @@ void Source::verify(GuestIndex guest) {
     return;
   }
   const Vm& vm = *group_[guest];
-  const auto differs = std::ranges::mismatch(*state.digests, audit_.digests(guest)).in1;
-  if (differs != state.digests->end()) {
-    const auto first = static_cast<uint32_t>(differs - state.digests->begin()) * Audit::kBlockPages;
-    return give_up(fmt::format(
-        "the audit failed: the memory of guest {} differs on {}, within pages {} to {}", vm.name(),
-        peer(), first, std::min(first + Audit::kBlockPages, vm.memory().pages()) - 1));
-  }
+  if (const std::optional<Mismatch> mismatch = audit_.compare(guest, *state.digests))
+    return give_up(report_mismatch(*mismatch, sender_, status_));
   state.stage = Stage::kVerified;
   status_.set_pages_verified(status_.pages_verified() + vm.memory().pages());
   begin_round_if_due();

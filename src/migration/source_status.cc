@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "migration/audit_report.h"
 #include "migration/source.h"
 
 namespace caravan {
@@ -55,6 +56,7 @@ api::Migration Source::status() const {
     status.set_reason("waiting for etcd, without which no leave to commit is given");
   }
 
+  name_suspects(status);
   status.set_wire_bytes(bytes_sent_);
   status.set_reverse_wire_bytes(bytes_received_);
   status.set_round_trip_ms(to_milliseconds(heartbeat_.round_trip()));

@@ -9,12 +9,12 @@ Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed)
       group_(group),
       seed_(seed),
       guests_(group.size()),
-      shared_(store_.capacity() + 1UL) {}
+      remembered_(store_.capacity() + 1UL) {}
 
 void Audit::prepare(GuestIndex guest) {
   const uint32_t pages = group_[guest]->memory().pages();
   guests_[guest] = {.captured = Bitmap(pages),
-                    .blocks = std::vector<uint64_t>((pages - 1) / kBlockPages + 1)};
+                    .blocks = std::vector<Digest>((pages - 1) / kBlockPages + 1)};
   host_.environment().yield();
 }
 
@@ -25,6 +25,25 @@ void Audit::begin(GuestIndex guest) {
 
 bool Audit::complete(GuestIndex guest) const {
   return guests_[guest].captured.count() == group_[guest]->memory().pages();
+}
+
+wire::Digests Audit::digests(GuestIndex guest) const {
+  wire::Digests digests;
+  digests.set_guest(raw(guest));
+  for (const Digest& block : guests_[guest].blocks) *digests.add_blocks() = to_wire(block);
+  return digests;
+}
+
+std::optional<Mismatch> Audit::compare(GuestIndex guest, const wire::Digests& theirs) const {
+  for (int block = 0; block < theirs.blocks_size(); ++block) {
+    const Digest& here = guests_[guest].blocks[block];
+    const Digest there = from_wire(theirs.blocks(block));
+    if (here == there) continue;
+    const uint32_t first = block * kBlockPages;
+    const uint32_t end = std::min(first + kBlockPages, group_[guest]->memory().pages());
+    return Mismatch::locate(guest, std::views::iota(first, end), here, there);
+  }
+  return std::nullopt;
 }
 
 void Audit::capture(GuestIndex guest, PageNumber page) {
@@ -59,7 +78,8 @@ std::optional<Audit::Sweep> Audit::sweep_some() {
     const FrameId frame = memory.at(page).frame;
     if (store_.arena().absent(frame)) break;
     if (state.captured.contains(raw(page))) continue;
-    if (const std::optional<uint64_t> known = recall(frame)) {
+    // A shared frame is hashed once, for all of its pages.
+    if (const auto known = store_.references(frame) != 1 ? recall(frame) : std::nullopt) {
       record(*guest, page, *known);
     } else {
       frames.add(frame);
@@ -77,9 +97,7 @@ std::optional<Audit::Sweep> Audit::sweep_some() {
   --sweeping_;
 
   for (size_t i = 0; i < pages.size(); ++i) {
-    if (store_.references(frames[i]) != 1) {
-      shared_[frames[i]] = {hashes[i], store_.identity(frames[i]).generation + 1UL};
-    }
+    if (store_.references(frames[i]) != 1) remember(frames[i], hashes[i]);
     record(*guest, pages[i], hashes[i]);
   }
   return sweep;
@@ -87,9 +105,12 @@ std::optional<Audit::Sweep> Audit::sweep_some() {
 
 uint64_t Audit::hash(FrameId frame) const { return hash_bytes(store_.arena().read(frame), seed_); }
 
+void Audit::remember(FrameId frame, uint64_t hash) {
+  remembered_[frame] = {hash, store_.identity(frame).generation + 1UL};
+}
+
 std::optional<uint64_t> Audit::recall(FrameId frame) const {
-  if (store_.references(frame) == 1) return std::nullopt;
-  const Remembered& remembered = shared_[frame];
+  const Remembered& remembered = remembered_[frame];
   if (remembered.generation_plus_one != store_.identity(frame).generation + 1UL)
     return std::nullopt;
   return remembered.hash;
@@ -97,8 +118,7 @@ std::optional<uint64_t> Audit::recall(FrameId frame) const {
 
 void Audit::record(GuestIndex guest, PageNumber page, uint64_t hash) {
   Guest& state = guests_[guest];
-  if (state.captured.insert(raw(page)))
-    state.blocks[raw(page) / kBlockPages] += mix(hash, raw(page));
+  if (state.captured.insert(raw(page))) state.blocks[raw(page) / kBlockPages].add(page, hash);
 }
 
 }  // namespace caravan

@@ -5,12 +5,12 @@
 #include <cstdint>
 #include <list>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "base/bitmap.h"
 #include "base/sparse_array.h"
 #include "transfer/group.h"
+#include "transfer/mismatch.h"
 #include "vm/hypervisor.h"
 
 namespace caravan {
@@ -23,8 +23,9 @@ namespace caravan {
 // anything that is about to change a page (a lent guest's first write, or a checkpoint) must
 // `capture` that page first.
 //
-// The pages' hashes are keyed by page number and summed over blocks. A sum does not care in which
-// order pages are captured, and what crosses the wire is small.
+// There is one Digest for each block of pages, so what crosses the wire is small.
+//
+// Its verdict comes too late for the pages that a lent guest uses. A ReadSet checks those.
 class Audit {
  public:
   static constexpr uint32_t kBlockPages = 256;
@@ -51,24 +52,31 @@ class Audit {
   bool wants_more_threads() const { return to_sweep_.size() > 1 || begun_ == guests_.size(); }
 
   bool complete(GuestIndex guest) const;
-  std::span<const uint64_t> digests(GuestIndex guest) const { return guests_[guest].blocks; }
+  size_t blocks(GuestIndex guest) const { return guests_[guest].blocks.size(); }
+  // These need the guest to be complete, and the other end's digests to have as many blocks.
+  wire::Digests digests(GuestIndex guest) const;
+  std::optional<Mismatch> compare(GuestIndex guest, const wire::Digests& theirs) const;
+
+  // A frame's hash, as a ReadSet has it too. It needs no lock if the frame is pinned.
+  uint64_t hash(FrameId frame) const;
+  // Saves hashing a frame again, for the rest of its life. Nobody may write it in place meanwhile.
+  void remember(FrameId frame, uint64_t hash);
+  std::optional<uint64_t> recall(FrameId frame) const;
+  void prefetch(FrameId frame) const { __builtin_prefetch(&remembered_[frame]); }
 
  private:
   struct Guest {
     Bitmap captured;
-    std::vector<uint64_t> blocks;
+    std::vector<Digest> blocks;
     uint32_t next_page = 0;
   };
 
-  // A shared frame is hashed once, for all of its pages.
   struct Remembered {
     uint64_t hash;
     uint64_t generation_plus_one;
   };
 
   std::optional<GuestIndex> next_guest();
-  uint64_t hash(FrameId frame) const;
-  std::optional<uint64_t> recall(FrameId frame) const;
   void record(GuestIndex guest, PageNumber page, uint64_t hash);
 
   Hypervisor& host_;
@@ -79,7 +87,7 @@ class Audit {
   std::list<GuestIndex> to_sweep_;
   size_t begun_ = 0;
   uint32_t sweeping_ = 0;  // Threads.
-  SparseArray<FrameId, Remembered> shared_;
+  SparseArray<FrameId, Remembered> remembered_;
 };
 
 }  // namespace caravan

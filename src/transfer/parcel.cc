@@ -53,6 +53,15 @@ Result<CpuState> from_wire(const wire::Cpu& cpu) {
   return decoded;
 }
 
+wire::Digest to_wire(const Digest& digest) {
+  wire::Digest encoded;
+  encoded.set_sum(digest.sum);
+  encoded.set_weighted_sum(digest.weighted_sum);
+  return encoded;
+}
+
+Digest from_wire(const wire::Digest& digest) { return {digest.sum(), digest.weighted_sum()}; }
+
 void copy_out(const Arena& arena, std::span<const FrameId> frames, std::span<std::byte> to) {
   for (size_t i = 0; i < frames.size(); ++i) {
     std::memcpy(&to[i * kPageBytes], arena.read(frames[i]).data(), kPageBytes);

@@ -72,6 +72,8 @@ void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex 
 
 wire::Cpu to_wire(const CpuState& cpu);
 Result<CpuState> from_wire(const wire::Cpu& cpu);
+wire::Digest to_wire(const Digest& digest);
+Digest from_wire(const wire::Digest& digest);
 
 // Sets of pages, as a bit for each.
 inline std::string make_bits(uint32_t size) { return std::string((size + 7UL) / 8, '\0'); }

@@ -111,6 +111,7 @@ void Vm::take_residence() {
   block.moved_to = 0;
   block.dirty_limit = ControlBlock::kUnlimited;
   block.checkpoints_acknowledged = ControlBlock::kUnlimited;
+  block.tracks_reads = false;
   block.lease_end = kNever;
   notes().committed = false;
   notes().standing = Standing::kResident;

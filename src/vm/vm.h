@@ -26,8 +26,8 @@ class Supervisor {
 };
 
 // The agent's handle on one copy of a guest, and all that a migration may know of it: a page table,
-// a dirty log, opaque CPU state, and ways to stop, throttle and hold output. A real hypervisor
-// would plug in here.
+// a dirty log, a read set, opaque CPU state, and ways to stop, throttle and hold output. A real
+// hypervisor would plug in here.
 class Vm {
  public:
   // Keeps the guest stopped for as long as it exists. It takes effect when stopped() says so, which

@@ -1,7 +1,8 @@
-"""A frame that changes behind the system's back must not be committed."""
+"""A frame that changes behind the system's back must be neither committed, served nor sent back."""
 
 import pytest
-from harness import PAGE, apply_herd
+import redis
+from harness import PAGE, GuestClient, apply_herd
 
 
 def frames_in(host):
@@ -47,3 +48,39 @@ def test_every_frame_in_any_mode(cluster, victim, mode):
     id = begin_drain_of_readers(cluster, *mode)
     flip_a_bit(cluster.hosts[victim], frames_in(cluster.hosts[victim]))
     assert_audit_aborts(cluster, id)
+
+
+def forge_balance(host):
+    """Flips the one bit that turns BALANCE=1000 into BALANCE=9000."""
+    (offset,) = (at for at, data in frames_in(host).items() if data.startswith(b"BALANCE=1000"))
+    with open(host.show()["store_path"], "r+b", buffering=0) as store:
+        store.seek(offset + len("BALANCE="))
+        store.write(b"9")
+
+
+@pytest.mark.parametrize("written_on_loan", [False, True])
+@pytest.mark.parametrize("request_", [("GETRANGE", 5, 0, 11), ("SETRANGE", 5, 100, "note")])
+def test_a_forged_balance_reaches_neither_a_client_nor_the_source(
+    cluster, request_, written_on_loan
+):
+    cluster.add_hosts("a", "b", memory="32MiB")
+    (name,) = apply_herd(cluster, size="16MiB", count=1, writes_per_s=0, reads_per_s=0)
+    home = cluster.vms()[name]["address"]
+    GuestClient(home)("SET", 5, "BALANCE=1000")
+    id = cluster.begin_slow_drain("--mode", "postcopy")
+    cluster.wait_for_migration(id, lambda status: status["vms_lent"] == 1)
+    lent = GuestClient(home)
+    assert lent("GETRANGE", 5, 0, 11) == b"BALANCE=1000"
+    if written_on_loan:
+        lent("SETRANGE", 5, 200, "kept")
+
+    forge_balance(cluster.hosts["b"])
+    with pytest.raises(redis.ConnectionError):
+        lent(*request_)
+
+    assert_audit_aborts(cluster, id)
+    status = cluster.migration(id)
+    assert status["suspect_vms"] == []
+    assert status["mismatches"] == [{"vm": name, "first_page": 5, "last_page": 5, "shared": False}]
+    page = GuestClient(home)("GET", 5)
+    assert page.startswith(b"BALANCE=1000") and (b"kept" in page) == written_on_loan

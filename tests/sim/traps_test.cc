@@ -179,7 +179,7 @@ TEST_F(Trap, TheAuditFindsAWriteThatWasNeverLoggedEvenOnceTheLentGuestHasOverwri
   source.holds_thread =
       destination.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
   AWAIT(count(Kind::kRunning) == 1);
-  ASSERT_TRUE(write(vms[0], 0));
+  EXPECT_FALSE(write(vms[0], 0));
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->reason(), HasSubstr("the audit failed"));
 }

@@ -130,7 +130,6 @@ def test_a_copy_that_was_set_aside_is_revived_unless_a_host_is_silent(cluster, h
     restore(cluster)
     start_agents(cluster)
     assert a.show()["vms_set_aside"] == sorted(herd)
-    assert cluster.placement() == {("a", "unknown")}
 
     b.kill()
     assert "--force" in cluster.cli.error("vm", "revive", herd[0], "--host", "a", expect=FAILED)

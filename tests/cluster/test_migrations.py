@@ -31,6 +31,8 @@ def assert_back_as_before(cluster):
 
 def test_json_has_the_fields_of_the_interface(cluster, herd, mode):
     status = cluster.cli(*DRAIN, *mode)
+    of_the_host = ("source_empty", "remaining_vms", "inbound_migrations", "lost_vms")
+    assert [status.pop(field) for field in of_the_host] == [True, [], [], []]
     assert cluster.cli("migration", "list") == [status] == [cluster.migration(status["id"])]
     assert (status["state"], status["source"], status["destination"]) == ("committed", "a", "b")
     assert status["mode"] in (("precopy", "postcopy", "relay") if "auto" in mode else mode)

@@ -159,7 +159,7 @@ def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, f
     apply_herd(cluster)
     trap = b.directory / point
     trap.touch()
-    id = cluster.begin("drain", "a", "--to", "b")
+    cluster.begin("drain", "a", "--to", "b")
     wait_until(lambda: not trap.exists(), f"b to get to '{point}'")
     if point == "proposing":
         cluster.etcd.freeze()

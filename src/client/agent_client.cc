@@ -1,10 +1,19 @@
 #include "client/agent_client.h"
 
 #include "client/unsettled.h"
+#include "registry/validation.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
 namespace {
+
+// A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
+// that we lack is let through, since the agent may be newer than we are.
+template <typename Reply>
+Reply sanitized(Reply reply) {
+  sanitize(reply).IgnoreError();
+  return reply;
+}
 
 api::Name to_request(const std::string& name) {
   api::Name request;
@@ -49,10 +58,11 @@ bool AgentClient::is_silence(const grpc::Status& status) const {
 
 // The agent's own errors are written for the operator already. The connection's are not.
 Status AgentClient::explain(const grpc::Status& status) const {
-  if (!is_silence(status)) return from_grpc(status);
+  if (!is_silence(status))
+    return from_grpc({status.error_code(), printable(status.error_message())});
   const bool late = status.error_code() == grpc::DEADLINE_EXCEEDED;
   return error(Code::kUnavailable, "host {} does not answer at {} ({}): check that its agent runs",
-               host_, address_, late ? "timed out" : status.error_message());
+               host_, address_, late ? "timed out" : printable(status.error_message()));
 }
 
 Status AgentClient::ask(const Call& call) const {
@@ -71,14 +81,14 @@ template <typename Request, typename Reply>
 Result<Reply> AgentClient::ask(Method<Request, Reply> method, const Request& request) const {
   Reply reply;
   RETURN_IF_ERROR(ask([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
-  return reply;
+  return sanitized(std::move(reply));
 }
 
 template <typename Request, typename Reply>
 Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& request) const {
   Reply reply;
   RETURN_IF_ERROR(work([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
-  return reply;
+  return sanitized(std::move(reply));
 }
 
 Status AgentClient::download(Download method, const std::string& name, const Sink& sink) const {
@@ -105,7 +115,7 @@ Status AgentClient::sample_migration(
     const auto reader = stub_->WatchMigration(&context, to_request(id));
     bool wanted = true;
     for (api::Migration status; wanted && reader->Read(&status); heard = true) {
-      wanted = on_status(status);
+      wanted = on_status(sanitized(status));
     }
     if (!wanted) context.TryCancel();
     return reader->Finish();
@@ -132,7 +142,7 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
   });
   RETURN_IF_ERROR(read);
   RETURN_IF_ERROR(sent);
-  return reply;
+  return sanitized(std::move(reply));
 }
 
 Status AgentClient::delete_template(const std::string& name, bool force) const {
@@ -189,7 +199,7 @@ Result<api::Migration> AgentClient::start_migration(
   grpc::ClientContext context;
   api::Migration started;
   const grpc::Status status = stub_->StartMigration(&context, request, &started);
-  if (status.ok()) return started;
+  if (status.ok()) return sanitized(std::move(started));
   if (!is_silence(status) || request.options().dry_run()) return explain(status);
   return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration, and "
                                       "may have done so; see `caravan migration list --host {0}`",

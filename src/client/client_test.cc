@@ -163,6 +163,22 @@ TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
   EXPECT_EQ(b_.vms_left(), 0);
 }
 
+TEST_F(ClientTest, AnAgentsWordsCannotSteerATerminal) {
+  const AgentClient agent = must(client_.agent("a"));
+  a_.vms = {"\x1b[2J"};
+  EXPECT_EQ(must(agent.list_vms()).at(0).name(), "?[2J");
+
+  api::Migration& sent = a_.statuses.emplace_back();
+  sent.set_state(static_cast<api::Migration::State>(99));
+  sent.set_reason("\x1b[2J");
+  std::string reason;
+  must(agent.sample_migration("m1", [&](const api::Migration& status) {
+    reason = status.reason();
+    return true;
+  }));
+  EXPECT_EQ(reason, "?[2J");
+}
+
 TEST_F(ClientTest, AVmIsNotLostWhileItsSourceMayHaveACopy) {
   api::Migration status = open_migration();
   must(registry_.decide(b_.self, "m1", Outcome::kCommit));

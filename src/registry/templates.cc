@@ -11,7 +11,8 @@ namespace {
 // The keys of the name's first holders, if it has any, without those that are damaged.
 Result<Snapshot> read_holders(Store& store, const std::string& name, size_t most) {
   const KeyRange all = KeyRange::under(keys::template_holder(name));
-  ASSIGN_OR_RETURN(Snapshot found, store.transact({.reads = {{all, most}}, .ordered = true}));
+  ASSIGN_OR_RETURN(Snapshot found,
+                   Result<Snapshot>(store.transact({.reads = {{all, most}}, .ordered = true})));
   const auto is_damaged = [&](const auto& entry) {
     return !decode<records::Template>(found, entry.first).ok();
   };

@@ -27,15 +27,16 @@ bool is_utf8(std::string_view text) {
 
 Status sanitize_repeated(Message& message, const FieldDescriptor* field) {
   const Reflection& access = *message.GetReflection();
+  Status sound;
   for (int i = 0; i < access.FieldSize(message, field); ++i) {
     if (field->type() == FieldDescriptor::TYPE_MESSAGE) {
-      RETURN_IF_ERROR(sanitize(*access.MutableRepeatedMessage(&message, field, i)));
+      sound.Update(sanitize(*access.MutableRepeatedMessage(&message, field, i)));
     } else if (field->type() == FieldDescriptor::TYPE_STRING) {
       access.SetRepeatedString(&message, field, i,
                                printable(access.GetRepeatedString(message, field, i)));
     }
   }
-  return ok();
+  return sound;
 }
 
 Status sanitize_single(Message& message, const FieldDescriptor* field) {
@@ -105,11 +106,12 @@ std::string printable(std::string_view text) {
 Status sanitize(Message& message) {
   std::vector<const FieldDescriptor*> fields;
   message.GetReflection()->ListFields(message, &fields);
+  Status sound;
   for (const FieldDescriptor* const field : fields) {
-    RETURN_IF_ERROR(field->is_repeated() ? sanitize_repeated(message, field)
-                                         : sanitize_single(message, field));
+    sound.Update(field->is_repeated() ? sanitize_repeated(message, field)
+                                      : sanitize_single(message, field));
   }
-  return ok();
+  return sound;
 }
 
 Status validate(const records::Host& host, const std::string& key) {

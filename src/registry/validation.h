@@ -18,7 +18,7 @@ namespace caravan {
 std::string printable(std::string_view text);
 
 // Makes all of a message's text printable and all of its numbers finite, at any depth. A value that
-// its enum lacks is an error.
+// its enum lacks is an error, which does not stop the rest from being done.
 Status sanitize(google::protobuf::Message& message);
 
 // Whether a record's names, addresses and sizes are well formed, and it belongs under `key`. A host

@@ -66,7 +66,8 @@ void Exchange::pass(Duration time) {
       party->decided(outcomes_.try_emplace(party->round().id, *proposal).first->second);
     }
   }
-  source_->round_recorded();
+  source_->registry_answered();
+  source_->give_leave();
   if (destination_->confirming()) destination_->confirmed(destination_->survivors());
 }
 
@@ -87,7 +88,7 @@ void Exchange::end() {
   source_->link_failed("cut");
   destination_->link_failed("cut");
   pass(kLeaseWait);
-  source_->release(std::array<std::string, 2>{"one", "two"});
+  source_->confirmed(std::array<std::string, 2>{"one", "two"});
   while (source_->work() || destination_->work()) continue;
   CHECK(source_->finished() && destination_->finished());
   source_.reset();

@@ -38,7 +38,10 @@ class CopyHandle final : public GuestProcess {
   explicit CopyHandle(Copy& copy) : copy_(copy) {}
 
   void ring() override { copy_.ring(); }
-  void kill() override { copy_.kill(); }
+  void kill() override {
+    copy_.machine().world().oracle.copy_given_up(copy_);
+    copy_.kill();
+  }
   bool exited() const override { return copy_.exited(); }
   bool frozen() const override { return copy_.alive() && !copy_.process().running(); }
   int pid() const override { return copy_.address().port(); }
@@ -144,6 +147,7 @@ void Agent::serve_guests() {
       if (std::exchange(next->copy->rang_agent, false)) {
         if (vm) hypervisor_->guest_rang(*vm);
       } else {
+        machine_.world().oracle.exit_noticed(*next->copy);
         watched_.erase(next);
         if (vm) hypervisor_->guest_exited(*vm);
       }

@@ -34,9 +34,12 @@ Chaos::Chaos(World& world) : world_(world) {
       {"make etcd time out for", &Chaos::slow_etcd},
       {"make etcd stale for", &Chaos::stale_etcd},
       {"cancel the migration of", &Chaos::cancel_move},
+      {"take the last frames of", &Chaos::squeeze},
   };
   for (uint32_t kinds = dice_.between(1, 6); kinds > 0; --kinds) faults_.push_back(dice_.pick(all));
   world.network.taps.push_back(this);
+  world.oracle.on_fate = std::bind_front(&Chaos::decided, this);
+  if (dice_.chance(0.15)) world.reports.on_committed = std::bind_front(&Chaos::switch_off, this);
 }
 
 void Chaos::ambush(uint32_t most) {
@@ -49,10 +52,19 @@ void Chaos::ambush(uint32_t most) {
     const bool frequent = kind == Kind::kPulse || kind == Kind::kFrames;
     ambushes_.push_back({kind, dice_.chance(0.5), frequent ? dice_.between(0, 40) : 0});
   }
+  if (most == 0) return;
+  using Fate = Move::Fate;
+  for (const Fate fate : {Fate::kAborted, Fate::kUnconfirmed, Fate::kConfirmed, Fate::kLeftOut}) {
+    if (dice_.chance(fate == Fate::kConfirmed ? 0.1 : 0.3)) ambushed_fates_.insert(fate);
+  }
+  aftershocks_ = dice_.one_of({0, 0, 1, 2});
 }
 
 void Chaos::stop() {
   ambushes_.clear();
+  aftershocks_ = 0;
+  world_.oracle.on_fate = [](const Move&, Move::Fate) {};
+  world_.reports.on_committed = [](const Move&) {};
   CHECK(world_.await([&] { return faults_under_way_ == 0; }, kForever, 20ms));
   world_.network.taps.remove(this);
 }
@@ -63,10 +75,31 @@ void Chaos::spring(const Crossing& crossing, bool delivered) {
         ambush.passes_left-- > 0) {
       return false;
     }
-    const Move& move = world_.oracle.move(crossing.migration);
-    do strike(move);
-    while (dice_.chance(0.3));
+    volley(world_.oracle.move(crossing.migration));
     return true;
+  });
+}
+
+void Chaos::decided(const Move& move, Move::Fate fate) {
+  if (ambushed_fates_.extract(fate).empty()) return;
+  if (fate == Move::Fate::kLeftOut) world_.chronicle.reach("a fault was aimed at a take-back");
+  volley(move);
+}
+
+void Chaos::volley(const Move& move) {
+  constexpr int kMostAtOnce = 3;
+  strike(move);
+  for (int count = 1; count < kMostAtOnce && dice_.chance(volley_chance_); ++count) strike(move);
+}
+
+// As `caravan drain h1 && reboot` would. No guest that moved has an excuse in this.
+void Chaos::switch_off(const Move& move) {
+  ++faults_under_way_;
+  struck_ = true;
+  world_.scheduler.spawn([this, &move] {
+    world_.chronicle.reach("a source was switched off as soon as its drain had committed");
+    crash_host(move, *move.source);
+    --faults_under_way_;
   });
 }
 
@@ -80,8 +113,15 @@ void Chaos::strike(const Move& move) {
     const auto [name, fault] = dice_.pick(faults_);
     Machine& victim = *dice_.one_of({move.source, move.destination});
     world_.chronicle.trace("FAULT: {} {}", name, victim.name());
+    if (++faults_in_force_ == 3) world_.chronicle.reach("three faults overlapped");
     (this->*fault)(move, victim);
+    --faults_in_force_;
     world_.chronicle.trace("fault over: {} {}", name, victim.name());
+    if (aftershocks_ > 0 && !move.ending) {
+      world_.chronicle.reach("a fault followed on the heels of another");
+      --aftershocks_;
+      strike(move);
+    }
     --faults_under_way_;
   });
 }
@@ -219,6 +259,11 @@ void Chaos::stale_etcd(const Move&, Machine& victim) {
   impose({&world_.etcd.trouble(victim.name()).stale_reads});
 }
 
-void Chaos::cancel_move(const Move& move, Machine&) { cancel(move).IgnoreError(); }
+void Chaos::cancel_move(const Move& move, Machine&) {
+  cancel(world_.oracle.move(move.id)).IgnoreError();
+}
+
+// A resident that writes then finds no frame.
+void Chaos::squeeze(const Move&, Machine& victim) { fill(victim, 0); }
 
 }  // namespace caravan::sim

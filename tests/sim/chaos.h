@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <set>
 #include <vector>
 
 #include "sim/table_watch.h"
@@ -11,9 +12,9 @@ namespace caravan::sim {
 
 // The faults of one seed.
 //
-// The moments that matter last microseconds, so most faults wait for a message of some kind to
-// cross the wire, and then strike that migration. Each seed uses only some of the kinds of fault:
-// with all of them at once, few migrations would get far.
+// The moments that matter last microseconds, so faults wait for a cue and then strike that
+// migration: a message of some kind on the wire, a decision in etcd, or the end of another fault.
+// Each seed uses only some of the kinds of fault: with all at once, few migrations would get far.
 class Chaos final : Tap {
  public:
   explicit Chaos(World& world);
@@ -36,7 +37,10 @@ class Chaos final : Tap {
   void sent(const Crossing& crossing) override { spring(crossing, false); }
   void delivered(const Crossing& crossing) override { spring(crossing, true); }
   void spring(const Crossing& crossing, bool delivered);
+  void decided(const Move& move, Move::Fate fate);
+  void volley(const Move& move);
   void strike(const Move& move);
+  void switch_off(const Move& move);
   void table_changed();
 
   void crash_host(const Move& move, Machine& victim);
@@ -56,6 +60,7 @@ class Chaos final : Tap {
   void slow_etcd(const Move& move, Machine& victim);
   void stale_etcd(const Move& move, Machine& victim);
   void cancel_move(const Move& move, Machine& victim);
+  void squeeze(const Move& move, Machine& victim);
 
   void doom(Machine& victim, std::function<bool()> counts);
   void freeze(const std::vector<Process*>& processes);
@@ -67,7 +72,11 @@ class Chaos final : Tap {
   Dice& dice_ = world_.dice;
   std::vector<std::pair<const char*, Fault>> faults_;
   std::list<Ambush> ambushes_;
+  std::multiset<Move::Fate> ambushed_fates_;
+  uint32_t aftershocks_ = 0;  // Each strikes while the hosts recover from another fault.
+  const double volley_chance_ = dice_.one_of({0.3, 0.3, 0.8});
   int faults_under_way_ = 0;
+  int faults_in_force_ = 0;
   bool struck_ = false;
   // By host: asked after each change of a page table, and true kills the agent there and then.
   std::map<std::string, std::function<bool()>> dooms_;

@@ -14,14 +14,6 @@ Status order(Machine& machine, const std::string& what, absl::FunctionRef<Status
   return status;
 }
 
-Status order(const Move& move, const char* verb, absl::FunctionRef<Status(Outbound&)> command) {
-  return order(*move.source, fmt::format("{} {}", verb, move.id), [&](Agent&) {
-    Status status;
-    for (const auto& outbound : move.outbounds()) status.Update(command(*outbound));
-    return status;
-  });
-}
-
 Status change_templates(Machine& machine, const std::string& what,
                         absl::FunctionRef<Status(Templates&)> change) {
   return order(machine, what, [&](Agent& agent) { return change(agent.templates()); });
@@ -54,7 +46,11 @@ Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t p
                                        request.clone_of(), request.guests(0).boot());
   RETURN_IF_ERROR(order(machine, what, [&](Agent& agent) {
     RETURN_IF_ERROR(create_vms(agent.host(), request));
-    for (const std::string& name : names) lives.at(name).promised = true;
+    for (const std::string& name : names) {
+      lives.at(name).promised = true;
+      if (!lives.at(name).record)
+        machine.world().chronicle.violation("P9: {} is said to exist, but has no record", name);
+    }
     return ok();
   }));
   if (pool.frames > 0) machine.world().chronicle.reach("guests were given merged pages");
@@ -83,6 +79,15 @@ Status drop_template(Machine& machine, const std::string& name) {
   });
 }
 
+void fill(Machine& machine, uint32_t frames_to_leave) {
+  if (!machine.agent().serving()) return;
+  const uint32_t available = machine.agent().hypervisor().store().available();
+  if (available <= frames_to_leave) return;
+  const uint64_t seed = machine.world().dice.bits();
+  create_template(machine, {fmt::format("ballast-{:x}", seed), available - frames_to_leave, seed})
+      .IgnoreError();
+}
+
 Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count) {
   api::CreateVmsRequest request;
   request.set_template_name(image.name);
@@ -100,15 +105,26 @@ Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpe
 }
 
 Status pause(Machine& machine, const std::string& vm, bool paused) {
-  return order(machine, (paused ? "pause " : "resume ") + vm,
-               [&](Agent& agent) { return set_paused(agent.host(), only(vm), paused); });
+  return order(machine, (paused ? "pause " : "resume ") + vm, [&](Agent& agent) {
+    RETURN_IF_ERROR(set_paused(agent.host(), only(vm), paused));
+    const Copy& copy = machine.world().oracle.lives().at(vm).latest_on(machine);
+    if (copy.is(Standing::kResident) &&
+        (copy.notes().paused != paused || (paused && copy.may_execute())))
+      machine.world().chronicle.violation("P9: {} is not as the operator was told", vm);
+    return ok();
+  });
 }
 
 // One that fails may have been written to etcd all the same.
 Status remove(Machine& machine, const std::string& vm) {
-  machine.world().oracle.lives().at(vm).promised = false;
-  return order(machine, "delete " + vm,
-               [&](Agent& agent) { return delete_vms(agent.host(), only(vm)); });
+  Life& life = machine.world().oracle.lives().at(vm);
+  life.promised = false;
+  return order(machine, "delete " + vm, [&](Agent& agent) {
+    RETURN_IF_ERROR(delete_vms(agent.host(), only(vm)));
+    if (life.record || life.copy_that_is(Standing::kResident) != nullptr)
+      machine.world().chronicle.violation("P9: {} is said to be deleted, and is not", vm);
+    return ok();
+  });
 }
 
 void remove_by_force(World& world, const std::string& vm) {
@@ -117,7 +133,7 @@ void remove_by_force(World& world, const std::string& vm) {
   world.chronicle.trace("operator: delete {} by force", vm);
   life.promised = false;
   CHECK(world.etcd.truth().strike_vms({&*life.record, 1}).ok());
-  world.etcd.on_change();
+  world.etcd.on_change({});
 }
 
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
@@ -138,9 +154,10 @@ Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
   return move;
 }
 
-Status cancel(const Move& move) {
-  return order(move, "cancel", [](Outbound& outbound) {
-    outbound.cancel("cancelled");
+Status cancel(Move& move) {
+  return order(*move.source, "cancel " + move.id, [&](Agent&) {
+    for (const auto& outbound : move.outbounds()) outbound->cancel("cancelled");
+    move.cancelled = true;
     return ok();
   });
 }

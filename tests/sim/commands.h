@@ -1,6 +1,7 @@
 #pragma once
 
 // What an operator does. Each is a call to a real agent, of which the oracle is told. They block.
+// One that reports success is held to it (P9).
 
 #include <string>
 #include <vector>
@@ -20,6 +21,10 @@ struct Image {
 Status create_template(Machine& machine, const Image& image);
 Status drop_template(Machine& machine, const std::string& name);
 
+// Takes up a host's free frames with a template, but for so many. Chance alone seldom makes a host
+// just full enough, for a group or for the least of loans.
+void fill(Machine& machine, uint32_t frames_to_leave);
+
 // Each makes a set of guests, named SET-0 and so on, and returns their names.
 using Names = std::vector<std::string>;
 Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count);
@@ -34,6 +39,6 @@ void remove_by_force(World& world, const std::string& vm);
 // For a drain, `vms` are those that stay. It is an error if that leaves nothing to move.
 Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
                       const api::MigrationOptions& options, bool drain = false);
-Status cancel(const Move& move);
+Status cancel(Move& move);
 
 }  // namespace caravan::sim

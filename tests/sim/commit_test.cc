@@ -8,10 +8,12 @@ namespace {
 
 class Commit : public Stage {
  protected:
-  bool await_commit() {
-    return world.await([&] { return !move->committed.empty(); }, 2s, 10us);
+  // Returns with the leave on the wire, where it stays until `release`.
+  void start_and_hold_leave() {
+    held = every(Kind::kLeave);
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kLeave) == 1);
   }
-  int& etcd_cuts(const Machine& machine) { return world.etcd.trouble(machine.name()).cuts; }
 
   const Names vms = make_guests(2);
 };
@@ -43,21 +45,108 @@ TEST_F(Commit, TheTimeBeforeThereIsALinkIsNotThePeersSilence) {
 }
 
 TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmed) {
-  held = every(Kind::kLeave);
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kLeave) == 1);
+  start_and_hold_leave();
   release();
   world.kill_slowly(copy(vms[0], destination), 3s);
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
 
+  EXPECT_THAT(move->ending->committed_vms(), testing::ElementsAre(vms[1]));
   EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
   EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
 }
 
-TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
-  held = every(Kind::kLeave);
+TEST_F(Commit, ADestinationThatDiesAsItWinsIsNeverCalledCommittedAndNeedsNoOperator) {
   start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kLeave) == 1);
+  ASSERT_TRUE(write(vms[0], 0));
+  ASSERT_TRUE(await_commit());
+  destination.kill_agent();
+  destination.crash();
+  AWAIT(report().state() == api::Migration::UNCONFIRMED);
+  EXPECT_THAT(report().committed_vms(), testing::IsEmpty());
+
+  EXPECT_TRUE(live_on(source, vms, 2s));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
+  EXPECT_TRUE(read(vms[0], 0));
+  destination.restart();
+}
+
+TEST_F(Commit, ADestinationThatFreezesAsItWinsRunsNothingWhenItThaws) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  ++destination.agent().process().freezes;
+  EXPECT_TRUE(live_on(source, vms, 5s));
+  ASSERT_TRUE(write(vms[0], 0));
+
+  world.scheduler.thaw(destination.agent().process());
+  AWAIT(destination.copies(&Copy::alive).empty());
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+}
+
+TEST_F(Commit, TheSourceMayBeSwitchedOffTheMomentThatItSaysCommitted) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  ++etcd_cuts(destination);
+  world.scheduler.spawn([&] {
+    world.scheduler.sleep(200ms);
+    --etcd_cuts(destination);
+  });
+  ASSERT_TRUE(world.await([&] { return report().state() == api::Migration::COMMITTED; }, 2s));
+  source.crash();
+  EXPECT_TRUE(live_on(destination, vms, 100ms));
+  source.restart();
+}
+
+TEST_F(Commit, ADestinationWithLeaveCommitsThoughItsSourceHasCrashed) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  source.crash();
+  world.scheduler.sleep(10s);
+  --etcd_cuts(destination);
+  EXPECT_TRUE(live_on(destination, vms, 2s));
+  source.restart();
+}
+
+TEST_F(Commit, ASourceThatComesBackEmptyDoesNotAbortWhatMayBeTheOnlyCopy) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  source.crash();
+  source.restart();
+  world.scheduler.sleep(20s);
+  --etcd_cuts(destination);
+  EXPECT_TRUE(live_on(destination, vms, 2s));
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(Commit, ANewAgentOnTheDestinationDoesNotAbortWhatMayBeTheOnlyCopy) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  source.crash();
+  destination.kill_agent();
+  --etcd_cuts(destination);
+  destination.restart();
+  EXPECT_TRUE(live_on(destination, vms, 2s));
+  source.restart();
+}
+
+TEST_F(Commit, AGuestThatDiesInDoubtGoesHomeThoughOnlyTheSourceReachesEtcd) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  world.kill(copy(vms[0], destination));
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  --etcd_cuts(destination);
+}
+
+TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
+  start_and_hold_leave();
   Copy& frozen = copy(vms[0], destination);
   ++frozen.process().freezes;
   release();
@@ -66,9 +155,7 @@ TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
 }
 
 TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {
-  held = every(Kind::kLeave);
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kLeave) == 1);
+  start_and_hold_leave();
   remove_by_force(world, vms[0]);
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 

@@ -15,6 +15,8 @@ constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kResumeWithin = 5s;
 constexpr Duration kFreeWithin = 10s;
 constexpr Duration kGiveWayWithin = 500ms;
+constexpr Duration kNoticeWithin = 100ms;
+constexpr Duration kFreshAnswer = 500ms;
 constexpr Duration kLeaveDoubtWithin = 2s;  // A call to etcd may have to time out first.
 
 uint64_t real_frames(const Arena& arena) {
@@ -30,32 +32,33 @@ size_t count(Machine& machine, Standing standing) {
   return machine.agent().hypervisor().select(wanted).size();
 }
 
-// It has given leave, or is a new agent that cannot know. The promise is that its status says so.
+// The promise has one exception: the source has given leave, or is a new agent that cannot know,
+// and it cannot reach etcd. Its status must say so.
 bool source_in_doubt(const Move& move) {
-  return std::ranges::any_of(move.outbounds(), [](const auto& outbound) {
-    return outbound->status().state() == api::Migration::COMMITTING;
-  });
+  const auto says_so = [](const auto& outbound) {
+    const api::Migration::State state = outbound->status().state();
+    return state == api::Migration::COMMITTING || state == api::Migration::UNCONFIRMED;
+  };
+  return !move.source->world().etcd.reliable_for(move.source->name()) &&
+         (move.leave_sent() || move.started_by != &move.source->agent()) &&
+         std::ranges::any_of(move.outbounds(), says_so);
 }
 
-// Whether the host has a guest that it may give up without a word from etcd: one that has no leave
-// yet, or whose source it can ask, unless it has seen the commit that makes it its own.
-bool can_give_way(Machine& machine) {
-  World& world = machine.world();
-  const auto dispensable = [&](const Vm& vm) {
-    if (vm.notes().standing != Standing::kInDoubt)
-      return vm.notes().standing == Standing::kArriving;
-    const std::string round = vm.notes().migration.str();
-    const auto reaches_source = [&](const Circuit& circuit) {
-      return round.starts_with(circuit.migration()) && !circuit.severed();
-    };
-    return std::ranges::any_of(world.network.circuits(), reaches_source) && !vm.notes().committed;
+// A guest that neither answers nor is seen to exit is waited for, up to kStuckLimit.
+bool has_stuck_guest(const Move& move) {
+  const auto stuck = [](Copy* copy) {
+    if (copy->alive()) return !copy->process().running();
+    return !copy->exited() || copy->machine().agent().deaf_to_guests;
   };
-  return !machine.agent().hypervisor().select(dispensable).empty();
+  return std::ranges::any_of(move.members, [&](const Move::Member& member) {
+    return std::ranges::any_of(member.life->copies, stuck);
+  });
 }
 
 }  // namespace
 
 Deadlines::Deadlines(World& world) : world_(world) {
+  world.network.taps.push_back(this);
   world.scheduler.spawn([this] {
     for (;; world_.scheduler.sleep(kPatrolInterval)) patrol();
   });
@@ -63,8 +66,12 @@ Deadlines::Deadlines(World& world) : world_(world) {
 
 void Deadlines::patrol() {
   ++patrols_;
-  world_.oracle.collect_endings();
-  for (const auto& [name, life] : world_.oracle.lives()) watch_lent(life);
+  if (std::ranges::any_of(world_.oracle.moves(), [](const Move& move) { return !move.ending; })) {
+    world_.reports.inspect_agents();
+    world_.reports.inspect_registry();
+  }
+  bans_on_leave_.clear();
+  for (const Move& move : world_.oracle.moves()) watch_move(move);
   for (Machine& machine : world_.machines) {
     if (!machine.healthy()) continue;
     check_books(machine);
@@ -82,28 +89,85 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
   return now - watch.since > limit;
 }
 
-void Deadlines::watch_lent(const Life& life) {
-  const Copy* const copy = life.copy_that_is(Standing::kLent);
-  if (copy == nullptr || life.move == nullptr || !life.record) return;
-  Machine& source = copy->machine();
-  const Move& move = *life.move;
+void Deadlines::sent(const Crossing& crossing) {
+  const auto ban = bans_on_leave_.find(crossing.migration);
+  if (crossing.message.has_leave() && ban != bans_on_leave_.end())
+    world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);
+}
+
+void Deadlines::delivered(const Crossing& crossing) {
+  const wire::Message& message = crossing.message;
+  if (message.has_frames() || message.has_digests()) watches_.erase(crossing.migration + " stalls");
+}
+
+void Deadlines::watch_move(const Move& move) {
   const Circuit* const circuit = world_.network.circuit_of(move.id);
-  if (!source.healthy() || life.record->host() != source.name() ||
-      life.record->epoch() != raw(copy->notes().epoch) || !circuit->severed()) {
-    return;
+  if (!move.source->healthy() || circuit == nullptr) return;
+  const Duration timeout = move.options.timeout_ms() * 1ms;
+  const bool overdue =
+      timeout > 0s && move.source->now() - move.source->clock().at(move.started) > timeout;
+  const bool unwanted = overdue || move.cancelled;
+  if (unwanted && has_lasted(move.id + " is unwanted", kNoticeWithin))
+    bans_on_leave_[move.id] = "it has timed out or been cancelled";
+  if (world_.etcd.trouble(move.source->name()).cuts > 0 &&
+      has_lasted(move.id + " is without etcd", kFreshAnswer)) {
+    bans_on_leave_[move.id] = "etcd has been away";
+    const auto waits = [&](const Move::Member& each) {
+      return move.ran_on_loan.contains(each.life);
+    };
+    if (!move.ending && !move.leave_sent() && std::ranges::all_of(move.members, waits))
+      world_.chronicle.reach("a loan went on while etcd was away");
   }
-  if (!world_.etcd.reliable_for(source.name()) && source_in_doubt(move)) {
+
+  std::vector<const Move::Member*> away;
+  for (const Move::Member& member : move.members) {
+    if (member.life->move == &move && member.life->record &&
+        member.fate != Move::Fate::kConfirmed &&
+        member.life->latest_on(*move.source).is(Standing::kLent)) {
+      away.push_back(&member);
+    }
+  }
+  if (away.empty()) return watch_ending(move);
+  if (source_in_doubt(move))
     return world_.chronicle.reach("a source in doubt had to wait for etcd");
+  for (const Move::Member* const member : away) watch_lent(*member, *circuit, unwanted);
+
+  // However sound the link, guests that execute nowhere may wait only for memory that is moving.
+  const auto silent = [](const Move::Member* member) {
+    const auto runs = [](const Copy* copy) { return copy->may_execute() || copy->notes().paused; };
+    return std::ranges::none_of(member->life->copies, runs);
+  };
+  if (std::ranges::all_of(away, silent) && !has_stuck_guest(move) &&
+      has_lasted(move.id + " stalls", kResumeWithin, circuit->faults())) {
+    world_.chronicle.violation("P4: the guests of {} run nowhere", move.id);
   }
+}
+
+void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, bool unwanted) {
+  // A commit that has won is past cancelling, and what is left to do has a clock of its own.
+  const bool won = member.fate > Move::Fate::kAborted;
+  if (!circuit.severed() && (!unwanted || won) && member.fate != Move::Fate::kLeftOut) return;
+  const std::string& name = member.life->spec.name;
+  const std::string state = name + (won ? " is kept" : " is lent");
   // Faults that follow each other count from the latest, but one that lasts has its own clock.
-  bool late = has_lasted(copy->name() + " is lent in vain", kResumeWithin, circuit->faults());
-  for (uint32_t rest = circuit->faults(); rest != 0; rest &= rest - 1) {
-    const int fault = std::countr_zero(rest);
-    late |= has_lasted(fmt::format("{} is lent despite {}", copy->name(), fault), kResumeWithin);
-  }
-  if (late) {
-    world_.chronicle.violation("P4: {} does not run on {} again in time", copy->name(),
-                               source.name());
+  bool late = has_lasted(state + " in vain", kResumeWithin, circuit.faults());
+  for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1)
+    late |= has_lasted(fmt::format("{} despite {}", state, std::countr_zero(rest)), kResumeWithin);
+  if (late) world_.chronicle.violation("P4: {} does not run on its source again in time", name);
+}
+
+// A report must not claim less than is known, either. But a destination whose confirmation has had
+// no answer needs its loan to go on.
+void Deadlines::watch_ending(const Move& move) {
+  const auto confirmed = [&](const Move::Member& each) {
+    return each.fate == Move::Fate::kConfirmed &&
+           !each.life->latest_on(*move.destination).is(Standing::kInDoubt);
+  };
+  if (!move.ending && std::ranges::all_of(move.members, confirmed) &&
+      world_.etcd.reliable_for(move.source->name()) &&
+      has_lasted(move.id + " is confirmed", kResumeWithin)) {
+    world_.chronicle.violation("P9: {} has been confirmed, and its source does not say so",
+                               move.id);
   }
 }
 
@@ -152,7 +216,8 @@ void Deadlines::watch_residents(Machine& machine) {
     }
     world_.chronicle.reach("a resident waited for a frame");
     // Each has a clock of its own, which the other's coming and going does not reset.
-    const bool starved = can_give_way(machine) && has_lasted(name + " starves", kGiveWayWithin);
+    const bool starved =
+        count(machine, Standing::kArriving) > 0 && has_lasted(name + " starves", kGiveWayWithin);
     const bool kept_waiting = count(machine, Standing::kInDoubt) > 0 &&
                               world_.etcd.reliable_for(machine.name()) &&
                               has_lasted(name + " waits for a commit", kLeaveDoubtWithin);

@@ -3,7 +3,8 @@
 #include <map>
 #include <string>
 
-#include "sim/life.h"
+#include "sim/move.h"
+#include "sim/network.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -15,7 +16,7 @@ struct World;
 //
 // A deadline is a state that may last only so long. Its clock starts again whenever the promise
 // has an excuse, so call `patrol` after every change of the faults. It also runs on its own.
-class Deadlines {
+class Deadlines final : Tap {
  public:
   explicit Deadlines(World& world);
 
@@ -30,7 +31,11 @@ class Deadlines {
     uint32_t faults = 0;
   };
 
-  void watch_lent(const Life& life);
+  void sent(const Crossing& crossing) override;
+  void delivered(const Crossing& crossing) override;
+  void watch_move(const Move& move);
+  void watch_lent(const Move::Member& member, const Circuit& circuit, bool unwanted);
+  void watch_ending(const Move& move);
   void watch_host(Machine& machine);
   void watch_residents(Machine& machine);
   void check_books(Machine& machine);
@@ -39,6 +44,7 @@ class Deadlines {
 
   World& world_;
   std::map<std::string, Watch> watches_;
+  std::map<std::string, const char*> bans_on_leave_;  // By migration, with the reason.
   uint64_t patrols_ = 0;
 };
 

@@ -22,9 +22,9 @@ std::string find_unsettled(World& world) {
     if (const std::string left = Deadlines::find_leftovers(machine); !left.empty()) {
       return fmt::format("{} has {}", machine.name(), left);
     }
-    if (!world.etcd.truth().open_migrations_of(machine.name())->empty()) {
-      return fmt::format("a migration of {} is open in etcd", machine.name());
-    }
+    const std::vector<MigrationEntry> open =
+        world.etcd.truth().open_migrations_of(machine.name()).value();
+    if (!open.empty()) return open.front().record.status().id() + " is open in etcd";
   }
   for (const Move& move : world.oracle.moves()) {
     if (!move.ending) return move.id + " has not ended";
@@ -33,8 +33,7 @@ std::string find_unsettled(World& world) {
 }
 
 void settle(World& world) {
-  const auto settled = [&] { return find_unsettled(world).empty(); };
-  if (!world.await(settled, kSettleWithin, kInterval)) {
+  if (!world.await([&] { return find_unsettled(world).empty(); }, kSettleWithin, kInterval)) {
     world.chronicle.violation("things do not settle: {}", find_unsettled(world));
   }
 }
@@ -58,15 +57,25 @@ void check_survivor(World& world, Life& life, Copy& copy) {
   world.chronicle.violation("{} is stuck on {}", copy.name(), copy.machine().name());
 }
 
-// Alone, a destination's copy that was struck before the commit is no excuse. But the commit may
-// win all the same, and then the only copy is the one that the source keeps.
+// Whether faults left no whole and current copy that a host could have known to keep.
 bool loss_is_excused(const Life& life) {
-  if (!life.record) return false;
-  if (life.struck_on.contains(life.record->host())) return true;
-  const Move* const move = life.move;
-  return move != nullptr && life.record->host() == move->destination->name() &&
-         move->struck_before_commit.contains(&life) &&
-         life.struck_on.contains(move->source->name());
+  if (life.struck) return true;
+  if (life.move == nullptr) return false;
+  const Move::Member& member = life.move->member(life.spec.name);
+  // It answered after the commit, and died with the confirmation on its way.
+  if (member.fate == Move::Fate::kConfirmed) return member.struck_there > Move::Fate::kAborted;
+
+  if (!member.lost_at_home) return false;
+  if (member.struck_there || !member.leave_accepted) return true;
+  // The destination had a whole copy, and leave. A write that was sent while the source had one too
+  // may take that from it.
+  if (member.fate_proposed_at <= *member.lost_at_home) return true;
+  // So may an abort for the sake of the rest of the group, which the destination may not have.
+  const auto kept = [&](const Move::Member& other) {
+    return other.round == member.round &&
+           other.lost_at_home.value_or(kForever) >= member.fate_proposed_at;
+  };
+  return member.fate == Move::Fate::kAborted && std::ranges::any_of(life.move->members, kept);
 }
 
 void check_fate(World& world, Life& life) {
@@ -74,7 +83,7 @@ void check_fate(World& world, Life& life) {
     return check_survivor(world, life, *copy);
   }
   if (life.promised && !loss_is_excused(life)) {
-    world.chronicle.violation("P4: {} is lost, though no fault struck it where it was owned",
+    world.chronicle.violation("P3 or P4: {} is lost, though a whole copy could have been kept",
                               life.spec.name);
   }
 }
@@ -101,6 +110,7 @@ void check_ending(World& world) {
   for (auto& [name, life] : world.oracle.lives()) check_fate(world, life);
   for (Machine& machine : world.machines) empty(world, machine);
   settle(world);
+  world.reports.inspect_agents();
 }
 
 }  // namespace caravan::sim

@@ -4,9 +4,9 @@
 
 namespace caravan::sim {
 
-// What must hold once the faults and the clients have stopped. Everything settles, with no help but
-// an operator's reclaim; each VM lives where etcd says, or was killed there; each has the right
-// memory and makes progress; and when all is deleted, no host has a frame left.
+// What must hold once the faults and the clients have stopped. Everything settles, with no help
+// from an operator; each VM lives where etcd says, unless faults destroyed every copy that could be
+// kept; each has the right memory and makes progress; and when all is deleted, no host has a frame.
 void check_ending(World& world);
 
 }  // namespace caravan::sim

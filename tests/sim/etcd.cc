@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "registry/access.h"
+#include "registry/keys.h"
 
 namespace caravan::sim {
 namespace {
@@ -49,11 +51,11 @@ Result<T> Etcd::call(const std::string& host, std::function<Result<T>()> request
   return error(Code::kUnavailable, "etcd does not answer");
 }
 
-Result<Store::Reply> Etcd::apply(Transaction transaction, const Trouble& trouble) {
+Result<Store::Reply> Etcd::apply(Transaction transaction, const Caller& caller) {
   const bool plain_read = !transaction.ordered && transaction.conditions.empty() &&
                           transaction.writes.empty() && transaction.parts.empty() &&
                           transaction.reads.front().revision == Revision::kNone;
-  if (plain_read && trouble.stale_reads > 0) {
+  if (plain_read && trouble(caller.host).stale_reads > 0) {
     const Revision past{scheduler_.dice().between(1, raw(revision_))};
     for (Read& read : transaction.reads) read.revision = past;
     ASSIGN_OR_RETURN(Store::Reply reply, store_->transact(transaction));
@@ -62,8 +64,20 @@ Result<Store::Reply> Etcd::apply(Transaction transaction, const Trouble& trouble
     return reply;
   }
   ASSIGN_OR_RETURN(Store::Reply reply, store_->transact(transaction));
-  if (std::exchange(revision_, reply.revision) != reply.revision) on_change();
+  if (std::exchange(revision_, reply.revision) != reply.revision) on_change(caller);
   return reply;
+}
+
+std::optional<Outcome> Etcd::outcome(const std::string& id) {
+  const Snapshot snapshot = store_->read({KeyRange::only(keys::outcome(id))}).value();
+  if (snapshot.entries.empty()) return std::nullopt;
+  return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
+}
+
+std::optional<records::Arrivals> Etcd::arrivals(const std::string& id) {
+  const Snapshot snapshot = store_->read({KeyRange::only(keys::arrivals(id))}).value();
+  if (snapshot.entries.empty()) return std::nullopt;
+  return decode<records::Arrivals>(snapshot, keys::arrivals(id)).value();
 }
 
 class Etcd::Remote final : public Store {
@@ -71,8 +85,8 @@ class Etcd::Remote final : public Store {
   Remote(Etcd& etcd, std::string host) : etcd_(etcd), host_(std::move(host)) {}
 
   Result<Reply> transact(const Transaction& transaction) override {
-    return etcd_.call<Reply>(
-        host_, [this, transaction] { return etcd_.apply(transaction, etcd_.trouble(host_)); });
+    const Caller caller{host_, etcd_.scheduler_.now()};
+    return etcd_.call<Reply>(host_, [=, this] { return etcd_.apply(transaction, caller); });
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     return etcd_.call<LeaseId>(host_, [this, ttl] { return etcd_.store_->grant_lease(ttl); });

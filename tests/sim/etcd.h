@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "registry/memory_store.h"
@@ -22,6 +23,11 @@ class Etcd {
     int stale_reads = 0;
   };
 
+  struct Caller {
+    std::string host;  // Empty for the operator.
+    Time sent_at{};
+  };
+
   Etcd(Scheduler& scheduler, Chronicle& chronicle) : scheduler_(scheduler), chronicle_(chronicle) {}
 
   std::shared_ptr<Store> connect(const std::string& host);
@@ -32,16 +38,20 @@ class Etcd {
 
   // The store itself, which answers at once.
   Registry& truth() { return truth_; }
+  // Of a migration or a round, as they were written and not as the registry interprets them.
+  std::optional<Outcome> outcome(const std::string& id);
+  std::optional<records::Arrivals> arrivals(const std::string& id);
 
-  Duration latency = 1ms;                   // The most that a message takes, one way.
-  std::function<void()> on_change = [] {};  // After each transaction that wrote something.
+  Duration latency = 1ms;  // The most that a message takes, one way.
+  // After each transaction that wrote something.
+  std::function<void(const Caller&)> on_change = [](const Caller&) {};
 
  private:
   class Remote;
 
   template <typename T>
   Result<T> call(const std::string& host, std::function<Result<T>()> request);
-  Result<Store::Reply> apply(Transaction transaction, const Trouble& trouble);
+  Result<Store::Reply> apply(Transaction transaction, const Caller& caller);
 
   Scheduler& scheduler_;
   Chronicle& chronicle_;

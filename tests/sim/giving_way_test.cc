@@ -1,4 +1,5 @@
-// P6 where it is hardest to keep: on a full destination that cannot reach etcd.
+// Where P6 meets P3: on a full destination that cannot reach etcd. A drain gives way to a resident
+// until it has leave, and from then on the resident waits.
 
 #include "sim/stage.h"
 
@@ -21,89 +22,93 @@ class GivingWay : public Stage {
   // Its first write needs a frame.
   bool resident_grows() { return Client(world, "resident-0").write(0, kPatience); }
 
-  void cut_etcd(int cuts) {
-    for (const Machine& machine : world.machines) world.etcd.trouble(machine.name()).cuts = cuts;
-  }
-
-  void expect_all_home() {
-    cut_etcd(0);
-    EXPECT_EQ(finish(), api::Migration::ABORTED);
-    EXPECT_THAT(move->ending->reason(), testing::HasSubstr("gave way"));
-    EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
-    for (const std::string& vm : vms) EXPECT_TRUE(copy(vm, source).is(Standing::kResident));
+  static bool resident_waits(Machine& machine) {
+    return machine.agent().hypervisor().find("resident-0")->waiting_for_memory();
   }
 
   const Names vms = make_guests(2);
 };
 
-TEST_F(GivingWay, ADestinationInDoubtHandsItsGuestsBack) {
+TEST_F(GivingWay, ADrainThatHasNoLeaveGivesWayWithoutEtcd) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);
   AWAIT(count(Kind::kReady) == 1);
   cut_etcd(1);
+  world.scheduler.sleep(6s);
+
+  EXPECT_TRUE(resident_grows());
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  cut_etcd(0);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr("gave way"));
+}
+
+TEST_F(GivingWay, GuestsWithLeaveRunOnWhileTheResidentWaitsVisibly) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
   AWAIT(copy(vms[0], full).is(Standing::kInDoubt));
 
-  EXPECT_TRUE(resident_grows());
+  EXPECT_FALSE(resident_grows());
   world.scheduler.sleep(20s);
-  expect_all_home();
+  EXPECT_TRUE(resident_waits(full));
+  EXPECT_TRUE(read(vms[0], 0));
+  cut_etcd(0);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
-TEST_F(GivingWay, GuestsThatWereHandedBackComeHomeThoughTheCommitHadWon) {
+TEST_F(GivingWay, ACommitThatWonUnseenSurvivesAResidentAndThenTheSourcesCrash) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  ASSERT_TRUE(await_commit());
   cut_etcd(1);
+  resident_grows();
+  source.crash();
 
-  EXPECT_TRUE(resident_grows());
-  world.scheduler.sleep(20s);
-  expect_all_home();
+  cut_etcd(0);
+  EXPECT_TRUE(live_on(full, vms, 2s));
+  source.restart();
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
-TEST_F(GivingWay, ASourceThatAloneHasSeenTheCommitStillTakesItsGuestsBack) {
+TEST_F(GivingWay, ACommitThatWonUnseenSurvivesAResidentAndThenACut) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
-  world.etcd.trouble(full.name()).cuts = 1;
+  ASSERT_TRUE(await_commit());
+  cut_etcd(1);
+  held = every(Kind::kAbort);
+  resident_grows();
+  cut_link(1);
+  world.scheduler.sleep(4s);
+  cut_link(0);
+  release();
+
+  cut_etcd(0);
+  Machine& home = finish() == api::Migration::COMMITTED ? full : source;
+  EXPECT_TRUE(live_on(home, vms, 1s));
+}
+
+TEST_F(GivingWay, TheResidentHasItsFrameOnceTheSourceHasTakenTheGuestsBack) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  ASSERT_TRUE(await_commit());
+  ++etcd_cuts(full);
+  EXPECT_FALSE(resident_grows());
   ASSERT_TRUE(cancel(*move).ok());
-  AWAIT(copy(vms[0], source).notes().committed.load());
 
+  EXPECT_TRUE(live_on(source, vms, 5s));
   EXPECT_TRUE(resident_grows());
-  expect_all_home();
-}
-
-TEST_F(GivingWay, AGuestThatDiedAfterItsCommitHadWonIsHandedBackWithTheRest) {
-  Machine& full = add_destination(image.pages);
-  start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
-  cut_etcd(1);
-  world.kill(copy(vms[0], full));
-
-  EXPECT_TRUE(resident_grows());
-  expect_all_home();
-}
-
-TEST_F(GivingWay, ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn) {
-  Machine& full = add_destination(image.pages);
-  start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
-  cut_etcd(1);
-  ASSERT_TRUE(resident_grows());
-  world.scheduler.sleep(kPatience);
-  // The source is the last to reach etcd, so the destination finds the commit and nothing else.
-  world.network.circuit_of(move->id)->source_end().close();
-  world.etcd.trouble(full.name()).cuts = 0;
-  world.scheduler.sleep(20s);
-  expect_all_home();
-
-  const api::Migration reported = full.agent().migrations().history().latest.back();
-  EXPECT_EQ(reported.state(), api::Migration::ABORTED);
-  EXPECT_THAT(reported.reason(), testing::HasSubstr("gave way"));
+  --etcd_cuts(full);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  world.scheduler.sleep(1s);
+  EXPECT_EQ(full.agent().migrations().history().latest.back().state(), api::Migration::ABORTED);
 }
 
 TEST_F(GivingWay, ADestinationKeepsWhatMayBeTheOnlyCopy) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  ASSERT_TRUE(await_commit());
   cut_etcd(1);
   source.crash();
 
@@ -146,20 +151,21 @@ TEST_F(GivingWay, ANewAgentNeedsNoEtcdToEndGuestsThatHadNoLeave) {
   cut_etcd(0);
 }
 
-TEST_F(GivingWay, GuestsThatWereHandedBackToASourceThatForgetsItAreKeptForAnOperator) {
+TEST_F(GivingWay, NewAgentsAtBothEndsNeedNoOperator) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  ASSERT_TRUE(await_commit());
   cut_etcd(1);
-  ASSERT_TRUE(resident_grows());
+  EXPECT_FALSE(resident_grows());
   source.kill_agent();
+  full.crash();
   cut_etcd(0);
+  full.restart();
   world.scheduler.sleep(10s);
-  EXPECT_EQ(world.etcd.truth().migration(move->id)->record.status().state(),
-            api::Migration::COMMITTED);
 
   source.restart();
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_TRUE(live_on(source, vms, 3s));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
 }
 
 }  // namespace

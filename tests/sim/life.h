@@ -2,7 +2,7 @@
 
 #include <array>
 #include <optional>
-#include <set>
+
 #include <string>
 #include <vector>
 
@@ -45,9 +45,9 @@ struct Life {
   std::pair<const Copy*, Standing> last_compared{};
   uint64_t steps = 0;  // When it last executed.
 
-  bool erased = false;              // It has had a record, and lost it.
-  bool promised = false;            // An operator was told that it exists, and has not given it up.
-  std::set<std::string> struck_on;  // The hosts where a fault has killed its latest copy.
+  bool erased = false;    // It has had a record, and lost it.
+  bool promised = false;  // An operator was told that it exists, and has not given it up.
+  bool struck = false;    // A fault has killed it as a resident, and no copy has taken over since.
 };
 
 }  // namespace caravan::sim

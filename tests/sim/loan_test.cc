@@ -7,24 +7,21 @@ namespace {
 
 class Loan : public Stage {
  protected:
-  bool home_within(Duration limit) {
-    return world.await([&] { return copy(vms[0], source).is(Standing::kResident); }, limit, 10ms);
-  }
+  bool home_within(Duration limit) { return live_on(source, vms, limit); }
 
   const Names vms = make_guests(1);
 };
 
 TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
-  int& etcd_cuts = world.etcd.trouble(destination.name()).cuts;
   start(vms, Options::PRECOPY);
   AWAIT(count(Kind::kReady) == 1);
-  ++etcd_cuts;
+  ++etcd_cuts(destination);
   AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
 
   Circuit& circuit = *world.network.circuit_of(move->id);
   ++circuit.cuts_of_stream(circuit.streams() - 1);
   EXPECT_TRUE(home_within(5s));
-  --etcd_cuts;
+  --etcd_cuts(destination);
 }
 
 TEST_F(Loan, AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict) {
@@ -73,14 +70,13 @@ TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
 TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   const std::string busy = make_guests(1, 0.5).front();
   Machine& full = world.add_machine(image.pages + image.pages / 2);
-  int& etcd_cuts = world.etcd.trouble(full.name()).cuts;
   options.set_commit_each(true);
   held = [](const Crossing& crossing) {
     return !crossing.message.frames().private_pages().empty();
   };
   start({vms[0], busy}, Options::PRECOPY, &full);
   AWAIT(count(Kind::kReady) == 1);
-  ++etcd_cuts;
+  ++etcd_cuts(full);
   AWAIT(copy(vms[0], full).is(Standing::kInDoubt));
 
   // The destination has no frame for this split, so the page still maps its share there.
@@ -88,7 +84,7 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   release();
   AWAIT(count(Kind::kHandover) == 2);
   EXPECT_FALSE(read(busy, 0));
-  --etcd_cuts;
+  --etcd_cuts(full);
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 }
 
@@ -130,6 +126,19 @@ TEST_F(Loan, AGuestThatIsFrozenInItsGateDoesNotKeepTheOthersOnLoan) {
   EXPECT_THAT(move->ending->reason(), testing::HasSubstr(stuck + " has not stopped"));
   (void)frozen.control().gate.leave_and_ring();
   world.scheduler.thaw(frozen.process());
+}
+
+TEST_F(Loan, ALentCopyOutlivesAProcessThatIsKilledBeforeItHasBooted) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  for (int kills = 0; kills < 2; ++kills) {
+    copy(vms[0], source).control().booted = kills == 0;
+    world.kill(copy(vms[0], source));
+    AWAIT(copy(vms[0], source).alive());
+  }
+  ASSERT_TRUE(cancel(*move).ok());
+  EXPECT_TRUE(home_within(1s));
 }
 
 // The tables are held back until the new processes have been frozen, as if before their boot.
@@ -186,24 +195,24 @@ TEST_F(Loan, AGuestThatDiedBeforeTheCommitIsNotConfirmedThoughItsAgentHasYetToHe
   AWAIT(count(Kind::kLeave) == 1);
   destination.agent().deaf_to_guests = true;
   world.kill(copy(vms[0], destination));
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
   destination.agent().deaf_to_guests = false;
 
-  EXPECT_TRUE(home_within(1s));
+  EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
+  EXPECT_TRUE(home_within(0s));
 }
 
-TEST_F(Loan, AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
+TEST_F(Loan, ATakeBackLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
   const std::string only_there = make_guests(1).front();
   start({vms[0], only_there}, Options::POSTCOPY);
-  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 2s, 10us));
+  ASSERT_TRUE(await_commit());
   destination.kill_agent();
   source.kill_agent();
   world.kill(copy(only_there, source));
   source.restart();
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_TRUE(home_within(3s));
 
   destination.restart();
-  EXPECT_TRUE(home_within(1s));
   AWAIT(copy(only_there, destination).is(Standing::kResident));
 }
 

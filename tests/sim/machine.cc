@@ -48,6 +48,7 @@ std::vector<Copy*> Machine::copies(absl::FunctionRef<bool(const Copy&)> wanted) 
 }
 
 void Machine::end_agent() {
+  world_.oracle.agent_dies(*this);
   agent_->process().dead = true;
   callers_.wake_all();
 }

@@ -1,22 +1,39 @@
 #include "sim/move.h"
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "sim/machine.h"
 
 namespace caravan::sim {
 
+Move::Member& Move::member(const std::string& name) {
+  const auto found = std::ranges::find_if(
+      members, [&](const Member& member) { return member.life->spec.name == name; });
+  CHECK(found != members.end());
+  return *found;
+}
+
+const Move::Member& Move::member(const std::string& name) const {
+  return const_cast<Move&>(*this).member(name);
+}
+
+bool Move::leave_sent() const {
+  return std::ranges::any_of(members, [](const Member& member) { return !member.round.empty(); });
+}
+
 std::string Move::find_change_of_structure(const Machine& machine) const {
   std::unordered_map<FrameId, FrameId> came_from;
   std::unordered_map<FrameId, FrameId> went_to{{kZeroFrame, kZeroFrame}};
-  for (const auto& [life, frames] : members) {
+  for (const Member& member : members) {
+    const Life* const life = member.life;
     const Copy* const copy = life->copy_that_is(Standing::kResident);
     if (life->move != this || copy == nullptr || &copy->machine() != &machine) continue;
     // Without sharing a lent guest writes with no fault, so even its copy at home may split unseen.
     const bool keeps_sharing =
         !options.no_sharing() || (&machine == source && !ran_on_loan.contains(life));
-    for (uint32_t page = 0; page < frames.size(); ++page) {
-      const FrameId before = frames[page];
+    for (uint32_t page = 0; page < member.frames.size(); ++page) {
+      const FrameId before = member.frames[page];
       const FrameId after = copy->frame(page);
       if (came_from.try_emplace(after, before).first->second != before) {
         return fmt::format("page {} of {} shares a frame that it did not", page, copy->name());

@@ -14,13 +14,43 @@ namespace caravan::sim {
 class Agent;
 class Machine;
 
+// As many guests as the customer's hosts have.
+inline constexpr uint32_t kCrowd = 40;
+
 // All that the oracle knows of one migration.
 struct Move {
-  struct Member {
-    Life* life;
-    std::vector<FrameId> frames;  // On the source, at the start.
+  // What etcd holds of one guest. From kUnconfirmed on, its commit has won.
+  enum class Fate {
+    kOpen,
+    kAborted,
+    kUnconfirmed,
+    kConfirmed,  // The destination has said that it runs it.
+    kCeded,      // The source has listed it among the arrivals, having no copy to take back.
+    kLeftOut,    // It never will be confirmed.
   };
 
+  struct Member {
+    bool pending() const {
+      return fate == Fate::kOpen || fate == Fate::kUnconfirmed || fate == Fate::kCeded;
+    }
+
+    Life* life;
+    std::vector<FrameId> frames;  // On the source, at the start.
+
+    std::string round;  // Its id, once leave has been sent.
+    bool leave_heard = false;
+    bool leave_accepted = false;
+    Fate fate = Fate::kOpen;
+    Time fate_proposed_at{};  // When the write that set it was sent.
+
+    // What faults have done to its two copies.
+    std::optional<Fate> struck_there;  // Its fate when the destination's was killed.
+    std::optional<Time> lost_at_home;  // When the source's was past getting a new process.
+  };
+
+  Member& member(const std::string& name);
+  const Member& member(const std::string& name) const;
+  bool leave_sent() const;
   // How the sharing among the members that live on `machine` has changed other than by their own
   // writes. Empty if it has not.
   std::string find_change_of_structure(const Machine& machine) const;
@@ -34,25 +64,24 @@ struct Move {
   Machine* destination;
   api::MigrationOptions options;
   Time started;
+  const Agent* started_by;
   std::vector<Member> members;
 
   // From the destination's copies.
   std::set<const Life*> ran_on_loan;
-  std::set<const Life*> struck_before_commit;
 
   // From the wire.
   bool accepted = false;
-  bool leave_sent = false;
   bool share_delivered = false;
-  std::set<const Life*> given_leave;  // As the destination has heard.
   std::set<uint32_t> shares_sent;
   std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.
   uint32_t newest_stamp = 0;
 
-  // From etcd, the source's status, and the operator.
-  std::set<std::string> committed;
-  std::set<std::string> taken_back;  // After they had committed, and were never confirmed.
+  // From etcd, the reports, and the operator.
+  std::set<std::string> committed;  // Whether or not they were confirmed.
   std::optional<api::Migration> ending;
+  bool said_committed = false;
+  bool cancelled = false;
 };
 
 }  // namespace caravan::sim

@@ -164,6 +164,7 @@ Status Circuit::receive(Pipe& pipe) {
     if (parcel->message.kind_case() == wire::Message::KIND_NOT_SET) continue;
     for (Tap* tap : taps_) tap->delivered(crossing(pipe, *parcel));
     pipe.to.ports.consume(pipe.lane, *parcel);
+    for (Tap* tap : taps_) tap->consumed(crossing(pipe, *parcel));
   }
 }
 

@@ -35,6 +35,7 @@ class Tap {
 
   virtual void sent(const Crossing&) {}
   virtual void delivered(const Crossing&) {}
+  virtual void consumed(const Crossing&) {}
   // While this says so, the parcel stays on the wire, and its stream takes no more.
   virtual bool holds(const Crossing&) { return false; }
 };

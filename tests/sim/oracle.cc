@@ -10,27 +10,62 @@ namespace caravan::sim {
 
 Oracle::Oracle(World& world) : world_(world) {
   world.network.taps.push_back(this);
-  world.etcd.on_change = [this] { etcd_changed(); };
+  world.etcd.on_change = [this](const Etcd::Caller& caller) { etcd_changed(caller); };
 }
 
 void Oracle::copy_launched(Copy& copy) {
   Life& life = lives_.at(copy.name());
   if (life.copies.empty()) life.begin(copy);
   life.copies.push_back(&copy);
-  life.struck_on.erase(copy.machine().name());
 }
 
 void Oracle::copy_killed(const Copy& copy) {
-  Life& life = lives_.at(copy.name());
-  const std::string& host = copy.machine().name();
-  const bool owned_there = life.record && life.record->host() == host;
-  if (copy.is(Standing::kArriving) || (copy.is(Standing::kInDoubt) && !owned_there)) {
-    for (Move& move : moves_) {
-      if (copy.notes().migration.str().starts_with(move.id))
-        move.struck_before_commit.insert(&life);
+  const auto member = [&]() -> Move::Member& {
+    return move(copy.notes().migration.str()).member(copy.name());
+  };
+  if (copy.is(Standing::kResident) || copy.is(Standing::kCreating)) {
+    lives_.at(copy.name()).struck = true;
+  } else if (copy.is(Standing::kArriving) || copy.is(Standing::kInDoubt)) {
+    member().struck_there = member().fate;
+  } else if (copy.is(Standing::kLent) && copy.machine().agent().process().dead) {
+    member().lost_at_home = world_.scheduler.now();
+  }
+}
+
+// A lent copy that was resumed while its process was exiting has, for all that the agent can tell,
+// died in the middle of a step.
+void Oracle::exit_noticed(const Copy& copy) {
+  Move* const move = lives_.at(copy.name()).move;
+  if (move == nullptr || move->source != &copy.machine() ||
+      copy.notes().standing != Standing::kResident)
+    return;
+  move->member(copy.name()).lost_at_home = world_.scheduler.now();
+}
+
+// The memory of a lent copy outlives its process only for as long as the agent holds it.
+void Oracle::agent_dies(const Machine& machine) {
+  world_.reports.inspect_agents();
+  for (Move& move : moves_) {
+    if (move.source != &machine) continue;
+    for (Move::Member& member : move.members) {
+      const Copy& copy = member.life->latest_on(machine);
+      if (!copy.alive() && copy.notes().standing != Standing::kGone && !member.lost_at_home)
+        member.lost_at_home = world_.scheduler.now();
     }
-  } else if (!copy.is(Standing::kGone)) {
-    life.struck_on.insert(host);
+  }
+}
+
+void Oracle::copy_given_up(const Copy& copy) {
+  const Life& life = lives_.at(copy.name());
+  if (!copy.alive() || !life.promised || life.move == nullptr ||
+      life.move->destination != &copy.machine()) {
+    return;
+  }
+  const Move::Member& member = life.move->member(copy.name());
+  if (member.leave_accepted && member.fate != Move::Fate::kAborted &&
+      member.fate != Move::Fate::kLeftOut) {
+    world_.chronicle.violation("P3: {} gives up {}, which may be the only copy",
+                               copy.machine().name(), copy.name());
   }
 }
 
@@ -76,6 +111,7 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
     return;
   }
 
+  life.struck = false;
   check_owner(life);
   if (life.erased &&
       std::ranges::count(*world_.etcd.truth().vms_struck_from(host), copy.notes().id) == 0) {
@@ -87,6 +123,7 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
     world_.chronicle.violation("P3: {} lives on {} without its page {}", copy.name(), host, page);
   }
   if (life.move == nullptr) return;
+
   if (const std::string change = life.move->find_change_of_structure(copy.machine());
       !change.empty()) {
     world_.chronicle.violation("P7: after {}, on {}, {}", life.move->id, host, change);
@@ -94,10 +131,9 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
 }
 
 void Oracle::check_release(const Life& life, const Copy& copy) {
-  const auto entry = world_.etcd.truth().migration(copy.notes().migration.str());
-  if (!life.promised || !entry.ok() || entry->record.status().source() != copy.machine().name())
-    return;
-  if (!entry->arrivals || std::ranges::count(*entry->arrivals, copy.name()) == 0) {
+  if (!life.promised || copy.notes().migration.str().empty()) return;
+  const Move& move = this->move(copy.notes().migration.str());
+  if (move.source == &copy.machine() && move.member(copy.name()).fate != Move::Fate::kConfirmed) {
     world_.chronicle.violation("P3: {} has freed {} before the destination confirmed it",
                                copy.machine().name(), copy.name());
   }
@@ -121,7 +157,8 @@ void Oracle::check_owner(const Life& life) {
   }
 }
 
-void Oracle::etcd_changed() {
+void Oracle::etcd_changed(const Etcd::Caller& caller) {
+  world_.reports.inspect_agents();
   const std::vector<records::Vm> records = world_.etcd.truth().vms().value();
   std::set<const Life*> moved;
   for (auto& [name, life] : lives_) {
@@ -137,10 +174,12 @@ void Oracle::etcd_changed() {
       life.record = *found;
     }
   }
+  for (Move& move : moves_) follow_fates(move, caller);
   for (const auto& [name, life] : lives_) {
     if (moved.contains(&life)) check_new_owner(life, moved);
     check_owner(life);
   }
+  world_.reports.inspect_registry();
 }
 
 void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& moved) {
@@ -149,16 +188,16 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
   Move* const move = life.move;
-  if (move != nullptr && move->committed.contains(name) && owner == move->source->name()) {
-    move->taken_back.insert(name);
-    return chronicle.reach("a source took back guests whose commit had won");
+  if (move != nullptr && owner == move->source->name() &&
+      move->member(name).fate == Move::Fate::kLeftOut) {
+    return chronicle.reach("a source took back a guest whose commit had won");
   }
-  if (move == nullptr || owner != move->destination->name() || !move->given_leave.contains(&life)) {
+  if (move == nullptr || owner != move->destination->name() || !move->member(name).leave_heard) {
     return chronicle.violation("P3: etcd gives {} to {} without the source's leave", name, owner);
   }
 
   move->committed.insert(name);
-  if (move->ending) check_ending(*move);
+
   if (!move->destination->agent().serving()) chronicle.reach("a dead destination's commit won");
   for (const Move::Member& member : move->members) {
     if (moved.contains(member.life) || !member.life->record) continue;

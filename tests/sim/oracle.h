@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
 
+#include "sim/etcd.h"
 #include "sim/life.h"
 #include "sim/move.h"
 #include "sim/network.h"
@@ -13,8 +15,8 @@ namespace caravan::sim {
 
 struct World;
 
-// Checks what must never happen, at the moment when it could: P1 to P3, P7 and P8. Deadlines has
-// the rest.
+// Checks what must never happen, at the moment when it could: P1 to P3, P7 and P8. Deadlines and
+// Reports have the rest.
 //
 // It believes nothing that the state machines say of themselves. It goes by guests' memory and page
 // tables, by what clients were told, by the wire and by etcd.
@@ -24,17 +26,22 @@ class Oracle final : Tap {
 
   std::map<std::string, Life>& lives() { return lives_; }
   std::deque<Move>& moves() { return moves_; }
-  Move& move(const std::string& id);
+  Move& move(const std::string& id);  // Its own, or that of one of its rounds.
 
   void copy_launched(Copy& copy);
   void copy_ran(Copy& copy, bool executed);
-  void copy_killed(const Copy& copy);
+  void copy_killed(const Copy& copy);    // By a fault.
+  void copy_given_up(const Copy& copy);  // By its agent.
+  void exit_noticed(const Copy& copy);
+  void agent_dies(const Machine& machine);
   // Call it before anything else has happened.
   Move& move_started(const api::Migration& status, const api::MigrationOptions& options,
                      Machine& source, Machine& destination);
-  // Takes the final status of each move whose source has one by now.
-  void collect_endings();
   void compare_memory(const Life& life, const Copy& copy);
+  void check_reason(const Move& move, const std::string& reason);
+
+  // After a write to etcd that has brought guests of the move to this fate.
+  std::function<void(const Move&, Move::Fate)> on_fate = [](const Move&, Move::Fate) {};
 
  private:
   // oracle.cc: guests and etcd.
@@ -42,16 +49,17 @@ class Oracle final : Tap {
   void check_takeover(Life& life, const Copy& copy);
   void check_release(const Life& life, const Copy& copy);
   void check_owner(const Life& life);
-  void etcd_changed();
+  void etcd_changed(const Etcd::Caller& caller);
   void check_new_owner(const Life& life, const std::set<const Life*>& moved);
 
-  // oracle_migrations.cc: the wire, and how migrations end.
+  // oracle_migrations.cc: the wire, and the fates of guests.
   void sent(const Crossing& crossing) override;
   void delivered(const Crossing& crossing) override;
+  void consumed(const Crossing& crossing) override;
   void check_frames(Move& move, const wire::Frames& frames);
   void check_fetch(Move& move, const wire::Fetch& fetch);
-  void check_reason(const Move& move, const std::string& reason);
-  void check_ending(const Move& move);
+  void follow_fates(Move& move, const Etcd::Caller& caller);
+  void check_whole(const Move& move);
 
   World& world_;
   std::map<std::string, Life> lives_;

@@ -1,4 +1,4 @@
-// The Oracle, as it watches the wire and how migrations end.
+// The Oracle, as it watches the wire and what etcd decides.
 
 #include <algorithm>
 
@@ -27,20 +27,26 @@ std::string describe(const wire::Message& message) {
   return message.ShortDebugString().substr(0, kMostCharacters);
 }
 
-// An agent knows nothing of a migration that its predecessor closed, or never got to open.
-api::Migration status_of(const Move& move, Registry& registry) {
-  const auto outbound = move.source->agent().migrations().find(move.id);
-  if (outbound.ok()) return (*outbound)->status();
-  if (const auto entry = registry.migration(move.id); entry.ok()) return entry->record.status();
-  api::Migration unopened;
-  unopened.set_state(api::Migration::ABORTED);
-  return unopened;
+Move::Fate fate_of(const Move::Member& member, Etcd& etcd, bool by_destination) {
+  using Fate = Move::Fate;
+  const std::optional<Outcome> outcome = etcd.outcome(member.round);
+  if (!outcome) return Fate::kOpen;
+  if (outcome == Outcome::kAbort) return Fate::kAborted;
+  const std::optional<records::Arrivals> arrivals = etcd.arrivals(member.round);
+  if (!arrivals) return Fate::kUnconfirmed;
+  const std::string& name = member.life->spec.name;
+  if (std::ranges::count(arrivals->vms(), name) == 0 ||
+      std::ranges::count(arrivals->missing(), name) > 0) {
+    return Fate::kLeftOut;
+  }
+  return by_destination && !arrivals->ceded() ? Fate::kConfirmed : Fate::kCeded;
 }
 
 }  // namespace
 
 Move& Oracle::move(const std::string& id) {
-  const auto found = std::ranges::find(moves_, id, &Move::id);
+  const auto found =
+      std::ranges::find_if(moves_, [&](const Move& move) { return id.starts_with(move.id); });
   CHECK(found != moves_.end());
   return *found;
 }
@@ -48,7 +54,7 @@ Move& Oracle::move(const std::string& id) {
 Move& Oracle::move_started(const api::Migration& status, const api::MigrationOptions& options,
                            Machine& source, Machine& destination) {
   Move& move = moves_.emplace_back(
-      Move{status.id(), &source, &destination, options, world_.scheduler.now()});
+      Move{status.id(), &source, &destination, options, world_.scheduler.now(), &source.agent()});
   for (const std::string& name : status.vms()) {
     Life& life = lives_.at(name);
     if (life.move != nullptr && life.move->committed.contains(name) &&
@@ -87,16 +93,17 @@ void Oracle::sent(const Crossing& crossing) {
   if (message.has_fetch()) check_fetch(move, message.fetch());
   if (message.has_refuse()) check_reason(move, message.refuse().reason());
   if (message.has_abort()) check_reason(move, message.abort().reason());
-  move.leave_sent |= message.has_leave();
+  if (!message.has_leave()) return;
+  for (const uint32_t guest : message.leave().guests())
+    move.members.at(guest).round = round_id(move.id, message.leave().round());
+  follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
 
 void Oracle::delivered(const Crossing& crossing) {
   const wire::Message& message = crossing.message;
   if (message.has_pulse()) return;
   Move& move = this->move(crossing.migration);
-  for (const uint32_t guest : message.leave().guests())
-    move.given_leave.insert(move.members.at(guest).life);
-
+  for (const uint32_t guest : message.leave().guests()) move.members.at(guest).leave_heard = true;
   if (message.has_map() && move.share_delivered)
     world_.chronicle.reach("a share arrived before a map");
   move.share_delivered |= !message.frames().shares().empty();
@@ -107,6 +114,14 @@ void Oracle::delivered(const Crossing& crossing) {
                                                : "frames were overtaken");
   }
   move.newest_stamp = std::max(move.newest_stamp, stamp);
+}
+
+void Oracle::consumed(const Crossing& crossing) {
+  for (const uint32_t guest : crossing.message.leave().guests()) {
+    Move& move = this->move(crossing.migration);
+    Move::Member& member = move.members.at(guest);
+    member.leave_accepted = member.life->latest_on(*move.destination).is(Standing::kInDoubt);
+  }
 }
 
 void Oracle::check_frames(Move& move, const wire::Frames& frames) {
@@ -143,51 +158,30 @@ void Oracle::check_reason(const Move& move, const std::string& reason) {
   }
 }
 
-void Oracle::collect_endings() {
-  for (Move& move : moves_) {
-    if (move.ending || !move.source->agent().serving()) continue;
-    api::Migration status = status_of(move, world_.etcd.truth());
-    if (!is_final(status)) continue;
-    move.ending = std::move(status);
-    check_ending(move);
+void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
+  std::set<Move::Fate> news;
+  for (Move::Member& member : move.members) {
+    if (member.round.empty() || !member.pending()) continue;
+    const Move::Fate fate = fate_of(member, world_.etcd, caller.host == move.destination->name());
+    if (std::exchange(member.fate, fate) == fate) continue;
+    member.fate_proposed_at = caller.sent_at;
+    news.insert(fate);
   }
+  if (news.contains(Move::Fate::kConfirmed)) check_whole(move);
+  for (const Move::Fate fate : news) on_fate(move, fate);
 }
 
-void Oracle::check_ending(const Move& move) {
-  Chronicle& chronicle = world_.chronicle;
-  const api::Migration& status = *move.ending;
-  const std::string& state = api::Migration::State_Name(status.state());
-  chronicle.trace("{} is {}: {}", move.id, state, status.reason());
-  check_reason(move, status.reason());
-  const bool said_committed = status.state() == api::Migration::COMMITTED;
-  const std::set<std::string> listed(status.committed_vms().begin(), status.committed_vms().end());
-  std::set<std::string> committed = move.committed;
-  // A deletion that reached etcd late has left no record for the commit to change.
-  for (const Life* const life : move.given_leave) {
-    const std::string& name = life->spec.name;
-    if (life->deleted() && listed.contains(name)) committed.insert(name);
-    const bool undone = move.taken_back.contains(name) || life->deleted();
-    if (undone && !listed.contains(name)) committed.erase(name);
-    if (move.taken_back.contains(name) && listed.contains(name))
-      chronicle.violation("P8: {} lists {} as committed, but took it back", move.id, name);
+// A group may be parted only to save a guest that has lost one of its two copies.
+void Oracle::check_whole(const Move& move) {
+  const auto lost_at_home = [](const Move::Member& each) { return each.lost_at_home.has_value(); };
+  if (std::ranges::any_of(move.members, lost_at_home)) return;
+  for (const Move::Member& member : move.members) {
+    if (member.fate != Move::Fate::kLeftOut) continue;
+    world_.chronicle.reach("a guest was left out of the arrivals");
+    if (member.struck_there || !member.life->promised) continue;
+    world_.chronicle.violation("P8: {} confirms others, but not {}", move.id,
+                               member.life->spec.name);
   }
-  const bool any_committed = !committed.empty();
-  const bool all_committed = committed.size() == move.members.size();
-  if (said_committed != all_committed ||
-      (any_committed && !all_committed && !move.options.commit_each() && move.taken_back.empty())) {
-    chronicle.violation("P8: the operator is told that {} is {}, and etcd disagrees", move.id,
-                        state);
-  }
-  if (listed != committed) {
-    chronicle.violation("P8: {} lists {} VMs as committed, not {}", move.id, listed.size(),
-                        committed.size());
-  }
-  if (status.shared_frames_resent() > 0) chronicle.violation("P7: {} resent shares", move.id);
-
-  if (move.leave_sent && !any_committed) chronicle.reach("an abort won after leave was given");
-  if (any_committed && !said_committed) chronicle.reach("an abort kept the rounds before it");
-  if (status.state() == api::Migration::FITS) chronicle.reach("a dry run fitted");
-  if (said_committed) chronicle.reach("committed " + move.manner());
 }
 
 }  // namespace caravan::sim

@@ -64,6 +64,28 @@ class Stage : public testing::Test, Tap {
     return move->ending->state();
   }
 
+  // Returns as the commit wins, before either host has heard.
+  bool await_commit() {
+    return world.await([&] { return !move->committed.empty(); }, 2s, 10us);
+  }
+  bool live_on(Machine& machine, const Names& vms, Duration within) {
+    const auto there = [&](const std::string& vm) {
+      return copy(vm, machine).is(Standing::kResident);
+    };
+    return world.await([&] { return std::ranges::all_of(vms, there); }, within, 10ms);
+  }
+  // What the source says.
+  api::Migration report() { return move->outbounds().at(0)->status(); }
+
+  int& etcd_cuts(const Machine& machine) { return world.etcd.trouble(machine.name()).cuts; }
+  void cut_etcd(int cuts) {
+    for (const Machine& machine : world.machines) etcd_cuts(machine) = cuts;
+  }
+  void cut_link(int cuts) {
+    world.network.wire(source.name(), move->destination->name()).cuts = cuts;
+    world.network.wire(move->destination->name(), source.name()).cuts = cuts;
+  }
+
   static bool nothing(const Crossing&) { return false; }
   static Filter every(Kind kind) {
     return [=](const Crossing& crossing) { return crossing.message.kind_case() == kind; };

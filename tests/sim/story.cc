@@ -16,6 +16,7 @@ class Story {
 
   void play() {
     build_cluster();
+    if (crowded_) add_crowd(world_.machines.front());
     for (uint32_t sets = dice_.between(1, 3); sets > 0; --sets) add_set(world_.machines.front());
     for (uint32_t sets = dice_.between(0, 2); sets > 0; --sets) add_set(any_machine());
     if (dice_.chance(0.4)) create_template(any_machine(), dice_.pick(images_)).IgnoreError();
@@ -48,14 +49,16 @@ class Story {
                          dice_.one_of({0.0, 0.2, 0.8})});
     }
     // Large enough for every walk to yield, and mostly zeros so that it costs little.
-    if (dice_.chance(0.005)) images_.front() = {"vast", kSliceEntries + 100, dice_.bits(), 0.995};
+    if (!crowded_ && dice_.chance(0.005))
+      images_.front() = {"vast", kSliceEntries + 100, dice_.bits(), 0.995};
 
     world_.scheduler.set_hiccup_chance(dice_.one_of({0.0, 0.002, 0.02}));
     world_.etcd.latency = dice_.scale(200us, 30ms);
     world_.network.bulk_streams = dice_.between(1, 4);
     for (uint32_t count = dice_.between(2, 4); count > 0; --count) {
       const uint32_t capacity =
-          dice_.one_of({dice_.between(40, 160), dice_.between(160, 320), 600U});
+          dice_.one_of({dice_.between(40, 160), dice_.between(160, 320), 600U}) +
+          (crowded_ ? 500 : 0);
       world_.add_machine(world_.machines.empty() ? capacity + 100 : capacity,
                          dice_.real(0.97, 1.03));
     }
@@ -101,6 +104,20 @@ class Story {
     for (const std::string& name : names.value_or(Names())) {
       for (uint32_t client = dice_.between(0, 2); client > 0; --client)
         add_client(name, client - 1);
+    }
+  }
+
+  // They are quiet, so that they cost little more than a few busy guests.
+  void add_crowd(Machine& machine) {
+    const Image& image = images_.front();
+    WorkloadSpec spec = make_up_workload(image.pages);
+    spec.private_fraction /= 4;
+    spec.split_limit /= 8;
+    spec.writes_per_s /= kCrowd;
+    spec.reads_per_s = 3;
+    create_template(machine, image).IgnoreError();
+    for (const std::string& name : create_set(machine, image, spec, kCrowd).value_or(Names())) {
+      if (dice_.chance(0.1)) add_client(name, 0);
     }
   }
 
@@ -166,7 +183,7 @@ class Story {
     options.set_commit_each(dice_.chance(0.25));
     if (dice_.chance(0.6)) options.set_bandwidth_bits_per_s(dice_.scale(2e6, 50e6));
     if (dice_.chance(0.5)) options.set_max_stall_us(dice_.scale(1ms, 300ms) / 1us);
-    if (dice_.chance(0.08)) options.set_timeout_ms(dice_.scale(5ms, 2s) / 1ms);
+    if (dice_.chance(0.12)) options.set_timeout_ms(dice_.scale(5ms, 8s) / 1ms);
     options.set_no_sharing(dice_.chance(0.04) && images_.front().pages < kSliceEntries);
     options.set_no_compression(dice_.chance(0.5));
     options.set_dry_run(dice_.chance(0.03));
@@ -183,16 +200,6 @@ class Story {
     return frames.size();
   }
 
-  // Chance alone seldom makes a host just full enough, for a group or for the least of loans.
-  void fill(Machine& machine, uint32_t frames_to_leave) {
-    if (!machine.agent().serving()) return;
-    const uint32_t available = machine.agent().hypervisor().store().available();
-    if (available <= frames_to_leave) return;
-    const uint64_t seed = dice_.bits();
-    create_template(machine, {fmt::format("ballast-{:x}", seed), available - frames_to_leave, seed})
-        .IgnoreError();
-  }
-
   void start_move() {
     std::vector<Machine*> sources;
     for (Machine& machine : world_.machines) {
@@ -206,7 +213,8 @@ class Story {
 
     const bool drain = dice_.chance(0.5);
     Names named = idle_vms(source);
-    std::erase_if(named, [&](const auto&) { return dice_.chance(drain ? 0.8 : 0.25); });
+    const double staying = crowded_ ? 0.02 : 0.22;
+    std::erase_if(named, [&](const auto&) { return dice_.chance(drain ? 1 - staying : staying); });
     if (dice_.chance(0.25)) fill(*destination, footprint(source) + dice_.between(0, 30));
     if (dice_.chance(0.05)) fill(source, dice_.one_of({0U, dice_.between(128, 132)}));
     const auto is_rival = [&](const Move& move) {
@@ -227,6 +235,7 @@ class Story {
   World& world_;
   Dice& dice_ = world_.dice;
   Chaos chaos_{world_};
+  const bool crowded_ = dice_.chance(0.02);
   std::vector<Image> images_;
   uint32_t sets_ = 0;
   int actors_ = 0;

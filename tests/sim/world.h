@@ -8,6 +8,7 @@
 #include "sim/machine.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
+#include "sim/reports.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -33,6 +34,7 @@ struct World {
   Etcd etcd{scheduler, chronicle};
   std::deque<Machine> machines;
   Oracle oracle{*this};
+  Reports reports{*this};
   Deadlines deadlines{*this};
 };
 

@@ -39,8 +39,11 @@ void Inbound::recover(Group adopted) {
 void Inbound::read_record() {
   driver_
       .insist([&]() -> Status {
-        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
+        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
         record_ = entry.record;
+        const std::vector<std::string>& confirmed = entry.account.confirmed;
+        record_->mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(),
+                                                                   confirmed.end());
         return ok();
       })
       .IgnoreError();
@@ -128,23 +131,35 @@ void Inbound::attend() {
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
   fault_point("confirmed");
   locked.lock();
-  for (const std::string& vm : survivors) {
-    if (std::ranges::count(arrivals->listed, vm) > 0)
-      record_->mutable_status()->add_committed_vms(vm);
+  // The list that stands may be from an earlier attempt, or from the last agent.
+  api::Migration& status = *record_->mutable_status();
+  for (const std::string& vm : arrivals->listed) {
+    if (std::ranges::count(arrivals->missing, vm) +
+            std::ranges::count(status.committed_vms(), vm) ==
+        0)
+      status.add_committed_vms(vm);
   }
   destination_->confirmed(arrivals->listed, arrivals->deleted);
 }
 
 Result<MigrationEntry> Inbound::settle_record() {
-  ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.settle_rounds(host_.self, id_));
+  // After a restart, each round that has guests here is taken up on its own.
+  const auto check_no_guests = [&](const std::string& round) {
+    return has_guests_of(round) ? error(Code::kUnavailable, "{} is still to be settled", round)
+                                : ok();
+  };
+  ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.migration(id_));
   if (!entry.open) return entry;
   RETURN_IF_ERROR(host_.registry.decide(host_.self, id_, Outcome::kAbort).status());
   ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
+  if (const std::optional<std::string> round = entry.account.undecided_round) {
+    RETURN_IF_ERROR(check_no_guests(*round));
+    RETURN_IF_ERROR(host_.registry.decide(host_.self, *round, Outcome::kAbort).status());
+    ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
+  }
   if (entry.account.unconfirmed_commits.empty()) return entry;
   for (const records::Migration& commit : entry.account.unconfirmed_commits) {
-    // After a restart, each round that has guests here is taken up on its own.
-    if (has_guests_of(commit.status().id()))
-      return error(Code::kUnavailable, "{} is still to be confirmed", commit.status().id());
+    RETURN_IF_ERROR(check_no_guests(commit.status().id()));
     RETURN_IF_ERROR(host_.registry.confirm_arrivals(host_.self, commit, {}).status());
   }
   return host_.registry.migration(id_);

@@ -42,7 +42,7 @@ Status Migrations::recover() {
   for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
   std::vector<MigrationEntry> unsettled;
   for (const std::string& id : ids) {
-    Result<MigrationEntry> entry = host_.registry.settle_rounds(host_.self, id);
+    Result<MigrationEntry> entry = host_.registry.migration(id);
     if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
     ASSIGN_OR_RETURN(unsettled.emplace_back(), std::move(entry));
   }
@@ -70,10 +70,19 @@ void Migrations::take_up(const MigrationEntry& entry) {
   if (status.source() == host_.name()) {
     api::Migration fresh = status;
     fresh.clear_unshared_bytes();
+    fresh.clear_committed_vms();
+    // Those that it has found are counted as it releases them.
+    for (const std::string& name : entry.account.confirmed) {
+      if (std::ranges::count(members, host_.hypervisor.find(name)) == 0)
+        fresh.add_committed_vms(name);
+    }
+    const bool has_copies = std::ranges::any_of(status.vms(), [&](const std::string& name) {
+      return host_.hypervisor.find(name) != nullptr;
+    });
     const auto outbound =
         std::make_shared<Outbound>(host_, Source::Order{.status = fresh, .recovered = true},
                                    std::move(group), /*drain=*/false);
-    launch(outbound, [outbound] { outbound->recover(); });
+    launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
     launch(inbound, [inbound, group] { inbound->recover(group); });

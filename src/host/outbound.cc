@@ -12,6 +12,7 @@ namespace caravan {
 namespace {
 
 constexpr Duration kPublishInterval = 100ms;
+constexpr Duration kPollInterval = 100ms;
 
 // A small group is over before a second stream could help it.
 size_t bulk_streams_for(const records::Migration& record) {
@@ -52,9 +53,29 @@ void Outbound::run(const HostEntry& destination) {
   finish();
 }
 
-void Outbound::recover() {
+void Outbound::recover(bool has_copies) {
+  if (!has_copies) defer_to_destination();
   driver_.start(*source_, [this] { publish(); });
   finish();
+}
+
+// The destination may have leave, and then its copies are the only ones, which an abort would end.
+// If it has not, it aborts by itself, unless it never heard of the migration. That is taken to be
+// so once it has been in touch with etcd for longer than a sign of life lasts.
+void Outbound::defer_to_destination() {
+  constexpr Duration kDestinationsTurn = 5 * Registry::kAliveInterval;
+  const std::string& destination = record_.status().destination();
+  {
+    const std::lock_guard lock(mutex_);
+    status_.set_reason(fmt::format("{} has lost the guests, and waits to hear whether {} has them",
+                                   host_.name(), destination));
+  }
+  for (Duration present{}; present < kDestinationsTurn; host_.platform.sleep(kPollInterval)) {
+    const Result<MigrationEntry> entry = host_.registry.migration(id_);
+    if (entry.ok() ? entry->account.state.has_value() : absl::IsNotFound(entry.status())) return;
+    present =
+        host_.registry.is_alive(destination).value_or(false) ? present + kPollInterval : Duration();
+  }
 }
 
 Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination) {
@@ -96,7 +117,6 @@ void Outbound::finish() {
 // A restarted agent knows only the guests that it found, and its rounds are taken up on their own.
 // So it is etcd that says how the migration has ended.
 void Outbound::await_account(const api::Migration& own_ending) {
-  constexpr Duration kPollInterval = 100ms;
   for (;; host_.platform.sleep(kPollInterval)) {
     Result<MigrationEntry> entry;
     driver_.insist([&] { return (entry = host_.registry.migration(id_)).status(); }).IgnoreError();
@@ -120,9 +140,11 @@ void Outbound::attend() {
     cordon_settled_ = cordoned.ok();
   }
   publish();
-  attend_round();
+  note_end_of_round();
   if (source_->needs_registry()) consult_registry();
   if (source_->unconfirmed()) settle_arrivals();
+  locked.unlock();
+  close_rounds().IgnoreError();
 }
 
 void Outbound::consult_registry() {
@@ -160,18 +182,17 @@ void Outbound::settle_arrivals() {
   source_->taken_back(epochs);
 }
 
-// With `commit_each`: closes each round's record when the round is over.
-void Outbound::attend_round() {
-  if (round_ && (round_->id() != source_->round().id || source_->round_over())) {
-    const api::Migration whole = source_->status();
-    for (const std::string& vm : round_->vms()) {
-      if (std::ranges::count(whole.committed_vms(), vm) > 0) round_->add_committed_vms(vm);
-    }
-    const bool committed = round_->committed_vms_size() == round_->vms_size();
-    round_->set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
-    rounds_to_close_.push_back(*std::exchange(round_, std::nullopt));
+// With `commit_each`: each round's record is closed when the round is over. The lock must be held
+// from here until the next round takes its place in `round_`.
+void Outbound::note_end_of_round() {
+  if (!round_ || (round_->id() == source_->round().id && !source_->round_over())) return;
+  const api::Migration whole = source_->status();
+  for (const std::string& vm : round_->vms()) {
+    if (std::ranges::count(whole.committed_vms(), vm) > 0) round_->add_committed_vms(vm);
   }
-  host_.lock.unlocked([&] { close_rounds().IgnoreError(); });
+  const bool committed = round_->committed_vms_size() == round_->vms_size();
+  round_->set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
+  rounds_to_close_.push_back(*std::exchange(round_, std::nullopt));
 }
 
 Status Outbound::close_rounds() {

@@ -20,7 +20,7 @@ class Outbound {
 
   // Each of these takes the migration to its end, in the calling thread.
   void run(const HostEntry& destination);
-  void recover();
+  void recover(bool has_copies);
 
   bool dry_run() const { return options_.dry_run(); }
   api::Migration status() const;
@@ -33,12 +33,13 @@ class Outbound {
 
  private:
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
+  void defer_to_destination();
   void finish();
   void await_account(const api::Migration& own_ending);
   void attend();
   Status close_rounds();
   // With the lock.
-  void attend_round();
+  void note_end_of_round();
   void publish();
   void pass_fault_point();
   void consult_registry();

@@ -24,7 +24,7 @@ Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopt
   }
   phase_ = Phase::kInDoubt;
   link_up_ = false;
-  restarted_ = true;
+
   reason_ = fmt::format("the agent on {} restarted", ticket_.destination);
 }
 
@@ -135,6 +135,7 @@ void Destination::on_tick() {
 }
 
 void Destination::report(wire::Pulse& pulse) {
+  if (proposal() == Outcome::kAbort) pulse.set_plea(reason_);
   constexpr Duration kRoomInterval = 500ms;
   tally(*pulse.mutable_tally());
   if (phase_ != Phase::kReceiving || now() - room_reported_at_ < kRoomInterval) return;
@@ -218,10 +219,10 @@ Status Destination::on_leave(const wire::Leave& leave) {
 std::optional<Outcome> Destination::proposal() const {
   if (phase_ != Phase::kInDoubt) return std::nullopt;
   // These copies may be the only ones, so they are given up only for a source that is there and
-  // has a guest that died here. A new agent cannot tell whether etcd has forgotten an abort.
+  // has a guest that died here.
   const auto died = [&](GuestIndex guest) { return !group_[guest]->alive(); };
   const bool source_has_more = link_up_ && std::ranges::any_of(round_guests_, died);
-  return restarted_ || source_has_more ? Outcome::kAbort : Outcome::kCommit;
+  return source_has_more ? Outcome::kAbort : Outcome::kCommit;
 }
 
 void Destination::give_up(const std::string& reason) {

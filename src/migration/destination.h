@@ -139,7 +139,6 @@ class Destination final : public Party, public Tenant {
   std::string reason_;  // For aborting. In the middle of a round, that waits for the outcome.
 
   bool giving_way_ = false;  // In the middle of a round. The guests outside it are gone.
-  bool restarted_ = false;
 
   Reservation reservation_{host_.store()};
   std::unique_ptr<Receiver> receiver_;

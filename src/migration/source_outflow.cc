@@ -75,6 +75,7 @@ Status Source::on_ready(const wire::Ready& ready) {
 
 void Source::on_pulse(const wire::Pulse& pulse) {
   last_grant_ = heartbeat_.heard_at();
+  if (phase_ == Phase::kInDoubt && !pulse.plea().empty()) give_up(tidy_text(pulse.plea()));
   note_tally(pulse.tally());
   gauge_.hear_of_slowed(pulse.tally().guests_slowed(), now());
   if (phase_ == Phase::kProbing ||

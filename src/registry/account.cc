@@ -44,6 +44,7 @@ Account account_of(const Decision& whole, std::span<const Decision> rounds) {
   if (whole.outcome == Outcome::kCommit) add_commit(account, whole);
   for (const Decision& round : rounds) {
     if (round.outcome == Outcome::kCommit) add_commit(account, round);
+    if (!round.outcome) account.undecided_round = round.record.status().id();
     over = over || round.outcome == Outcome::kAbort;
   }
 
@@ -52,7 +53,7 @@ Account account_of(const Decision& whole, std::span<const Decision> rounds) {
   } else if (!account.confirmed.empty() &&
              std::ssize(account.confirmed) == whole.record.vms_size()) {
     account.state = api::Migration::COMMITTED;
-  } else if (over || !account.left_out.empty()) {
+  } else if (!account.undecided_round && (over || !account.left_out.empty())) {
     account.state = api::Migration::ABORTED;
   }
   return account;

@@ -29,6 +29,8 @@ struct Account {
   std::vector<std::string> left_out;     // It never will run them. They are the source's to take.
   // The migration or the rounds that `unconfirmed` is of.
   std::vector<records::Migration> unconfirmed_commits;
+  // The id of a round that may yet commit, whatever has been decided of the whole.
+  std::optional<std::string> undecided_round;
 
   // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none.
   void apply_to(api::Migration& status) const;

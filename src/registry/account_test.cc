@@ -80,18 +80,20 @@ TEST_P(AccountTest, RoundsAddUp) {
   commit(second);
   must(registry_.decide(a_, "m1", Outcome::kAbort));
   EXPECT_EQ(account().state, Migration::UNCONFIRMED);
-  EXPECT_THAT(must(registry_.settle_rounds(a_, "m1")).record.status().committed_vms(),
-              ElementsAre("vm0", "vm1"));
+  EXPECT_THAT(account().confirmed, ElementsAre("vm0", "vm1"));
   must(registry_.confirm_arrivals(b_, second, Names{"vm2"}));
   EXPECT_EQ(account().state, Migration::COMMITTED);
 }
 
-TEST_P(AccountTest, ARestartAbortsTheRoundThatIsUndecidedAndKeepsTheOthers) {
+TEST_P(AccountTest, ThereIsNoEndingWhileARoundMayYetCommit) {
   const records::Migration first = open_round(1, {vms_[0]});
   commit(first);
   must(registry_.confirm_arrivals(b_, first, Names{"vm0"}));
   open_round(2, {vms_[1]});
-  EXPECT_EQ(must(registry_.settle_rounds(start("b"), "m1")).account.state, Migration::ABORTED);
+  must(registry_.decide(a_, "m1", Outcome::kAbort));
+  EXPECT_EQ(account().state, std::nullopt);
+  must(registry_.decide(a_, account().undecided_round.value_or(""), Outcome::kAbort));
+  EXPECT_EQ(account().state, Migration::ABORTED);
   EXPECT_THAT(account().confirmed, ElementsAre("vm0"));
 }
 

@@ -13,19 +13,22 @@
 namespace caravan {
 namespace {
 
-// The destination's say on a list that the source wrote.
-Status answer_for_ceded(Store& store, const Incarnation& self, const std::string& key,
-                        const records::Arrivals& ceded, std::span<const std::string> alive) {
+// The destination's say on a list that the source wrote. Returns the answer that stands.
+Result<records::Arrivals> answer_for_ceded(Store& store, const Incarnation& self,
+                                           const std::string& key, const records::Arrivals& ceded,
+                                           std::span<const std::string> alive) {
   records::Arrivals answered = ceded;
   answered.set_ceded(false);
   for (const std::string& vm : ceded.vms()) {
     if (std::ranges::count(alive, vm) == 0) answered.add_missing(vm);
   }
-  return store
-      .transact(
+  ASSIGN_OR_RETURN(
+      const auto after,
+      store.transact(
           {.conditions = {is_current(self), Condition::equals(key, ceded.SerializeAsString())},
-           .writes = {{key, answered.SerializeAsString()}}})
-      .status();
+           .writes = {{key, answered.SerializeAsString()}},
+           .reads = {{KeyRange::only(key)}}}));
+  return decode<records::Arrivals>(after, key);
 }
 
 // Proposes a list, and returns the one that stands. The VMs' own keys are up to date afterwards.
@@ -46,13 +49,15 @@ Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
                                              {KeyRange::only(keys::incarnation(self.host))},
                                              {KeyRange::under(keys::vm_on(destination))}}}));
   RETURN_IF_ERROR(check_current(self, after));
-  ASSIGN_OR_RETURN(const auto standing, decode<records::Arrivals>(after, key.begin));
-  if (standing.ceded() && self.host == destination)
-    RETURN_IF_ERROR(answer_for_ceded(store, self, key.begin, standing, names));
+  ASSIGN_OR_RETURN(auto standing, decode<records::Arrivals>(after, key.begin));
+  if (standing.ceded() && self.host == destination) {
+    ASSIGN_OR_RETURN(standing, answer_for_ceded(store, self, key.begin, standing, names));
+  }
 
   // The word of a deletion before the commit went to the source, so the destination learns of it
   // here.
-  Arrivals arrivals{.listed = {standing.vms().begin(), standing.vms().end()}};
+  Arrivals arrivals{.listed = {standing.vms().begin(), standing.vms().end()},
+                    .missing = {standing.missing().begin(), standing.missing().end()}};
   for (const records::Vm& vm : move.vms()) {
     if (std::ranges::count(arrivals.listed, vm.name()) > 0 &&
         !after.has(keys::vm_on(destination, vm.name()), after_move(vm, move).SerializeAsString()))

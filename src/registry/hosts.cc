@@ -166,6 +166,11 @@ Result<HostEntry> Registry::host(const std::string& name) {
   return host_in(snapshot, name);
 }
 
+Result<bool> Registry::is_alive(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::only(keys::alive(host))}));
+  return snapshot.has(keys::alive(host));
+}
+
 Result<std::vector<HostEntry>> Registry::hosts() {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
   std::vector<HostEntry> hosts;

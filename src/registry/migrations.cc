@@ -232,22 +232,6 @@ Result<MigrationEntry> Registry::migration(const std::string& id) {
   return migration_in(snapshot, id);
 }
 
-Result<MigrationEntry> Registry::settle_rounds(const Incarnation& self, const std::string& id) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, read_with_rounds(*store_, id));
-  ASSIGN_OR_RETURN(MigrationEntry entry, migration_in(snapshot, id));
-  ASSIGN_OR_RETURN(const std::vector<Decision> rounds, rounds_in(snapshot, id));
-  if (!entry.open || rounds.empty()) return entry;
-  // A round is opened only when the one before it has committed.
-  if (!rounds.back().outcome) {
-    RETURN_IF_ERROR(decide(self, rounds.back().record.status().id(), Outcome::kAbort).status());
-    ASSIGN_OR_RETURN(entry, migration(id));
-  }
-  const std::vector<std::string>& confirmed = entry.account.confirmed;
-  entry.record.mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(),
-                                                                 confirmed.end());
-  return entry;
-}
-
 Result<std::vector<MigrationEntry>> Registry::migrations(const MigrationFilter& filter) {
   const bool any = filter.host.empty();
   const KeyRange claims = KeyRange::under(any ? keys::claims() : keys::claim(filter.host));

@@ -40,6 +40,7 @@ inline bool is_final(const api::Migration& status) { return is_final(status.stat
 struct Arrivals {
   std::vector<std::string> listed;   // They are the destination's, and the source may free them.
   std::vector<std::string> deleted;  // Those of them that an operator has deleted on the way.
+  std::vector<std::string> missing;  // Those that the source ceded, and the destination had not.
 };
 
 struct MigrationEntry {
@@ -78,6 +79,7 @@ class Registry {
   Status publish_figures(const Incarnation& self, const api::Host& figures);
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
+  Result<bool> is_alive(const std::string& host);  // Never stale.
   // A host that is cordoned already stays in the name of whoever did that.
   Status cordon(const std::string& host, const std::string& by);
   Status uncordon(const std::string& host);
@@ -144,9 +146,6 @@ class Registry {
   // such as a refusal, is recorded too.
   Status close_migration(const api::Migration& status, bool overwrite);
   Result<MigrationEntry> migration(const std::string& id);
-  // The same, for an agent that has restarted and forgotten the migration's rounds. It aborts one
-  // that is undecided, and puts the VMs that they have confirmed in the status's `committed_vms`.
-  Result<MigrationEntry> settle_rounds(const Incarnation& self, const std::string& id);
   // Oldest first, without their rounds. It reads the records of only those that it gives.
   Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});
   // The open migrations that have `host` at either end.

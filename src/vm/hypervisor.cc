@@ -93,10 +93,12 @@ void Hypervisor::guest_rang(Vm& vm) {
 void Hypervisor::guest_exited(Vm& vm) {
   vm.mark_exited();
   if (vm.supervisor != nullptr) vm.supervisor->guest_exited(vm);
-  // A lent copy was not executing, so it is whole, and it must be there to go back to. A process
-  // that dies without having booted is not replaced in its turn.
-  if (vm.notes().standing == Standing::kLent && vm.control().booted.exchange(false))
-    launch(find(vm.name())).IgnoreError();
+  // A lent copy was not executing, so it is whole, and it must be there to go back to. Only
+  // processes that keep dying before they have booted are not replaced for ever.
+  constexpr uint32_t kMostFailedBoots = 5;
+  if (vm.notes().standing != Standing::kLent) return;
+  vm.failed_boots = vm.control().booted.exchange(false) ? 0 : vm.failed_boots + 1;
+  if (vm.failed_boots < kMostFailedBoots) launch(find(vm.name())).IgnoreError();
 }
 
 void Hypervisor::serve_faults(Vm& vm) {

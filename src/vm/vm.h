@@ -117,6 +117,7 @@ class Vm {
   Supervisor* supervisor = nullptr;
   // Why an operator cannot change it just now, such as "in migration m-1f3a". Empty if they can.
   std::string busy;
+  uint32_t failed_boots = 0;  // In a row.
   // Called when nothing stops it any longer, since its faults may have been waiting.
   std::function<void(Vm&)> on_resume;
 

@@ -34,6 +34,7 @@ Status DataPort::admit_caller(Fd socket) {
 
 Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
   constexpr int kMostPerSource = 128;  // Each takes a dozen threads.
+  constexpr size_t kMostInAll = 512;
   const std::lock_guard lock(mutex_);
   std::erase_if(links_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration()}];
@@ -44,10 +45,20 @@ Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
       return error(Code::kResourceExhausted, "{} has {} migrations to this host, which is the most",
                    hello.source(), kMostPerSource);
     }
-    known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
+    if (links_.size() > kMostInAll)
+      return error(Code::kResourceExhausted, "this host takes {} migrations at most", kMostInAll);
+    known = link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress(),
+                                          allowance_of(hello.source()));
     migrations_.receive(hello, link);
   }
   return link;
+}
+
+std::shared_ptr<Allowance> DataPort::allowance_of(const std::string& source) {
+  std::erase_if(allowances_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Allowance> allowance = allowances_[source].lock();
+  if (!allowance) allowances_[source] = allowance = std::make_shared<Allowance>();
+  return allowance;
 }
 
 }  // namespace caravan

@@ -22,12 +22,14 @@ class DataPort {
  private:
   Status admit_caller(Fd socket);
   Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
+  std::shared_ptr<Allowance> allowance_of(const std::string& source);
 
   Migrations& migrations_;
   const TlsContext tls_;
   std::mutex mutex_;
   // By source and id, so that no host can put a stream into another's migration.
   std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_;
+  std::map<std::string, std::weak_ptr<Allowance>> allowances_;  // By source.
 };
 
 }  // namespace caravan

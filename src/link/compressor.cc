@@ -26,10 +26,15 @@ std::optional<std::span<const std::byte>> Compressor::compress(std::span<const s
   return packed_.bytes().first(size);
 }
 
-Status Decompressor::decompress(std::span<const std::byte> packed, Payload& payload) {
+Result<size_t> Decompressor::plain_bytes(std::span<const std::byte> packed) {
   // The codes for "unknown" and "malformed" are huge too.
   const unsigned long long size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > Parcel::kMaxPartBytes) return protocol_error("a compressed payload is too large");
+  return size;
+}
+
+Status Decompressor::decompress(std::span<const std::byte> packed, Payload& payload) {
+  ASSIGN_OR_RETURN(const size_t size, plain_bytes(packed));
   if (!context_) context_.reset(ZSTD_createDCtx());
   payload.resize(0);
   payload.resize(size);

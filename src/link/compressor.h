@@ -29,6 +29,7 @@ class Compressor {
 
 class Decompressor {
  public:
+  static Result<size_t> plain_bytes(std::span<const std::byte> packed);
   Status decompress(std::span<const std::byte> packed, Payload& payload);
 
  private:

@@ -26,6 +26,7 @@ Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction,
   if (closed_) return error(Code::kAborted, "the migration is over");
   if (rank >= most) return protocol_error("a stream too many");
   if (lane == Lane::kBulk && direction == Direction::kSend) ++bulk_senders_;
+  stream->draw_on(allowance_);
   Pump& pump = pumps_.emplace_back(Pump{std::move(stream), lane, direction, rank});
   if (started_) run(pump);
   return ok();

@@ -26,8 +26,9 @@ class Link final : public Carrier {
 
   enum class Direction { kSend, kReceive };
 
-  explicit Link(uint64_t bandwidth_bits_per_s, bool compress = false)
-      : pacer_(bandwidth_bits_per_s), compress_(compress) {}
+  explicit Link(uint64_t bandwidth_bits_per_s, bool compress = false,
+                std::shared_ptr<Allowance> allowance = std::make_shared<Allowance>())
+      : pacer_(bandwidth_bits_per_s), compress_(compress), allowance_(std::move(allowance)) {}
   ~Link() override { close(); }
 
   // Streams may be added before or after the start. It takes at `most` so many of a kind.
@@ -62,6 +63,7 @@ class Link final : public Carrier {
   Ports ports_;
   Pacer pacer_;
   const bool compress_;
+  const std::shared_ptr<Allowance> allowance_;
   std::atomic<uint64_t> bytes_sent_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
   std::atomic<bool> lossy_path_ = false;

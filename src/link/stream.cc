@@ -16,6 +16,7 @@ namespace {
 
 constexpr long kWriteBufferBytes = 256 << 10;
 constexpr size_t kMaxGreetingBytes = 4096;
+constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
 constexpr uint32_t kCompressed = 1U << 31;
 
@@ -92,7 +93,7 @@ Status Stream::flush() {
   return ok();
 }
 
-Status Stream::read(google::protobuf::MessageLite& message, Payload* payload) {
+Status Stream::read(google::protobuf::Message& message, Payload* payload) {
   Prefix prefix{};
   RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(prefix))));
   const size_t message_bytes = le32toh(prefix[0]);
@@ -102,15 +103,30 @@ Status Stream::read(google::protobuf::MessageLite& message, Payload* payload) {
       payload_bytes > (payload != nullptr ? Parcel::kMaxPartBytes : 0)) {
     return protocol_error("a parcel of {} and {} bytes", message_bytes, payload_bytes);
   }
-  scratch_.resize(message_bytes);
+  RETURN_IF_ERROR(read_message(message, message_bytes));
+  return payload != nullptr ? read_payload(*payload, payload_bytes, compressed) : ok();
+}
+
+Status Stream::read_message(google::protobuf::Message& message, size_t bytes) {
+  RETURN_IF_ERROR(claims_->encoded.grow_to(kBufferGrowth * bytes));
+  scratch_.resize(bytes);
   RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(scratch_))));
-  if (!message.ParseFromString(scratch_)) return protocol_error("a message cannot be decoded");
-  if (payload == nullptr) return ok();
-  Payload& arriving = compressed ? packed_ : *payload;
+  const std::optional<uint64_t> decoded = decoded_bytes(*message.GetDescriptor(), scratch_);
+  RETURN_IF_ERROR(claims_->decoded.grow_to(decoded.value_or(0)));
+  if (decoded && message.ParseFromString(scratch_)) return ok();
+  return protocol_error("a message cannot be decoded");
+}
+
+Status Stream::read_payload(Payload& payload, size_t bytes, bool compressed) {
+  Payload& arriving = compressed ? packed_ : payload;
+  RETURN_IF_ERROR((compressed ? claims_->packed : claims_->payload).grow_to(kBufferGrowth * bytes));
   arriving.resize(0);
-  arriving.resize(payload_bytes);
+  arriving.resize(bytes);
   RETURN_IF_ERROR(read_bytes(arriving.bytes()));
-  return compressed ? decompressor_.decompress(packed_.bytes(), *payload) : ok();
+  if (!compressed) return ok();
+  ASSIGN_OR_RETURN(const size_t plain_bytes, Decompressor::plain_bytes(packed_.bytes()));
+  RETURN_IF_ERROR(claims_->payload.grow_to(kBufferGrowth * plain_bytes));
+  return decompressor_.decompress(packed_.bytes(), payload);
 }
 
 Status Stream::read_bytes(std::span<std::byte> bytes) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <google/protobuf/message_lite.h>
+#include <google/protobuf/message.h>
 
 #include <memory>
 #include <optional>
@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "link/allowance.h"
 #include "link/compressor.h"
 #include "link/tls.h"
 #include "transfer/parcel.h"
@@ -36,7 +37,9 @@ class Stream {
                std::span<const std::byte> payload = {}, bool compressed = false);
   Status flush();
   // With no `payload` to read into, only a short message will do.
-  Status read(google::protobuf::MessageLite& message, Payload* payload = nullptr);
+  Status read(google::protobuf::Message& message, Payload* payload = nullptr);
+  // A stream has an allowance of its own until it is told its peer's. Call this before any parcel.
+  void draw_on(const std::shared_ptr<Allowance>& allowance) { claims_.emplace(allowance); }
   uint64_t bytes_read() const { return bytes_read_; }
   void shut_down() const;
 
@@ -45,7 +48,16 @@ class Stream {
     void operator()(BIO* chain) const;
   };
 
+  struct Claims {
+    explicit Claims(const std::shared_ptr<Allowance>& allowance)
+        : encoded(allowance), decoded(allowance), packed(allowance), payload(allowance) {}
+
+    Allowance::Claim encoded, decoded, packed, payload;
+  };
+
   Stream(Fd socket, Duration patience) : socket_(std::move(socket)), patience_(patience) {}
+  Status read_message(google::protobuf::Message& message, size_t bytes);
+  Status read_payload(Payload& payload, size_t bytes, bool compressed);
   Status write_bytes(std::span<const std::byte> bytes);
   Status read_bytes(std::span<std::byte> bytes);
   // OK if the call that just failed should simply be made again.
@@ -58,6 +70,7 @@ class Stream {
   std::string scratch_;
   Payload packed_;
   Decompressor decompressor_;
+  std::optional<Claims> claims_{std::in_place, std::make_shared<Allowance>()};
   uint64_t bytes_read_ = 0;
 };
 

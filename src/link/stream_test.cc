@@ -71,6 +71,41 @@ TEST(Stream, RefusesLengthsPastTheLimitBeforeReadingOn) {
   EXPECT_THAT(read_words({0, 1}, /*greeting=*/true), refused);
 }
 
+// What the last of a peer's streams makes of a parcel that each of them carries.
+Status read_on_each(size_t streams, const wire::Message& message,
+                    std::span<const std::byte> packed = {}) {
+  const LoopbackPort port;
+  const auto allowance = std::make_shared<Allowance>();
+  std::vector<std::unique_ptr<Stream>> open;
+  Status last;
+  while (open.size() < streams) {
+    const auto sender = must(Stream::open(port.connect(), kDialled, nullptr, kTestPatience));
+    const auto sending = std::async(std::launch::async, [&] {
+      must(sender->write(message, packed, !packed.empty()));
+      must(sender->flush());
+    });
+    open.push_back(must(Stream::open(port.accept(), kAccepted, nullptr, kTestPatience)));
+    open.back()->draw_on(allowance);
+    Parcel parcel;
+    last = open.back()->read(parcel.message, &parcel.payload);
+  }
+  return last;
+}
+
+TEST(Stream, RefusesToDecodeMoreThanItsPeersAllowance) {
+  wire::Message hollow;
+  for (int i = 0; i < 1'200'000; ++i) hollow.mutable_offer()->add_guests();
+  EXPECT_TRUE(read_on_each(1, hollow).ok());
+  EXPECT_THAT(read_on_each(2, hollow), FailsWith(Code::kInvalidArgument, "of memory"));
+}
+
+TEST(Stream, RefusesToDecompressMoreThanItsPeersAllowance) {
+  Compressor compressor;
+  const auto packed = compressor.compress(std::vector<std::byte>(Parcel::kMaxPartBytes)).value();
+  EXPECT_TRUE(read_on_each(3, {}, packed).ok());
+  EXPECT_THAT(read_on_each(4, {}, packed), FailsWith(Code::kInvalidArgument, "of memory"));
+}
+
 TEST(Stream, RefusesWhatIsNotAMessage) {
   EXPECT_THAT(read_words({4, 0, UINT32_MAX}), FailsWith(Code::kInvalidArgument, "decoded"));
 }

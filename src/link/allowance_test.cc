@@ -1,0 +1,58 @@
+#include "link/allowance.h"
+
+#include <gtest/gtest.h>
+
+#include "proto/wire.pb.h"
+
+namespace caravan {
+namespace {
+
+uint64_t estimate(const wire::Message& message) {
+  return decoded_bytes(*wire::Message::descriptor(), message.SerializeAsString()).value();
+}
+
+TEST(Allowance, IsSharedAndComesBack) {
+  const auto allowance = std::make_shared<Allowance>();
+  Allowance::Claim second(allowance);
+  {
+    Allowance::Claim first(allowance);
+    EXPECT_TRUE(first.grow_to(Allowance::kBytes - 1).ok());
+    EXPECT_FALSE(second.grow_to(2).ok());
+    EXPECT_TRUE(second.grow_to(1).ok());
+  }
+  EXPECT_TRUE(second.grow_to(Allowance::kBytes).ok());
+}
+
+TEST(DecodedBytes, CoverWhatTheDecoderTakes) {
+  constexpr int kMany = 100'000;
+  wire::Message templates;
+  wire::Message codes;
+  wire::Message names;
+  for (int i = 0; i < kMany; ++i) {
+    templates.mutable_offer()->add_templates();
+    codes.mutable_map()->add_codes(0);
+    names.mutable_committed()->add_running();
+  }
+  for (const wire::Message& message : {templates, codes, names})
+    EXPECT_GE(estimate(message), message.SpaceUsedLong());
+}
+
+TEST(DecodedBytes, LeaveRoomForTheLargestHonestMessages) {
+  constexpr uint32_t kPages = 64 * kGiB / 4096;
+  wire::Message offer;
+  for (int i = 0; i < 1000; ++i) {
+    offer.mutable_offer()->add_guests()->set_boot(std::string(4096, 'x'));
+    offer.mutable_offer()->add_growth()->set_splits_per_s(1);
+  }
+  for (int i = 0; i < 24; ++i)
+    offer.mutable_offer()->add_templates()->set_mapped(std::string(kPages / 8, '\1'));
+  wire::Message stale;
+  wire::Pages& written = *stale.mutable_stale()->add_pages();
+  for (uint32_t page = 0; page < kPages; ++page) written.add_pages(page);
+
+  for (const wire::Message* message : {&offer, &stale})
+    EXPECT_LT(2 * message->ByteSizeLong() + estimate(*message), Allowance::kBytes * 4 / 5);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -43,6 +43,11 @@ records::Vm Host::record_of(const Vm& vm) const {
 }
 
 Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
+  if (store().short_of_disk()) {
+    return error(Code::kResourceExhausted,
+                 "host {} is too full for {}: make room on the file system of its --store-file",
+                 name(), what);
+  }
   return error(
       Code::kResourceExhausted,
       "host {} is too full for {}{}: {} of its {} are in use or reserved; delete something, or "

@@ -95,7 +95,9 @@ class Litter {
     Pins pool(host_.store());
     while (pool.size() < wanted.frames()) {
       const uint64_t seed = mix(wanted.seed(), pool.size());
-      const MutablePageView frame = arena.write(*pool.add_new(reservation));
+      const std::optional<FrameId> fresh = pool.add_new(reservation);
+      if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
+      const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
           origin.at(static_cast<PageNumber>(to_range(seed, origin.pages()))).frame;
       host_.lock.unlocked([&] {

@@ -24,6 +24,7 @@ Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem:
   if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0)
     return os_error("cannot lock {}", path->string());
   if (::ftruncate(file.get(), 0) != 0 || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
+      (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0 && errno != ENOSPC) ||
       ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0) {
     return os_error("cannot keep a sparse arena in {}", path->string());
   }
@@ -72,6 +73,11 @@ void FrameStore::finish_recovery() {
       if (references(frame) == 0) templates_.erase(frame);
     }
   }
+}
+
+uint32_t FrameStore::room() const {
+  const uint32_t obtainable = free_list_.obtainable();
+  return obtainable - std::min(obtainable, reserved_);
 }
 
 void FrameStore::retain(FrameId frame) {
@@ -130,12 +136,15 @@ void Reservation::shrink_to(uint64_t frames) {
 }
 
 std::optional<FrameId> Reservation::allocate(Fill fill) {
-  if (!grow_to(1)) return std::nullopt;
+  if (frames_ == 0 && store_.available() == 0) return std::nullopt;
+  const std::optional<FreeList::Frame> taken = store_.free_list_.take();
+  if (!taken) return std::nullopt;
+  CHECK(grow_to(1));
   shrink_to(frames_ - 1);
   ++store_.used_;
   ++allocated_;
 
-  const FreeList::Frame frame = store_.free_list_.take();
+  const FreeList::Frame frame = *taken;
   store_.records_[frame.id].references = 1;
   store_.arena_.set_absent(frame.id, false);
   if (fill == Fill::kZeros && !frame.zeroed)

@@ -50,6 +50,9 @@ class FrameStore {
   uint32_t used() const { return used_; }
   uint32_t reserved() const { return reserved_; }
   uint32_t available() const { return capacity() - used_ - reserved_; }
+  // What is available, or less if the arena is in a file whose file system could not hold that.
+  uint32_t room() const;
+  bool short_of_disk() const { return free_list_.obtainable() < free_list_.size(); }
   uint32_t peak() const { return peak_; }
 
   void retain(FrameId frame);
@@ -118,7 +121,8 @@ class Reservation {
   void shrink_to(uint64_t frames);
 
   // A frame with one reference, for the caller to put in a table. It comes out of the reservation
-  // if any is left, or else out of what nobody has reserved.
+  // if any is left, or else out of what nobody has reserved. Even a reserved frame is not to be
+  // had if the arena is in a file, and its file system is full.
   std::optional<FrameId> allocate(Fill fill = Fill::kAnything);
 
  private:

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "abi/arena.h"
 #include "base/bitmap.h"
 #include "base/ids.h"
+#include "memory/disk_space.h"
 
 namespace caravan {
 
@@ -30,7 +32,11 @@ class FreeList {
     return warm_.contains(raw(frame)) || cold_.contains(raw(frame));
   }
 
-  Frame take();
+  // How many of them can be had, which is fewer if the arena is in a file on a disk too small.
+  uint32_t obtainable() const;
+
+  // It must not be empty. Fails only if that disk is full.
+  std::optional<Frame> take();
   void put(FrameId frame) { warm_.insert(raw(frame)); }
   void remove(FrameId frame);
   // Of an arena that has been used before, nothing is known to be zero.
@@ -45,8 +51,10 @@ class FreeList {
 
  private:
   void give_back(uint32_t first, uint32_t end);
+  void give_back_to_disk(uint32_t first, uint32_t end);
 
   const Arena& arena_;
+  std::optional<DiskSpace> disk_;
   Bitmap warm_;
   Bitmap cold_;
   // Searches go on from where they stopped, so that neighbours in time are neighbours in

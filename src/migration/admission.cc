@@ -102,9 +102,10 @@ Result<uint64_t> admit(const wire::Offer& offer, const wire::Capacity& capacity,
   const uint64_t needed = frames_needed(offer, capacity);
   const uint64_t room = capacity.free_frames();
   const std::string figures = fmt::format(
-      "the group needs {} ({} bytes), and {} has {} ({} bytes) free of {}{}", format_frames(needed),
-      needed * kPageBytes, host, format_frames(room), room * kPageBytes,
+      "the group needs {} ({} bytes), and {} has {} ({} bytes) free of {}{}{}",
+      format_frames(needed), needed * kPageBytes, host, format_frames(room), room * kPageBytes,
       format_frames(store.capacity()),
+      store.short_of_disk() ? ", as the file system of its --store-file holds no more" : "",
       store.reserved() > 0
           ? fmt::format(", with {} reserved for other migrations", format_frames(store.reserved()))
           : "");

@@ -59,7 +59,7 @@ void Destination::consider_offer() {
 
 void Destination::describe_room(wire::Capacity& capacity) const {
   constexpr double kLeastSplitsPerS = 0.1;
-  capacity.set_free_frames(uint64_t{host_.store().available()} + reservation_.frames());
+  capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames());
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->notes().standing != Standing::kResident || vm->splits_per_s() < kLeastSplitsPerS)
       continue;
@@ -238,6 +238,11 @@ void Destination::report_if_audited(GuestIndex guest) {
 
 Status Destination::explain(const Status& status) const {
   if (status.code() != Code::kResourceExhausted) return status;
+  if (host_.store().short_of_disk()) {
+    return error(Code::kResourceExhausted,
+                 "the file system of the --store-file on {} is full; make room there",
+                 ticket_.destination);
+  }
   return error(
       Code::kResourceExhausted,
       "the group outgrew {}: it needed {} at admission, and its growth, then {} a second, has "

@@ -7,7 +7,7 @@ namespace caravan {
 void Lender::reserve() {
   constexpr uint32_t kLeastPages = 64;
   // Guests on the source need frames too, so the loan takes at most half of what is free.
-  checkpoint_pages_ = std::min(kMaxCheckpointPages, host_.store().available() / 2);
+  checkpoint_pages_ = std::min(kMaxCheckpointPages, host_.store().room() / 2);
   if (checkpoint_pages_ < kLeastPages) checkpoint_pages_ = 0;
   staging_.grow_to(checkpoint_pages_);
 }

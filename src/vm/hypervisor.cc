@@ -112,9 +112,11 @@ void Hypervisor::serve_faults(Vm& vm) {
 
 // Returns whether there is room now. If not, there may be once `tidy_some` has run.
 bool Hypervisor::make_room() {
-  if (std::ranges::any_of(tenants_, &Tenant::spare_frames)) return true;
+  // If the cap is not what stood in the way, then the arena's file system is full.
+  const bool at_cap = store_->available() == 0;
+  if (at_cap && std::ranges::any_of(tenants_, &Tenant::spare_frames)) return true;
   if (!dismantling()) (void)std::ranges::any_of(tenants_, &Tenant::give_way);
-  return store_->available() > 0;
+  return at_cap && store_->available() > 0;
 }
 
 void Hypervisor::tick() {

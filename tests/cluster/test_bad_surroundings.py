@@ -5,25 +5,42 @@ import os
 import signal
 
 import pytest
-from harness import GuestClient, output_of
+from harness import (
+    ABORTED,
+    CLIENT_PAGES,
+    FAILED,
+    PAGE,
+    REFUSED,
+    SPLITTER,
+    GuestClient,
+    apply_herd,
+    output_of,
+    wait_until,
+)
 
 
-@pytest.fixture
-def small_disk(tmp_path):
-    """A file system of 8 MiB."""
-    folder = tmp_path / "disk"
+@pytest.fixture(params=["tmpfs", "ext4"])
+def small_disk(request, tmp_path):
+    """A file system of about 8 MiB."""
+    folder, image = tmp_path / "disk", tmp_path / "image"
     folder.mkdir()
     try:
-        output_of("mount", "-t", "tmpfs", "-o", "size=8m", "none", folder)
-    except AssertionError as error:
-        pytest.skip(f"mounting takes root, or the user namespace of ./dev: {error}")
+        if request.param == "ext4":
+            output_of("mkfs.ext4", "-q", "-b4096", "-m0", "-O^has_journal", image, "9M")
+            output_of("mount", "-o", "loop", image, folder)
+        else:
+            output_of("mount", "-t", "tmpfs", "-o", "size=8m", "none", folder)
+    except (AssertionError, FileNotFoundError) as error:
+        pytest.skip(f"this user cannot make a file system of that kind: {error}")
     yield folder
     output_of("umount", "--lazy", folder)
 
 
 def fill(disk):
-    with pytest.raises(OSError, match="No space"):
-        (disk / "ballast").write_bytes(bytes(16 << 20))
+    with open(disk / "ballast", "wb", buffering=0) as ballast:
+        with pytest.raises(OSError, match="No space"):
+            while True:
+                ballast.write(bytes(PAGE))
 
 
 def test_a_log_that_nobody_reads_holds_nothing_up(cluster, tmp_path):
@@ -57,3 +74,49 @@ def test_an_agent_starts_with_a_state_folder_that_it_cannot_write(cluster, small
     cluster.cli("vm", "create", "new", "--host", "a", "--template", "web")
     for vm in cluster.vms().values():
         assert GuestClient(vm["address"])("SET", 0, "served")
+
+
+def add_host_on(disk, cluster, name):
+    return cluster.add_host(name, flags=("--store-file", disk / "frames"))
+
+
+def test_what_the_store_files_disk_cannot_hold_is_refused(cluster, small_disk):
+    cluster.add_host("a")
+    add_host_on(small_disk, cluster, "b")
+    apply_herd(cluster)
+    assert "--store-file" in cluster.cli("drain", "a", "--to", "b", expect=REFUSED)["reason"]
+    too_big = ("template", "create", "big", "--host", "b", "--size", "16MiB")
+    assert "--store-file" in cluster.cli.error(*too_big, expect=FAILED)
+    cluster.assert_no_leaks()
+
+
+def test_a_drain_that_finds_the_disk_full_on_the_way_aborts(cluster, small_disk):
+    cluster.add_host("a")
+    add_host_on(small_disk, cluster, "b")
+    apply_herd(cluster, size="4092KiB", count=2, private_fraction=0, writes_per_s=0)
+    id = cluster.begin_slow_drain("--mode", "precopy")
+    fill(small_disk)
+    for vm in cluster.vms().values():
+        for page in range(CLIENT_PAGES):
+            GuestClient(vm["address"])("SET", page, "split")
+    status = cluster.cli("migration", "watch", id, expect=ABORTED)
+    assert "--store-file" in status["reason"]
+    cluster.assert_no_leaks()
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_guest_waits_for_a_full_disk_and_then_runs_on(cluster, small_disk, restart):
+    a = add_host_on(small_disk, cluster, "a")
+    cluster.cli("template", "create", "web", "--host", "a", "--size", "3MiB")
+    hungry = (*SPLITTER, "--writes-per-s", 2000, "--max-steps", 700, "--paused")
+    cluster.cli("vm", "create", "hungry", "--host", "a", "--template", "web", *hungry)
+    fill(small_disk)
+    if restart:
+        a.kill_agent()
+        a.start()
+
+    cluster.cli("vm", "resume", "hungry")
+    wait_until(lambda: cluster.vms()["hungry"]["waiting_for_memory"], "the guest to wait")
+    (small_disk / "ballast").unlink()
+    cluster.wait_for_steps(700)
+    cluster.assert_no_leaks()

@@ -8,6 +8,8 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | --- | --- |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
+| [admission.md](admission.md) | How much of a forecast of growth counts against a drain |
+| [addresses.md](addresses.md) | How a port is kept from coming to mean another guest |
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |

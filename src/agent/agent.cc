@@ -30,6 +30,10 @@ Status check(const AgentOptions& options) {
     return invalid("--memory must be from {} to {}", format_bytes(kPageBytes),
                    format_bytes(kMostBytes));
   }
+  if (const int least = 2 * GuestPorts::kBlockPorts;
+      options.guest_ports.last - options.guest_ports.first + 1 < least) {
+    return invalid("--guest-ports needs at least {} ports", least);
+  }
   if (options.listen.is_wildcard())
     return invalid("--listen needs an address that other hosts and clients can reach, not 0.0.0.0");
   return ok();
@@ -108,7 +112,7 @@ Result<Spawner> make_spawner(const AgentOptions& options, const std::string& tok
 void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
   for (Orphans::Guest& guest : guests) {
     const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
-    if (vm) vm->attach(processes.watch(vm, std::move(guest.handles), vm->address()));
+    if (vm) vm->attach(processes.adopt(vm, std::move(guest.handles)));
   }
   if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
   hypervisor.finish_adoption();
@@ -230,7 +234,9 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(tether(spawner, orphans.guests));
   NativePlatform platform(tls);
   NativeLock lock;
-  GuestProcesses processes(lock, store->arena(), spawner, options.listen);
+  GuestPorts guest_ports(options.listen, options.guest_ports,
+                         options.state_dir / (options.name + ".ports"));
+  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   adopt(std::move(orphans.guests), hypervisor, processes);
   std::thread([&] { processes.serve(hypervisor); }).detach();

@@ -16,7 +16,8 @@ namespace caravan {
 struct AgentOptions {
   std::string name;
   uint64_t memory_bytes = 0;
-  Endpoint listen;  // Port 0 is any free port.
+  Endpoint listen;                      // Port 0 is any free port.
+  PortRange guest_ports{16384, 32767};  // Just below those that Linux chooses from.
   std::filesystem::path state_dir;
   std::map<std::string, std::string> labels;
   std::optional<Endpoint> http;

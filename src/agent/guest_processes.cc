@@ -34,21 +34,29 @@ class Process final : public GuestProcess {
 }  // namespace
 
 GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner,
-                               Endpoint host)
+                               GuestPorts& ports)
     : lock_(lock),
       arena_(arena),
       spawner_(spawner),
-      host_(host),
+      ports_(ports),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)) {
   CHECK(epoll_);
 }
 
 Result<std::unique_ptr<GuestProcess>> GuestProcesses::launch(const std::shared_ptr<Vm>& vm) {
-  ASSIGN_OR_RETURN(const Fd listener, listen_on(host_.with_port(vm->address().port())));
+  Result<GuestPorts::Listener> listener;
   Result<GuestHandles> handles;
-  lock_.unlocked([&] { handles = spawn(*vm, listener); });
+  lock_.unlocked([&, id = vm->notes().id, port = vm->address().port()] {
+    listener = port == 0 ? ports_.listen(id) : ports_.listen_again(port);
+    handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
+  });
   RETURN_IF_ERROR(handles.status());
-  return watch(vm, *std::move(handles), Endpoint::of_socket(listener));
+  return watch(vm, *std::move(handles), Endpoint::of_socket(listener->socket), listener->lease);
+}
+
+std::unique_ptr<GuestProcess> GuestProcesses::adopt(const std::shared_ptr<Vm>& vm,
+                                                    GuestHandles handles) {
+  return watch(vm, std::move(handles), vm->address(), ports_.lease(vm->address().port()));
 }
 
 Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) const {
@@ -64,10 +72,11 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
 }
 
 std::unique_ptr<GuestProcess> GuestProcesses::watch(const std::shared_ptr<Vm>& vm,
-                                                    GuestHandles handles, Endpoint address) {
+                                                    GuestHandles handles, Endpoint address,
+                                                    GuestPorts::Lease port) {
   const uint64_t key = next_key_ += 2;
   const auto shared = std::make_shared<GuestHandles>(std::move(handles));
-  watched_[key] = {vm, shared};
+  watched_[key] = {vm, shared, std::move(port)};
   for (const auto& [fd, tag] :
        {std::pair(shared->from_guest.fd(), key), std::pair(shared->process.fd(), key | kExited)}) {
     epoll_event event{.events = EPOLLIN, .data = {.u64 = tag}};

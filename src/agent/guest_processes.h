@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "abi/doorbell.h"
+#include "agent/guest_ports.h"
 #include "agent/spawner.h"
 #include "host/host_lock.h"
 #include "vm/hypervisor.h"
@@ -20,13 +21,11 @@ struct GuestHandles {
 // Runs guests as processes, and is the thread that answers their doorbells.
 class GuestProcesses final : public Launcher {
  public:
-  // Guests listen on the IP of `host`.
-  GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, Endpoint host);
+  GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
 
   Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
   // Listens to a process that is running already. Call it with the lock.
-  std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
-                                      Endpoint address);
+  std::unique_ptr<GuestProcess> adopt(const std::shared_ptr<Vm>& vm, GuestHandles handles);
 
   // Passes on the guests' events, and does the hypervisor's housekeeping in between.
   [[noreturn]] void serve(Hypervisor& hypervisor);
@@ -36,15 +35,18 @@ class GuestProcesses final : public Launcher {
   struct Watched {
     std::weak_ptr<Vm> vm;
     std::shared_ptr<GuestHandles> handles;
+    GuestPorts::Lease port;
   };
 
   Result<GuestHandles> spawn(const Vm& vm, const Fd& listener) const;
+  std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
+                                      Endpoint address, GuestPorts::Lease port);
   void dispatch(Hypervisor& hypervisor, uint64_t event);
 
   HostLock& lock_;
   const Arena& arena_;
   const Spawner& spawner_;
-  const Endpoint host_;
+  GuestPorts& ports_;
   Fd epoll_;
   std::map<uint64_t, Watched> watched_;  // Guarded by the lock, as is the next.
   uint64_t next_key_ = 0;

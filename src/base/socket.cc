@@ -50,6 +50,23 @@ sockaddr_in Endpoint::to_sockaddr() const {
   return {.sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {htonl(ip_)}};
 }
 
+Result<PortRange> PortRange::parse(std::string_view text) {
+  if (const size_t dash = text.find('-'); dash != std::string_view::npos) {
+    const std::optional<uint16_t> first = parse_number<uint16_t>(text.substr(0, dash));
+    const std::optional<uint16_t> last = parse_number<uint16_t>(text.substr(dash + 1));
+    if (first && last && *first > 0 && *first <= *last) return PortRange{*first, *last};
+  }
+  return invalid("'{}' is not a range of ports: try one like 16384-32767", text);
+}
+
+Result<Fd> reserve_port(Endpoint endpoint) {
+  ASSIGN_OR_RETURN(Fd socket, new_socket());
+  const sockaddr_in address = endpoint.to_sockaddr();
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return os_error("cannot reserve {}", endpoint.to_string());
+  return socket;
+}
+
 Result<Fd> listen_on(Endpoint endpoint) {
   ASSIGN_OR_RETURN(Fd socket, new_socket());
   const auto allow_reuse = [&] {

@@ -39,6 +39,16 @@ class Endpoint {
   uint16_t port_ = 0;
 };
 
+struct PortRange {
+  static Result<PortRange> parse(std::string_view text);  // "16384-32767"
+
+  uint16_t first;
+  uint16_t last;
+};
+
+// Keeps a port from everybody else, and refuses connections to it.
+Result<Fd> reserve_port(Endpoint endpoint);
+
 // These give non-blocking TCP sockets with Nagle's algorithm off. Port 0 is any free port.
 Result<Fd> listen_on(Endpoint endpoint);
 Result<Fd> connect_to(Endpoint endpoint, Duration timeout);

@@ -37,6 +37,8 @@ void add_agent_command(Program& program) {
   add_parsed(command, "--listen", "IP:PORT", options.listen, Endpoint::parse,
              "The API's address; every other port is on the same IP")
       ->required();
+  add_parsed(command, "--guest-ports", "FIRST-LAST", options.guest_ports, PortRange::parse,
+             "The ports that guests listen on (default: 16384-32767)");
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();

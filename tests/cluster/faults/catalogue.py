@@ -1,6 +1,7 @@
 """Every fault, and every moment of a drain at which it strikes."""
 
 import dataclasses
+import enum
 import signal
 from typing import Callable
 
@@ -43,8 +44,21 @@ class Fault:
     stops: str = None  # nor do its guests,
     destroys: str = None  # which are gone for good.
     isolates: str = None  # This role's agent reaches neither its peer nor etcd.
+    deprives: tuple = ()  # These roles' agents do not hear from etcd, at least for a while.
     victim: str = None  # The role whose copy of one guest is struck.
     lethal: bool = False  # To that copy.
+
+    def kills(self, role, is_victim):
+        """Whether it ends the process of a guest on that role's host."""
+        return self.destroys == role or (self.lethal and self.victim == role and is_victim)
+
+
+class When(enum.Enum):
+    """When a further fault strikes. The value is the range of its random delay, in seconds."""
+
+    AT_ONCE = (0, 0)  # With the one before.
+    SOON = (0, 3.5)  # While the hosts find out about those before, and act on them.
+    HEALING = (0, 1)  # Those before have been endured, and what they broke is coming back.
 
 
 def _cut(*directions):
@@ -72,6 +86,7 @@ def _faults_of(role, peer):
         drain.hosts[role].kill()
 
     mute = {"severs": True, "mutes": role}
+    deprived = {"deprives": (role,)}
     yield Fault(f"kill-{role}", on_host("kill"), **mute, stops=role, destroys=role)
     yield Fault(f"power-off-{role}", power_off, **mute, stops=role, destroys=role)
     yield Fault(f"freeze-{role}", on_host("freeze"), **mute, stops=role)
@@ -80,9 +95,18 @@ def _faults_of(role, peer):
     yield Fault(f"kill-{role}-guest", on_guest(signal.SIGKILL), victim=role, lethal=True)
     yield Fault(f"freeze-{role}-guest", on_guest(signal.SIGSTOP), victim=role)
     yield Fault(f"cut-{role}-to-{peer}", _cut((role, peer)), severs=True)
-    yield Fault(f"cut-{role}-and-etcd", _apart(role, ETCD))
-    yield Fault(f"cut-etcd-to-{role}", _cut((ETCD, role)))  # Its writes apply, unanswered.
-    yield Fault(f"isolate-{role}", _apart(role, peer, ETCD), severs=True, isolates=role)
+    yield Fault(f"cut-{role}-and-etcd", _apart(role, ETCD), **deprived)
+    # Its writes apply, unanswered.
+    yield Fault(f"cut-etcd-to-{role}", _cut((ETCD, role)), **deprived)
+    yield Fault(f"isolate-{role}", _apart(role, peer, ETCD), severs=True, isolates=role, **deprived)
+
+
+def _of_etcd(name, action, members):
+    def inject(drain):
+        for member in members(drain):
+            getattr(member, action)()
+
+    return Fault(f"{action}-{name}", inject, deprives=(SOURCE, DESTINATION))
 
 
 FAULTS = {
@@ -93,9 +117,14 @@ FAULTS = {
         Fault("cut-hosts", _apart(SOURCE, DESTINATION), severs=True),
         Fault("kill-command", lambda drain: drain.command.kill()),
         Fault("freeze-command", lambda drain: drain.command.freeze()),
-        Fault("kill-etcd-leader", lambda drain: drain.etcd_leader.kill()),
-        Fault("freeze-etcd-leader", lambda drain: drain.etcd_leader.freeze()),
+        _of_etcd("etcd-leader", "kill", lambda drain: [drain.etcd_leader]),
+        _of_etcd("etcd-leader", "freeze", lambda drain: [drain.etcd_leader]),
     )
+}
+# These strike only together with others.
+OUTAGES = {
+    action: _of_etcd("etcd", action, lambda drain: drain.rig.etcd.members)
+    for action in ("kill", "freeze")
 }
 
 
@@ -105,3 +134,10 @@ def pairs():
         for fault in FAULTS.values():
             if (moment.name, fault.victim) != ("admitting", DESTINATION):  # No copy is there yet.
                 yield moment, fault
+
+
+def draw_sequels(random):
+    """One or two further faults, as (when, fault). A guest is struck only by a first fault."""
+    faults = [fault for fault in (*FAULTS.values(), *OUTAGES.values()) if not fault.victim]
+    count = random.choice((1, 2))
+    return tuple((random.choice(list(When)), fault) for fault in random.sample(faults, count))

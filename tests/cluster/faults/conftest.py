@@ -3,7 +3,7 @@ import itertools
 
 import pytest
 
-pytest.register_assert_rewrite("faults.drain", "faults.trial")
+pytest.register_assert_rewrite("faults.drain", "faults.reports", "faults.trial")
 
 from .network import why_unavailable  # noqa: E402
 from .rig import Rig  # noqa: E402

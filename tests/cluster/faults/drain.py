@@ -1,48 +1,89 @@
 """A drain that can be held at any moment, with guests and clients around it."""
 
 import contextlib
+import dataclasses
+import itertools
+import json
 import os
 import random
 import signal
 import time
 from pathlib import Path
 
-from harness import PAGE, Daemon, wait_until
+from harness import DONE, PAGE, Daemon, wait_until
 
-from .catalogue import DESTINATION, SOURCE
-from .guests import RESIDENT, Guests
+from .catalogue import DESTINATION, SOURCE, Fault
+from .guests import MOVER, RESIDENT, Guests
 from .history import longest_silence
+from .reports import (
+    FINAL,
+    Operator,
+    assert_exit_true,
+    assert_listing_true,
+    assert_status_true,
+)
 from .rig import HOSTS, FaultPoints
+from .witness import PAUSE_S
 
-FINAL = ("committed", "aborted", "refused")
 _BANDWIDTH = "80mbit"  # The copy then takes most of a second.
 
 
+@dataclasses.dataclass(frozen=True)
+class Group:
+    """The guests that move."""
+
+    size: int
+    workload: dict
+    pause_s: float = PAUSE_S
+
+
+FEW = Group(3, MOVER)
+# Each does less and is asked less often, so that they fit the same hosts and the same clients.
+CROWD = Group(40, MOVER | {"private_fraction": 0.05, "writes_per_s": 20, "reads_per_s": 100}, 0.2)
+
+
+@dataclasses.dataclass(frozen=True)
+class Strike:
+    """A fault, and how far the drain had come by then."""
+
+    fault: Fault
+    at: float
+    passed: dict  # Each role's fault points.
+    may_have_asked: bool  # The destination, that etcd record a commit.
+    may_have_confirmed: bool  # The destination, that it runs the guests.
+    confirmed: bool  # For certain, and of them all.
+
+
 class Drain:
-    """Three guests leave the source, and one resident stays on each of the three hosts.
+    """A group leaves the source, and one resident stays on each of the three hosts.
 
     The drain is a return trip: the guests were made on its destination. That host still holds one
     of their two templates, so some shared frames are linked there and others cross the wire.
     """
 
-    def __init__(self, rig, mode_flags, seed, bandwidth=_BANDWIDTH):
+    def __init__(self, rig, mode_flags, seed, bandwidth=_BANDWIDTH, group=FEW, flags=()):
         self.rig = rig
         self._mode_flags = mode_flags
-        self._random = random.Random(seed)
-        tag = f"{self._random.getrandbits(32):08x}"
+        self._group = group
+        self.commits_each = "each" in mode_flags
+        self.random = random.Random(seed)
+        tag = f"{self.random.getrandbits(32):08x}"
         source, destination, self.bystander = (
-            rig.hosts[name] for name in self._random.sample(HOSTS, 3)
+            rig.hosts[name] for name in self.random.sample(HOSTS, 3)
         )
         self.hosts = {SOURCE: source, DESTINATION: destination}
-        self.movers = [f"mover-{tag}-{number}" for number in range(3)]
+        self.movers = [f"mover-{tag}-{number:02}" for number in range(group.size)]
         self.residents = {f"resident-{tag}-{host}": host for host in HOSTS}
-        self.victim = self._random.choice(self.movers)
-        self.guests = Guests(rig, self._random.getrandbits(32))
+        self.victim = self.random.choice(self.movers)
+        self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
+        self.strikes = []
+        self.listings = []  # Of the VMs: every one that anybody has seen.
+        self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
-        words += ("--except", f"resident-{tag}-{source.name}", *mode_flags)
-        directory = rig.directory / f"drain-{tag}"
-        self.command = Daemon(rig.cli.command(*words), directory, rig.cli.environment)
+        words += ("--except", f"resident-{tag}-{source.name}", *mode_flags, *flags, "-o", "json")
+        command = ("sh", "-c", 'exec "$@" > report.json', "sh", *rig.cli.command(*words))
+        self.command = Daemon(command, rig.directory / f"drain-{tag}", rig.cli.environment)
 
     def __enter__(self):
         destination = self.hosts[DESTINATION].name
@@ -51,8 +92,9 @@ class Drain:
             self.guests.create(name, host, "base", RESIDENT)
         self.frames_before = self.hosts[DESTINATION].show()["frames_used"]
         self.guests.hold("web", destination)
-        for name, template in zip(self.movers, ("web", "web", "base")):
-            self.guests.create(name, destination, template)
+        for name, template in zip(self.movers, itertools.cycle(("web", "web", "base"))):
+            group = self._group
+            self.guests.create(name, destination, template, group.workload, group.pause_s)
         self.rig.cli("template", "delete", "web", "--host", destination, "--force")
         self.rig.cli("migrate", *self.movers, "--to", self.hosts[SOURCE].name, *self._mode_flags)
         self.witnesses.wait_for_service(self.movers)
@@ -63,6 +105,7 @@ class Drain:
         return self
 
     def __exit__(self, *_):
+        self._operator.stop()
         self.guests.close()
         self.command.close()
 
@@ -73,10 +116,21 @@ class Drain:
         self.command.start()
         wait_until(lambda: points.holding() or not self.command.running(), moment.name)
         points.disarm(moment.point)
+        self._operator.start()
         if moment.delay_s:
             points.release()
-            time.sleep(self._random.uniform(*moment.delay_s))
+            time.sleep(self.random.uniform(*moment.delay_s))
         return moment.point in points.passed()
+
+    def strike(self, fault):
+        at = time.monotonic()
+        fault.inject(self)
+        passed = {role: points.passed() for role, points in self.points.items()}
+        beyond = self.points[DESTINATION].left_behind()
+        confirmed = "confirmed" in passed[DESTINATION] and not self.commits_each
+        strike = Strike(fault, at, passed, "proposing" in beyond, "won" in beyond, confirmed)
+        self.strikes.append(strike)
+        return strike
 
     def signal_victim(self, role, number):
         pid = self._victim_pid
@@ -95,52 +149,67 @@ class Drain:
         now = time.monotonic()
         return max(longest_silence(self.witnesses[vm].history(), since, now) for vm in self.movers)
 
-    def look(self):
-        """The movers as an operator sees them, if that is possible. The clients are told."""
+    def look(self, names=None):
+        """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
         vms = self.rig.cli("vm", "list", expect=None)
-        vms = [vm for vm in vms if vm["name"] in self.movers] if isinstance(vms, list) else []
-        self.witnesses.learn(vms)
-        return {vm["name"]: vm for vm in vms}
+        listing = {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
+        self.listings.append(listing)
+        self.witnesses.learn(listing.values())
+        return {name: listing[name] for name in names or self.movers if name in listing}
 
-    def status(self):
+    def status(self, expect=DONE):
         """None if the drain ended before anybody recorded it."""
+        listed = self.rig.cli("migration", "list", expect=expect)
         ours = (
             each
-            for each in self.rig.cli("migration", "list")
+            for each in (listed if isinstance(listed, list) else ())
             if each["vms"] == self.movers and each["source"] == self.hosts[SOURCE].name
         )
         return next(ours, None)
+
+    def wait_for_exit(self):
+        """Returns the command's exit code, or None if it was killed."""
+        wait_until(lambda: not self.command.running(), "the command to end")
+        return self.command.exit_code()
+
+    def report(self):
+        """What the command printed as it ended."""
+        return json.loads((self.command.directory / "report.json").read_text())
 
     def wait_for_end(self):
         def ended():
             status = self.status()
             return [status] if status is None or status["state"] in FINAL else None
 
-        wait_until(lambda: not self.command.running(), "the command to end")
+        self.wait_for_exit()
         return wait_until(ended, "the migration to end")[0]
 
     def wait_until_settled(self):
-        """Returns the movers once none is migrating."""
+        """Returns the movers once none is migrating, or out of sight."""
 
         def settled():
             vms = self.look()
-            return all(vm["state"] != "migrating" for vm in vms.values()) and vms
+            return all(vm["state"] not in ("migrating", "unknown") for vm in vms.values()) and vms
 
         return wait_until(settled, "the movers to be out of their migration")
 
     def finish(self):
         """With every fault over: the survivors move once more, and then everything is checked."""
         rig = self.rig
+        self._operator.finish()
         rig.cli("host", "uncordon", self.hosts[SOURCE].name)
-        vms = {name: vm for name, vm in rig.vms().items() if vm["state"] != "lost"}
+        truth = rig.vms()
+        vms = {name: vm for name, vm in truth.items() if vm["state"] != "lost"}
         survivors = [name for name in self.movers if name in vms]
         for name, vm in vms.items():
+            assert vm["address"].partition(":")[0] == rig.network.ip[vm["host"]], vm
             self.witnesses[name].read_everything(vm["address"])
+        self._assert_reports_true(truth)
         for host in self.hosts.values():
             rig.cli("host", "check", host.name)
             if group := [name for name in survivors if vms[name]["host"] == host.name]:
                 rig.cli("migrate", *group, "--to", self.bystander.name, *self._mode_flags)
-        self.look()
+        self.witnesses.learn(rig.vms().values())
         self.witnesses.wait_for_service(list(vms))
         self.witnesses.assert_consistent()
         for host in {vms[name]["host"] for name in survivors}:
@@ -150,6 +219,23 @@ class Drain:
         for host in rig.cli("host", "list"):
             assert host["frames_peak"] * PAGE <= host["memory_cap_bytes"]
         rig.assert_no_leaks()
+
+    def _assert_reports_true(self, vms):
+        endings = []
+        if (code := self.wait_for_exit()) is not None:
+            endings.append((code, self.report()))
+        if status := self.wait_for_end():
+            watch = self.rig.cli.run("migration", "watch", status["id"], "-o", "json", expect=None)
+            endings.append((watch.returncode, json.loads(watch.stdout)))
+            assert endings[-1][1]["state"] == status["state"]
+        for code, report in endings:
+            assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms)
+        for each in filter(None, [*self._operator.statuses, status]):
+            assert_status_true(each, vms)
+        for listing in self.listings:
+            assert_listing_true(listing, vms)
+        for name, vm in vms.items():
+            assert vm["state"] != "lost" or not _processes_of(name), f"P9: it has a process: {vm}"
 
 
 def _processes_of(name):

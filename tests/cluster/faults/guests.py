@@ -7,7 +7,7 @@ import subprocess
 
 from harness import BIN, CLIENT_PAGES, PAGE, page_map
 
-from .witness import Witnesses
+from .witness import PAUSE_S, Witnesses
 
 MOVER = {"writes_per_s": 200, "reads_per_s": 1000, "cow_fraction": 0.1}
 RESIDENT = MOVER | {"cow_fraction": 0}  # It does not grow, so its host's figures are exact.
@@ -30,12 +30,12 @@ class Guests:
         image = self._image(template)
         self._cluster.cli("template", "create", template, "--host", host, "--from", image)
 
-    def create(self, name, host, template, workload=MOVER):
+    def create(self, name, host, template, workload=MOVER, pause_s=PAUSE_S):
         workload = workload | {"seed": self._seed}
         flags = [f"--{key.replace('_', '-')}={value}" for key, value in workload.items()]
         vm = self._cluster.cli("vm", "create", name, "--host", host, "--template", template, *flags)
         self._made[name] = template, workload
-        self.witnesses.add(vm)
+        self.witnesses.add(vm, pause_s)
 
     def assert_like_twins(self, names):
         """Pauses these guests of one host. Each must equal one that took as many steps in peace,

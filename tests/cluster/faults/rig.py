@@ -59,9 +59,12 @@ class EtcdTrio:
         leading = (m for m in self.members * 100 if m.says("/metrics", "server_is_leader 1"))
         return next(leading)
 
-    def heal(self):
+    def begin_healing(self):
         for member in self.members:
             member.thaw() if member.running() else member.start()
+
+    def heal(self):
+        self.begin_healing()
         for member in self.members:
             wait_until(lambda: member.says("/health", '"true"'), "etcd to be healthy")
 
@@ -79,11 +82,16 @@ class FaultPoints:
     def __init__(self, host):
         self._host = host
         self._log_start = host.log_path.stat().st_size
+        self._held = False
 
     def passed(self):
         with self._host.log_path.open() as log:
             log.seek(self._log_start)
             return re.findall(r"fault point (\w+)", log.read())
+
+    def left_behind(self):
+        """Those that it has passed, without the one at which it is held."""
+        return self.passed()[:-1] if self._held else self.passed()
 
     def arm(self, point):
         (self._host.directory / point).touch()
@@ -92,9 +100,11 @@ class FaultPoints:
         (self._host.directory / point).unlink(missing_ok=True)
 
     def holding(self):
-        return os.waitid(os.P_PID, self._host.pid, os.WSTOPPED | os.WNOHANG) is not None
+        self._held = os.waitid(os.P_PID, self._host.pid, os.WSTOPPED | os.WNOHANG) is not None
+        return self._held
 
     def release(self):
+        self._held = False
         os.kill(self._host.pid, signal.SIGCONT)
 
 
@@ -121,21 +131,33 @@ class Rig(Cluster):
         prefix = (*self.network.nodes[name].prefix, *points)
         self.add_host(name, "64MiB", address=f"{self.network.ip[name]}:7400", prefix=prefix)
 
+    def begin_healing(self):
+        """Ends every fault at once, and waits for nothing."""
+        self.network.heal()
+        self.etcd.begin_healing()
+        for host in self._thaw_hosts():
+            host.begin_start()
+
     def heal(self):
         """Ends every fault, and waits until each host is back."""
         self.network.heal()
         self.etcd.heal()
-        for host in self.hosts.values():
-            host.thaw()
-        for host in self.hosts.values():
-            if not host.running():
-                assert host.ended_on_purpose, f"the agent of {host.name} ended by itself"
-                host.start()
+        for host in self._thaw_hosts():
+            host.start()
         wait_until(self._all_reachable, "every host to be reachable")
 
     def assert_no_leaks(self):
         super().assert_no_leaks()
         self.spotless = True
+
+    def _thaw_hosts(self):
+        """Returns those that need a new agent."""
+        for host in self.hosts.values():
+            host.thaw()
+        down = [host for host in self.hosts.values() if not host.running()]
+        for host in down:
+            assert host.ended_on_purpose, f"the agent of {host.name} ended by itself"
+        return down
 
     def _all_reachable(self):
         return all(host["state"] != "unreachable" for host in self.cli("host", "list"))

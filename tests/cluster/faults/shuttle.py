@@ -23,6 +23,7 @@ from harness.cli import CommandFailed
 from .catalogue import MODES
 from .guests import Guests
 from .history import longest_silence
+from .reports import assert_exit_true
 
 _DRAINS_A_GENERATION = 8
 
@@ -50,7 +51,7 @@ class Remote(Cluster):
 
         def attempt():
             vms, agents = self.when_whole(lambda hosts: (self.vms(), hosts))
-            unsure = (vm["state"] == "migrating" or "answer" in vm["note"] for vm in vms.values())
+            unsure = (vm["state"] in ("migrating", "unknown") for vm in vms.values())
             return not any(unsure) and (vms, agents)
 
         return wait_until(attempt, "every VM to be out of its migration")
@@ -119,14 +120,14 @@ class Generation:
         destination = random.choice([host for host in agents if host != source])
         started_at = time.monotonic()
         flags = ("--to", destination, "--bandwidth", self._bandwidth, *MODES[mode])
-        status = cluster.cli("drain", source, *flags, expect=None)
+        command = cluster.cli.run("drain", source, *flags, "-o", "json", expect=None)
+        code, status = command.returncode, json.loads(command.stdout)
 
         vms, agents_after = cluster.settled_vms()
-        owners = {vm["host"] for name, vm in vms.items() if before[name]["host"] == source}
+        group = [name for name, vm in before.items() if vm["host"] == source]
+        owners = {vms[name]["host"] for name in group}
         assert len(owners) == 1 or mode == "each", f"P8: the group is on {owners}"
-        if "id" in status and any(vm["state"] == "lost" for vm in vms.values()):
-            cluster.cli("migration", "reclaim", status["id"], expect=None)
-            vms, agents_after = cluster.settled_vms()
+        assert_exit_true(code, status, source, group, vms)
         lost = [name for name, vm in vms.items() if vm["state"] == "lost"]
         for name in lost:
             host = vms[name]["host"]
@@ -135,7 +136,7 @@ class Generation:
 
         self._guests.witnesses.learn(vms.values())
         silence = self._silence(started_at, [name for name in vms if name not in lost])
-        told = {key: status.get(key) for key in ("state", "reason", "error")}
+        told = {key: status.get(key) for key in ("state", "reason", "error")} | {"exit": code}
         _report(source=source, to=destination, mode=mode, **told, lost=len(lost), silence_s=silence)
         if lost:
             raise Interrupted

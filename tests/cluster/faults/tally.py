@@ -18,7 +18,9 @@ def pytest_terminal_summary(terminalreporter):
     counts = collections.Counter((trial["phase"], trial["outcome"]) for trial in trials)
     for phase in PHASES:
         say(f"{phase:>12}" + "".join(f"{counts[phase, outcome]:>12}" for outcome in _OUTCOMES))
-    say(f"modes: {dict(collections.Counter(trial['mode'] for trial in trials))}")
+    for key in ("mode", "faults", "guests", "exit"):
+        say(f"by {key}: {dict(collections.Counter(trial[key] for trial in trials))}")
+    say(f"{sum(trial['rebooted'] for trial in trials)} sources were switched off on exit code 0")
     exact = sum(trial["exact"] for trial in trials)
     say(f"{exact} struck with an agent held at their fault point, the others at a random time")
     say(f"{sum(trial['requests'] for trial in trials)} clients' requests were checked")

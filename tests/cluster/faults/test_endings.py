@@ -1,27 +1,30 @@
-"""Endings that take two faults, or an operator's decision."""
+"""Endings that take two faults or more, each at its own moment. None needs an operator."""
 
+import dataclasses
 import signal
 import time
 
 import pytest
-from harness import FAILED, PAGE, SPLITTER, wait_until
+from harness import ABORTED, DONE, PAGE, SPLITTER, UNSETTLED, wait_until
 
-from .catalogue import DESTINATION, FAULTS, MOMENTS, SOURCE
-from .drain import Drain
+from .catalogue import DESTINATION, FAULTS, MOMENTS, OUTAGES, SOURCE
+from .drain import CROWD, FEW, Drain
+from .guests import RESIDENT
 from .trial import FREE_S, RESUME_S
 
+POSTCOPY = ("--mode", "postcopy")
 STREAMS = 4  # Control and bulk, each way.
 
 
 @pytest.fixture
 def drain(rig, request):
-    with Drain(rig, ("--mode", "postcopy"), request.node.name) as drain:
+    with Drain(rig, POSTCOPY, request.node.name) as drain:
         yield drain
 
 
 def strike(drain, moment, fault):
     assert drain.run_to(MOMENTS[moment])
-    FAULTS[fault].inject(drain)
+    return drain.strike(FAULTS[fault]).at
 
 
 def placement(drain):
@@ -29,54 +32,105 @@ def placement(drain):
     return {(roles[vm["host"]], vm["state"]) for vm in drain.wait_until_settled().values()}
 
 
-def wait_for_kept_copies(drain):
-    """Returns the migration's id. Until an operator decides, the guests must run nowhere."""
+def assert_taken_back(drain):
     status = drain.wait_for_end()
-    assert status["state"] == "committed"
-    assert "reclaim" in status["reason"] and "discard" in status["reason"]
-    since = time.monotonic()
-    assert placement(drain) == {(DESTINATION, "lost")}
-    assert not any(drain.witnesses.served_since(since, [name]) for name in drain.movers)
-    return status["id"]
+    assert (status["state"], status["committed_vms"]) == ("aborted", [])
+    assert placement(drain) == {(SOURCE, "running")}
+
+
+def assert_told_unconfirmed(drain):
+    assert drain.wait_for_exit() == UNSETTLED
+    assert (drain.report()["state"], drain.report()["committed_vms"]) == ("unconfirmed", [])
 
 
 @pytest.mark.parametrize("fault", ["kill", "power-off", "freeze", "isolate"])
-def test_copies_are_reclaimed_from_a_destination_that_fails_as_its_commit_wins(drain, fault):
+def test_guests_come_back_from_a_destination_that_fails_as_its_commit_wins(drain, fault):
     """One that comes back, with its copies whole or not, must find that it has lost them."""
-    strike(drain, "won", f"{fault}-destination")
+    struck_at = strike(drain, "won", f"{fault}-destination")
     if fault == "isolate":
         drain.points[DESTINATION].release()
-    id = drain.wait_for_end()["id"]
-    assert drain.rig.cli("migration", "reclaim", id)["names"] == drain.movers
-    drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+    if fault == "kill":
+        assert_told_unconfirmed(drain)
+    else:  # The lease is over as soon as the silence is noticed.
+        assert drain.wait_for_exit() in (UNSETTLED, ABORTED)
+    assert drain.longest_silence(struck_at) <= RESUME_S
+    assert_taken_back(drain)
 
     drain.rig.heal()
     if fault in ("freeze", "isolate"):
         drain.hosts[DESTINATION].wait_for_frames(drain.frames_before)
-    assert placement(drain) == {(SOURCE, "running")}
+    assert_taken_back(drain)
     drain.finish()
 
 
-def test_kept_copies_outlive_the_sources_agent(drain):
+@pytest.mark.parametrize("first", [SOURCE, DESTINATION], ids="{}-back-first".format)
+def test_unconfirmed_copies_outlive_the_sources_agent(drain, first):
+    """They are the only ones, so the guests are not `lost` at any time."""
     strike(drain, "won", "kill-destination")
-    id = wait_for_kept_copies(drain)
-    drain.hosts[SOURCE].kill_agent()
+    drain.strike(FAULTS["kill-source-agent"])
+    drain.hosts[first].start()
+    if first == DESTINATION:
+        since = time.monotonic()
+        time.sleep(RESUME_S)
+        assert not any(drain.witnesses.served_since(since, [name]) for name in drain.movers)
+        drain.hosts[SOURCE].start()
+    drain.witnesses.wait_for_service(drain.movers, RESUME_S)
     drain.rig.heal()
-    reclaim = ("migration", "reclaim", id)
-    wait_until(lambda: "names" in drain.rig.cli(*reclaim, expect=None), "the last lease to end")
-    assert placement(drain) == {(SOURCE, "running")}
+    assert_taken_back(drain)
     drain.finish()
 
 
-def test_kept_copies_are_discarded(drain):
+def test_unconfirmed_copies_wait_for_etcd_and_no_longer(drain):
+    """Without etcd, the source cannot know that the destination has not confirmed."""
+    strike(drain, "won", "cut-source-and-etcd")
+    drain.strike(FAULTS["kill-destination"])
+    since = time.monotonic()
+    time.sleep(RESUME_S)
+    assert not any(drain.witnesses.served_since(since, [name]) for name in drain.movers)
+    assert drain.command.exit_code() in (None, UNSETTLED)
+    drain.rig.heal()
+    drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+    assert_taken_back(drain)
+    drain.finish()
+
+
+def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):
     strike(drain, "won", "kill-destination")
-    id = wait_for_kept_copies(drain)
-    assert drain.rig.cli("migration", "discard", id)["names"] == drain.movers
+    drain.strike(FAULTS["kill-source-agent"])
+    drain.rig.cli("vm", "delete", "--force", *drain.movers)
+    drain.rig.heal()
     drain.hosts[SOURCE].wait_for_frames(drain.frames_before)  # Every host has a like resident.
-    drain.rig.cli("migration", "reclaim", id, expect=FAILED)
-    drain.rig.heal()
-    assert placement(drain) == {(DESTINATION, "lost")}
+    assert set(drain.rig.vms()) == set(drain.residents)
+    for name in drain.movers:
+        drain.witnesses.pop(name).stop()
     drain.finish()
+
+
+def test_a_guest_that_dies_as_its_commit_wins_comes_back_alone(drain):
+    struck_at = strike(drain, "won", "kill-destination-guest")
+    drain.points[DESTINATION].release()
+    assert drain.wait_for_exit() in (UNSETTLED, ABORTED)
+    assert drain.longest_silence(struck_at) <= RESUME_S
+    status = drain.wait_for_end()
+    others = [name for name in drain.movers if name != drain.victim]
+    assert (status["state"], status["committed_vms"]) == ("aborted", others)
+    assert placement(drain) == {(SOURCE, "running"), (DESTINATION, "running")}
+    drain.finish()
+
+
+@pytest.mark.parametrize("group", [FEW, CROWD], ids=lambda group: f"{group.size}-guests")
+def test_a_source_may_lose_power_as_soon_as_its_drain_exits_0(rig, request, group):
+    with Drain(rig, POSTCOPY, request.node.name, group=group) as drain:
+        assert drain.run_to(MOMENTS["won"])
+        time.sleep(1)  # The commit has won, and that alone must not end the command.
+        assert drain.command.running()
+        drain.points[DESTINATION].release()
+        assert drain.wait_for_exit() == DONE
+        struck_at = drain.strike(FAULTS["power-off-source"]).at
+        assert drain.longest_silence(struck_at) <= RESUME_S
+        assert placement(drain) == {(DESTINATION, "running")}
+        drain.rig.heal()
+        drain.finish()
 
 
 @pytest.mark.parametrize("restart", [False, True], ids=["same-agent", "next-agent"])
@@ -122,20 +176,33 @@ def test_a_destination_in_doubt_waits_and_says_so(drain):
     drain.finish()
 
 
-@pytest.mark.parametrize("moment", ["lent", "committing", "proposing", "won", "confirmed"])
-def test_both_agents_die_at_once(drain, moment):
+@pytest.mark.parametrize(
+    "moment, first, owner",
+    [
+        ("lent", DESTINATION, SOURCE),
+        ("committing", DESTINATION, SOURCE),
+        ("proposing", DESTINATION, SOURCE),
+        ("won", DESTINATION, DESTINATION),
+        ("won", SOURCE, SOURCE),
+        ("confirmed", SOURCE, DESTINATION),
+    ],
+)
+def test_both_agents_die_at_once(drain, moment, first, owner):
+    """A commit that has won and is not confirmed goes to the one that is back first."""
     strike(drain, moment, "kill-source-agent")
-    drain.hosts[DESTINATION].kill_agent()
+    drain.strike(FAULTS["kill-destination-agent"])
+    drain.hosts[first].start()
+    if first == owner:
+        drain.witnesses.wait_for_service(drain.movers, RESUME_S)
     drain.rig.heal()
-    committed = moment in ("won", "confirmed")
-    assert drain.wait_for_end()["state"] == ("committed" if committed else "aborted")
-    assert placement(drain) == {(DESTINATION if committed else SOURCE, "running")}
+    assert drain.wait_for_end()["state"] == ("committed" if owner == DESTINATION else "aborted")
+    assert placement(drain) == {(owner, "running")}
     drain.finish()
 
 
 @pytest.fixture
 def slow_drain(rig, request):
-    with Drain(rig, ("--mode", "postcopy"), request.node.name, bandwidth="10mbit") as drain:
+    with Drain(rig, POSTCOPY, request.node.name, bandwidth="10mbit") as drain:
         yield drain
 
 
@@ -152,7 +219,7 @@ def test_one_stream_stalls_and_then_a_cut_hides_it(slow_drain, stream):
     network.stall(source, ports[stream])
     drain.points[SOURCE].release()
     time.sleep(RESUME_S / 2)
-    FAULTS["cut-hosts"].inject(drain)
+    drain.strike(FAULTS["cut-hosts"])
 
     assert drain.wait_for_end()["state"] == "aborted"
     assert drain.longest_silence(stalled_at) <= RESUME_S
@@ -162,49 +229,172 @@ def test_one_stream_stalls_and_then_a_cut_hides_it(slow_drain, stream):
     drain.finish()
 
 
-def add_hungry_resident(drain):
-    """Returns a function that makes it grow, to a size that fits only without the movers, and one
-    that says whether it has."""
-    cli, host = drain.rig.cli, drain.hosts[DESTINATION]
-    pages = (host.show()["memory_cap_bytes"] // PAGE - drain.frames_before) // 2
-    cli("template", "create", "hungry", "--host", host.name, "--size", pages * PAGE)
-    steps = pages - 100
-    workload = (*SPLITTER, "--writes-per-s", 20_000, "--max-steps", steps, "--paused")
-    cli("vm", "create", "hungry", "--host", host.name, "--template", "hungry", *workload)
-    return (
-        lambda: cli("vm", "resume", "hungry"),
-        lambda: cli("vm", "show", "hungry")["steps"] == steps,
-    )
+class HungryResident:
+    """A guest on the destination that grows to a size that fits only without the movers."""
+
+    def __init__(self, drain):
+        self._cli, self._host = drain.rig.cli, drain.hosts[DESTINATION]
+        pages = (self._host.show()["memory_cap_bytes"] // PAGE - drain.frames_before) // 2
+        self._steps = pages - 100
+        where = ("--host", self._host.name)
+        self._cli("template", "create", "hungry", *where, "--size", pages * PAGE)
+        workload = (*SPLITTER, "--writes-per-s", 20_000, "--max-steps", self._steps, "--paused")
+        self._cli("vm", "create", "hungry", *where, "--template", "hungry", *workload)
+
+    def grow(self):
+        """Until it can go no further."""
+        self._cli("vm", "resume", "hungry")
+        wait_until(lambda: self.has_grown() or self.waits(), "the resident to fill its host")
+
+    def has_grown(self):
+        return self._cli("vm", "show", "hungry")["steps"] == self._steps
+
+    def waits(self):
+        waiting = self._cli("vm", "show", "hungry")["waiting_for_memory"]
+        return waiting and self._host.show()["vms_waiting_for_memory"] > 0
+
+    def delete(self):
+        self._cli("vm", "delete", "hungry")
+
+
+def fill_a_destination_in_doubt(drain, *faults):
+    """Returns the resident that has filled it."""
+    resident = HungryResident(drain)
+    assert drain.run_to(MOMENTS["proposing"])
+    for fault in faults:
+        drain.strike(FAULTS[fault])
+    drain.points[DESTINATION].release()
+    resident.grow()
+    return resident
+
+
+WINS_UNHEARD = "cut-etcd-to-destination"  # Its commit wins, and it does not hear of that.
 
 
 @pytest.mark.parametrize(
-    "fault, source_has_etcd",
-    [
-        ("cut-destination-and-etcd", True),
-        ("cut-etcd-to-destination", True),  # Its commit wins, and it does not hear of that.
-        ("cut-etcd-to-destination", False),
-    ],
+    "faults",
+    [("cut-destination-and-etcd",), (WINS_UNHEARD,), (WINS_UNHEARD, "cut-source-and-etcd")],
+    ids="+".join,
 )
-def test_a_full_destination_in_doubt_hands_its_guests_back(drain, fault, source_has_etcd):
-    grow, has_grown = add_hungry_resident(drain)
-    strike(drain, "proposing", fault)
-    if not source_has_etcd:
-        FAULTS["cut-source-and-etcd"].inject(drain)
-    drain.points[DESTINATION].release()
-    grow()
-    wait_until(has_grown, "the resident to get its frames")
+def test_a_full_destination_with_leave_keeps_its_guests_and_the_resident_waits(drain, faults):
+    resident = fill_a_destination_in_doubt(drain, *faults)
+    time.sleep(RESUME_S)
+    assert resident.waits()
+    drain.rig.heal()
+    assert drain.wait_for_end()["state"] == "committed"
+    assert placement(drain) == {(DESTINATION, "running")}
+    assert resident.waits()
+    resident.delete()
+    drain.finish()
+
+
+def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_the_source(drain):
+    resident = fill_a_destination_in_doubt(drain, WINS_UNHEARD, "cut-source-and-etcd")
+    time.sleep(1)
+    drain.strike(FAULTS["kill-source"])
+    drain.hosts[SOURCE].begin_start()
+    drain.rig.heal()
+    assert placement(drain) == {(DESTINATION, "running")}
+    assert drain.wait_for_end()["state"] == "committed"
+    assert resident.waits()
+    resident.delete()
+    drain.finish()
+
+
+@pytest.mark.parametrize("source_has_etcd", [True, False], ids=["with-etcd", "without-etcd"])
+def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_a_cut(
+    drain, source_has_etcd
+):
+    """Without etcd the two race for the guests once they are healed, and either may win."""
+    faults = [WINS_UNHEARD] if source_has_etcd else [WINS_UNHEARD, "cut-source-and-etcd"]
+    resident = fill_a_destination_in_doubt(drain, *faults)
+    drain.strike(FAULTS["cut-hosts"])
+    time.sleep(4)
     if source_has_etcd:
-        drain.witnesses.wait_for_service(drain.movers, RESUME_S)
-    else:
-        assert drain.rig.migration(drain.status()["id"])["in_doubt"]
+        drain.witnesses.wait_for_service(drain.movers, RESUME_S - 4)
+    assert resident.waits()  # For all that the destination knows, its copies are the only ones.
 
     drain.rig.heal()
-    status = drain.wait_for_end()
-    assert (status["state"], status["committed_vms"]) == ("aborted", [])
-    assert "gave way" in status["reason"]
-    assert placement(drain) == {(SOURCE, "running")}
-    drain.rig.cli("vm", "delete", "hungry")
+    if drain.wait_for_end()["state"] == "committed":
+        assert not source_has_etcd and placement(drain) == {(DESTINATION, "running")}
+    else:
+        assert_taken_back(drain)
+        wait_until(resident.has_grown, "the resident to get its frames", FREE_S)
+    resident.delete()
     drain.finish()
+
+
+def lose_etcd_before_leave(drain, moment="lent"):
+    """Returns the time of that, once the drain has come as far as it can. It must be slow."""
+    assert drain.run_to(MOMENTS[moment])
+    lost_at = drain.strike(OUTAGES["kill"]).at
+    drain.points[SOURCE].release()
+    time.sleep(6)
+    return lost_at
+
+
+def assert_aborted_without_etcd(drain, since):
+    """No guest has been silent for long, and the operator is told so while etcd is still away."""
+    drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+    wait_until(lambda: not drain.command.running(), "the command to end", RESUME_S)
+    assert drain.command.exit_code() == ABORTED
+    assert drain.longest_silence(since) <= RESUME_S
+    assert "proposing" not in drain.points[DESTINATION].passed(), "leave was given"
+    drain.rig.heal()
+    assert_taken_back(drain)
+
+
+UNHURRIED = "30mbit"  # The copy takes seconds: long enough to lose etcd, and over within 6 s.
+
+
+@pytest.mark.parametrize(
+    "fault, group",
+    [("cut-hosts", CROWD), ("kill-destination", FEW), ("power-off-destination", FEW)],
+    ids=["cut", "kill", "power-off"],
+)
+def test_a_destination_that_fails_while_etcd_is_away_leaves_no_doubt(rig, request, fault, group):
+    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group) as drain:
+        since = lose_etcd_before_leave(drain)
+        wait_until(lambda: "auditing" in drain.points[SOURCE].passed(), "the end of the copy")
+        drain.strike(FAULTS[fault])
+        assert_aborted_without_etcd(drain, since)
+        drain.finish()
+
+
+def test_a_timeout_does_not_wait_for_etcd(rig, request):
+    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, flags=("--timeout", "6s")) as drain:
+        since = lose_etcd_before_leave(drain)
+        assert_aborted_without_etcd(drain, since)
+        assert "timed out" in drain.report()["reason"]
+        drain.finish()
+
+
+def test_a_full_source_does_not_keep_its_guests_stopped_for_etcd(rig, request):
+    """It has no frames for a loan, so its guests run nowhere between handover and commit."""
+    group = dataclasses.replace(FEW, workload=RESIDENT)  # They need no frames of their own.
+    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group) as drain:
+        source = drain.hosts[SOURCE].show()
+        free = source["memory_cap_bytes"] - source["frames_used"] * PAGE
+        rig.cli("template", "create", "ballast", "--host", source["name"], "--size", free)
+        since = lose_etcd_before_leave(drain, "copying")
+        time.sleep(RESUME_S)
+        drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+        assert drain.longest_silence(since) <= RESUME_S
+        assert {"lent", "committing"}.isdisjoint(drain.points[SOURCE].passed())
+        rig.heal()
+        owner = {DONE: DESTINATION, ABORTED: SOURCE}[drain.wait_for_exit()]
+        assert placement(drain) == {(owner, "running")}
+        drain.finish()
+
+
+def test_guests_run_on_loan_until_etcd_is_back_and_then_commit(rig, request):
+    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED) as drain:
+        since = lose_etcd_before_leave(drain)
+        assert "proposing" not in drain.points[DESTINATION].passed(), "leave was given"
+        rig.heal()
+        assert drain.wait_for_exit() == DONE
+        assert drain.longest_silence(since) <= RESUME_S
+        drain.finish()
 
 
 @pytest.mark.parametrize("moment", ["proposing", "won"])
@@ -213,6 +403,8 @@ def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment
     if moment == "won":
         drain.hosts[DESTINATION].kill_agent()  # It is the owner now, and must be silent too.
     drain.rig.cli("vm", "delete", "--force", drain.victim)
+    if moment == "won":
+        drain.hosts[DESTINATION].start()  # Or else the source might take the others back.
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == "committed"
     movers = drain.wait_until_settled()

@@ -1,24 +1,41 @@
-"""Every fault at every moment.
+"""Every fault at every moment: alone, against a crowd of guests, and with further faults.
 
-The short run takes a fixed sample. CARAVAN_SOAK=N runs N cases of the full product of moments,
-faults and modes instead, in an order that follows from CARAVAN_SOAK_SEED: see `./dev soak`.
+The short run takes a fixed sample. CARAVAN_SOAK=N runs N cases instead, in an order that follows
+from CARAVAN_SOAK_SEED: see `./dev soak`.
 """
 
+import dataclasses
 import itertools
 import os
 import random
 
 import pytest
 
-from .catalogue import FAULTS, MODES, MOMENTS, pairs
-from .drain import Drain
-from .trial import Trial
+from .catalogue import FAULTS, MODES, MOMENTS, Fault, Moment, draw_sequels, pairs
+from .drain import CROWD, FEW, Drain, Group
+from .trial import OneFault, SeveralFaults
 
 SOAK = int(os.environ.get("CARAVAN_SOAK", 0))
 SEED = os.environ.get("CARAVAN_SOAK_SEED", "1")
+_REBOOTS = 1 / 4  # Of the operators, the share that switch the source off when its drain exits 0.
 
 
-def short_run():
+@dataclasses.dataclass(frozen=True)
+class Case:
+    moment: Moment
+    fault: Fault
+    mode: str
+    lap: int = 0
+    sequels: tuple = ()
+    group: Group = FEW
+
+    def __str__(self):
+        faults = [self.fault.name, *(f"{when.name.lower()}-{f.name}" for when, f in self.sequels)]
+        guests = f"{self.group.size}-guests"
+        return "-".join([self.moment.name, "+".join(faults), self.mode, guests, str(self.lap)])
+
+
+def third_of_the_pairs():
     """A third of the faults at each moment, and so each fault at a third of the moments."""
     chosen = [
         (moment, fault)
@@ -26,28 +43,55 @@ def short_run():
         if (list(MOMENTS).index(moment.name) + list(FAULTS).index(fault.name)) % 3 == 0
     ]
     modes = random.Random(SEED).choices(list(MODES), k=len(chosen))
-    return [(moment, fault, mode, 0) for (moment, fault), mode in zip(chosen, modes)]
+    return [Case(moment, fault, mode) for (moment, fault), mode in zip(chosen, modes)]
+
+
+def every_case(order):
+    """The product of moments, faults and modes, over and over."""
+    cases = [(moment, fault, mode) for moment, fault in pairs() for mode in MODES]
+    random.Random(order).shuffle(cases)
+    return (Case(*case, lap) for lap in itertools.count() for case in cases)
+
+
+def several_faults():
+    dice = random.Random(f"{SEED} sequels")
+    for case in every_case(f"{SEED} several"):
+        yield dataclasses.replace(case, sequels=draw_sequels(dice))
+
+
+def crowds():
+    """Every other one has several faults."""
+    dice = random.Random(f"{SEED} crowds' sequels")
+    for number, case in enumerate(every_case(f"{SEED} crowds")):
+        sequels = draw_sequels(dice) if number % 2 else ()
+        yield dataclasses.replace(case, sequels=sequels, group=CROWD)
+
+
+def short_run():
+    samples = itertools.islice(several_faults(), 30), itertools.islice(crowds(), 12)
+    return list(itertools.chain(third_of_the_pairs(), *samples))
 
 
 def soak():
-    cases = [(moment, fault, mode) for moment, fault in pairs() for mode in MODES]
-    random.Random(SEED).shuffle(cases)
-    laps = ((*case, lap) for lap in itertools.count() for case in cases)
-    return list(itertools.islice(laps, SOAK))
+    """Of every ten cases, five have one fault, four have several, and one has a crowd."""
+    turns = [every_case(SEED)] * 5 + [several_faults()] * 4 + [crowds()]
+    return [next(cases) for cases in itertools.islice(itertools.cycle(turns), SOAK)]
 
 
-@pytest.mark.parametrize(
-    "moment, fault, mode, lap",
-    soak() if SOAK else short_run(),
-    ids=lambda value: getattr(value, "name", None),
-)
-def test_faulted_drain(rig, moment, fault, mode, lap, record_property):
-    with Drain(rig, MODES[mode], f"{SEED} {moment.name} {fault.name} {mode} {lap}") as drain:
+@pytest.mark.parametrize("case", soak() if SOAK else short_run(), ids=str)
+def test_faulted_drain(rig, case, record_property):
+    moment, fault = case.moment, case.fault
+    seed = f"{SEED} {moment.name} {fault.name} {case.mode} {case.lap}"
+    reboots = random.Random(f"{seed} reboots").random() < _REBOOTS
+    with Drain(rig, MODES[case.mode], seed, group=case.group) as drain:
         if not drain.run_to(moment):
             drain.finish()
             pytest.skip(f"this drain was never {moment.name}")
-        trial = Trial(drain, moment, fault, commits_each="each" in MODES[mode])
+        if case.sequels:
+            trial = SeveralFaults(drain, moment, fault, case.sequels, reboots)
+        else:
+            trial = OneFault(drain, moment, fault, reboots)
         trial.run()
-        record_property(
-            "trial", trial.figures | {"exact": not moment.delay_s, "mode": mode, "seed": SEED}
-        )
+    facts = {"exact": not moment.delay_s, "mode": case.mode, "seed": SEED}
+    facts |= {"faults": 1 + len(case.sequels), "guests": case.group.size}
+    record_property("trial", trial.figures | facts)

@@ -1,10 +1,10 @@
-"""One fault at one moment of a drain, and what is promised of it (docs/promises.md)."""
+"""Faults that strike a drain, and what is promised of it (docs/promises.md)."""
 
 import time
 
-from harness import PAGE, wait_until
+from harness import DONE, PAGE, UNSETTLED, wait_until
 
-from .catalogue import DESTINATION, SOURCE
+from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
 from .history import longest_silence
 
 RESUME_S = 5  # P4
@@ -13,60 +13,82 @@ _FAULT_S = RESUME_S + 0.5  # Long enough that healing cannot be what meets a dea
 
 
 class Trial:
-    def __init__(self, drain, moment, fault, commits_each):
+    """What holds whatever the faults are. Nobody helps: the cluster is healed, and no more.
+
+    With `reboots` the operator has typed `caravan drain H && reboot`.
+    """
+
+    def __init__(self, drain, moment, reboots):
         self._drain = drain
         self._moment = moment
-        self._fault = fault
-        self._commits_each = commits_each
-        self.figures = {}
+        self._reboots = reboots
+        self.figures = {"rebooted": False}
 
     def run(self):
         """With the drain at the moment."""
-        drain, fault = self._drain, self._fault
-        self.figures["phase"] = drain.points[SOURCE].passed()[-1]
-        self._struck_at = time.monotonic()
-        fault.inject(drain)
-        self._passed = {role: points.passed() for role, points in drain.points.items()}
-        if fault.mutes != self._moment.role:
-            drain.points[self._moment.role].release()
-        self._endure()
-        if fault.severs and fault.mutes != DESTINATION and not self._in_doubt(DESTINATION):
-            self._check_destination_frees(self._struck_at)
-
-        healed_at = time.monotonic()
-        drain.command.thaw()
-        drain.rig.heal()
-        if fault.severs:
-            self._check_destination_frees(healed_at)
+        drain = self._drain
+        phases = [point for point in drain.points[SOURCE].passed() if point in PHASES]
+        self.figures["phase"] = phases[-1]
+        self._suffer()
+        drain.wait_for_exit()
+        if self._reboot_if_drained():
+            drain.rig.heal()
         status = drain.wait_for_end() or {"state": "unrecorded", "committed_vms": []}
         self.figures["outcome"] = status["state"]
         self._check_outcome(status)
+        self._check_exit()
         self._check_owners(status)
         self._check_service(status)
         drain.finish()
+        self._check_unknowns()
         self.figures["requests"] = drain.witnesses.requests()
 
-    def _endure(self):
-        """Keeps the fault in force, unless the drain ends and every mover answers regardless."""
+    def _suffer(self):
+        """Strikes, waits, and heals."""
+        raise NotImplementedError
+
+    def _check_service(self, status):
+        raise NotImplementedError
+
+    def _release(self):
+        role = self._moment.role
+        if not self._any(lambda fault: fault.mutes == role):
+            self._drain.points[role].release()
+
+    def _endure(self, faults):
+        """Keeps these in force, unless the drain ends and every mover answers regardless."""
         drain = self._drain
-        ended_at = None
-        while time.monotonic() < self._struck_at + _FAULT_S:
+        self._reboot_if_drained()
+        if silent := {drain.hosts[fault.mutes].name for fault in faults if fault.mutes}:
+            for vm in drain.look(drain.witnesses).values():
+                assert vm["host"] not in silent or vm["state"] == "unknown", f"P9: {vm}"
+        until, ended_at = drain.strikes[-1].at + _FAULT_S, None
+        while time.monotonic() < until:
             if not ended_at and not drain.command.running():
                 ended_at = time.monotonic()
+                self._reboot_if_drained()
             if ended_at and drain.witnesses.served_since(ended_at, drain.movers):
                 return
-            drain.look()
-            time.sleep(0.25)
+            time.sleep(0.01)
 
-    def _in_doubt(self, role):
-        """The one exception to the deadlines: leave was given, and there is nobody to ask."""
-        leave = "committing" if role == SOURCE else "proposing"
-        return self._fault.isolates == role and leave in self._drain.points[role].passed()
+    def _reboot_if_drained(self):
+        drained = self._drain.command.exit_code() == DONE
+        if drained and self._reboots and not self.figures["rebooted"]:
+            self.figures["rebooted"] = True
+            self._drain.strike(FAULTS["kill-source"])
+            return True
+
+    def _heal(self):
+        self._drain.command.thaw()
+        self._drain.rig.heal()
+
+    def _any(self, condition):
+        return any(condition(strike.fault) for strike in self._drain.strikes)
 
     def _check_destination_frees(self, since):
         drain = self._drain
         host = drain.hosts[DESTINATION]
-        if self._fault.destroys == DESTINATION:
+        if self._any(lambda fault: fault.destroys == DESTINATION):
             return
 
         def freed():
@@ -84,64 +106,123 @@ class Trial:
         wait_until(returned, "its memory to return", since + FREE_S + 1 - time.monotonic())
 
     def _check_outcome(self, status):
-        fault, moved = self._fault, status["committed_vms"]
-        if status["state"] == "committed":
-            assert moved == self._drain.movers
-        elif not self._commits_each:
-            assert moved == [], "P8: part of the group has moved"
+        drain, moved = self._drain, status["committed_vms"]
+        if moved and not drain.commits_each:
+            # The one way to part a group: the source takes back a guest that died as it won.
+            excused = any(
+                strike.fault.kills(DESTINATION, is_victim=True) and strike.may_have_asked
+                for strike in drain.strikes
+            )
+            left = set(drain.movers) - set(moved)
+            assert left <= ({drain.victim} if excused else set()), f"P8: {left} stayed behind"
 
-        if not (fault.severs or fault.lethal or self._moment.name == "admitting"):
-            assert status["state"] == "committed", f"nothing stood in its way: {status}"
-        if fault.mutes == DESTINATION and not self._may_have_asked():
-            assert moved == [], "a destination that never asked to commit is the owner"
-
-    def _may_have_asked(self):
-        """Whether the destination may have asked etcd to commit before the fault struck."""
-        return self._moment.name != "proposing" and "proposing" in self._passed[DESTINATION]
+    def _check_exit(self):
+        """Exit code 5 needs a cause. Drain.finish holds the others against the truth."""
+        drain = self._drain
+        code = self.figures["exit"] = drain.command.exit_code()
+        if code != UNSETTLED or self._any(lambda fault: fault.mutes == SOURCE):
+            return
+        assert "proposing" in drain.points[DESTINATION].passed(), "P9: no commit was asked for"
+        assert any(
+            strike.fault.deprives
+            or (DESTINATION in (strike.fault.mutes, strike.fault.victim) and not strike.confirmed)
+            for strike in drain.strikes
+        ), f"P9: nothing kept the destination's word from the source: {drain.report()}"
 
     def _check_owners(self, status):
-        drain, fault = self._drain, self._fault
+        drain = self._drain
         roles = {host.name: role for role, host in drain.hosts.items()}
         movers = drain.wait_until_settled()
         for name, vm in movers.items():
             assert roles[vm["host"]] == (DESTINATION if name in status["committed_vms"] else SOURCE)
-        if any(movers[name]["state"] == "lost" for name in status["committed_vms"]):
-            drain.rig.cli("migration", "reclaim", status["id"], expect=None)
 
         vms = drain.rig.vms()
         assert set(vms) == set(drain.witnesses)
         self._survivors = [name for name, vm in vms.items() if vm["state"] != "lost"]
         for name, vm in vms.items():
             role = roles.get(vm["host"], "bystander")
-            if role == fault.destroys:
+            if self._any(lambda fault: fault.destroys == role):
                 assert vm["state"] == "lost", f"{name} has outlived its host"
             assert vm["state"] == "running" or self._may_be_lost(name, role), vm
 
-    def _may_be_lost(self, name, role):
-        """Only if the copy that was struck was the only one."""
-        drain, fault = self._drain, self._fault
-        if name in drain.residents or role == SOURCE == fault.destroys:
-            return role == fault.destroys
-        if fault.lethal and name == drain.victim and role == fault.victim:
-            if role == SOURCE:
-                all_lent = {"auditing"} if self._commits_each else {"auditing", "committing"}
-                return all_lent.isdisjoint(self._passed[SOURCE])
-            return self._may_have_asked()  # Otherwise it missed the roll call.
-        # The source keeps its copies until the destination has confirmed.
-        may_have_confirmed = self._moment.name != "won" and "won" in self._passed[DESTINATION]
-        return role == fault.destroys and may_have_confirmed
+    def _may_be_lost(self, name, owner):
+        """Only if a fault has destroyed the last copy."""
+        drain = self._drain
+        if name in drain.residents:
+            return self._any(lambda fault: fault.destroys == owner)
+        on_source, on_destination = (
+            [strike for strike in drain.strikes if strike.fault.kills(role, name == drain.victim)]
+            for role in (SOURCE, DESTINATION)
+        )
+        if owner == DESTINATION:
+            # The source keeps its copies until the destination has confirmed.
+            return any(on_source or strike.may_have_confirmed for strike in on_destination)
+        # Once it is lent, a guest is whole on the source without its process.
+        all_lent = {"auditing"} if drain.commits_each else {"auditing", "committing"}
+        fatal = [s for s in on_source if s.fault.destroys or all_lent.isdisjoint(s.passed[SOURCE])]
+        if not fatal or drain.commits_each or "won" not in drain.points[DESTINATION].passed():
+            return bool(fatal)
+        # A commit won. A source takes its guests back only from a destination that has failed it.
+        earlier = (strike.fault for strike in drain.strikes if strike.at < fatal[0].at)
+        return any(fault.severs or fault.lethal for fault in earlier)
 
-    def _check_service(self, status):
+    def _check_unknowns(self):
+        drain = self._drain
+        troubled = {
+            host.name
+            for role, host in drain.hosts.items()
+            if self._any(lambda fault: role == fault.mutes or role in fault.deprives)
+        }
+        for vm in (vm for listing in drain.listings for vm in listing.values()):
+            assert vm["state"] != "unknown" or vm["host"] in troubled, f"P9: it answers: {vm}"
+
+    def _check_silence(self, names, since):
         drain = self._drain
         drain.look()
         drain.witnesses.wait_for_service(self._survivors)
         now = time.monotonic()
-        for name in self._survivors:
-            if self._may_wait(name, status):
-                continue
-            silence = longest_silence(drain.witnesses[name].history(), self._struck_at, now)
+        for name in names:
+            silence = longest_silence(drain.witnesses[name].history(), since, now)
             assert silence <= RESUME_S, f"{name} answered nobody for {silence:.2f} s"
             self.figures["silence_s"] = max(self.figures.get("silence_s", 0), silence)
+
+
+class OneFault(Trial):
+    """The outcome follows from the fault, and the deadlines run while it lasts."""
+
+    def __init__(self, drain, moment, fault, reboots):
+        super().__init__(drain, moment, reboots)
+        self._fault = fault
+
+    def _suffer(self):
+        fault = self._fault
+        self._strike = self._drain.strike(fault)
+        self._release()
+        self._endure([fault])
+        if fault.severs and fault.mutes != DESTINATION and not self._in_doubt(DESTINATION):
+            self._check_destination_frees(self._strike.at)
+
+        healed_at = time.monotonic()
+        self._heal()
+        if fault.severs:
+            self._check_destination_frees(healed_at)
+
+    def _in_doubt(self, role):
+        """The one exception to the deadlines: leave was given, and there is nobody to ask."""
+        leave = "committing" if role == SOURCE else "proposing"
+        return self._fault.isolates == role and leave in self._drain.points[role].passed()
+
+    def _check_outcome(self, status):
+        super()._check_outcome(status)
+        fault, moved = self._fault, status["committed_vms"]
+        if not (fault.severs or fault.lethal or self._moment.name == "admitting"):
+            assert status["state"] == "committed", f"nothing stood in its way: {status}"
+        if fault.mutes == DESTINATION and not self._strike.may_have_asked:
+            assert moved == [], "a destination that never asked to commit is the owner"
+
+    def _check_service(self, status):
+        bound = [name for name in self._survivors if not self._may_wait(name, status)]
+        self._check_silence(bound, self._strike.at)
 
     def _may_wait(self, name, status):
         """Whether a guest may be silent until the fault is over: only if its owner is stricken."""
@@ -151,6 +232,44 @@ class Trial:
         if fault.victim and name == drain.victim and not fault.lethal:
             return True
         if name in status["committed_vms"]:
-            killed = fault.victim == DESTINATION and name == drain.victim
-            return killed or fault.mutes == DESTINATION or self._in_doubt(DESTINATION)
+            return fault.mutes == DESTINATION or self._in_doubt(DESTINATION)
         return fault.mutes == SOURCE or self._in_doubt(SOURCE)
+
+
+class SeveralFaults(Trial):
+    """Either outcome will do, and the deadlines run from the time when the cluster is whole."""
+
+    def __init__(self, drain, moment, fault, sequels, reboots):
+        super().__init__(drain, moment, reboots)
+        self._fault = fault
+        self._sequels = sequels
+
+    def _suffer(self):
+        drain = self._drain
+        in_force = [drain.strike(self._fault).fault]
+        held = True
+        for when, fault in self._sequels:
+            if when != When.AT_ONCE and held:
+                held = False
+                self._release()
+            if when == When.HEALING:
+                self._endure(in_force)
+                drain.command.thaw()
+                drain.points[self._moment.role].release()
+                drain.rig.begin_healing()
+                in_force = []
+            time.sleep(drain.random.uniform(*when.value))
+            in_force.append(drain.strike(fault).fault)
+        if held:
+            self._release()
+        self._endure(in_force)
+        self._heal()
+        self._healed_at = time.monotonic()
+
+    def _check_service(self, status):
+        drain = self._drain
+        self._check_silence(self._survivors, self._healed_at)
+        self._check_destination_frees(self._healed_at)
+        stopped = {drain.hosts[s.fault.stops].name for s in drain.strikes if s.fault.stops}
+        untouched = [name for name, host in drain.residents.items() if host not in stopped]
+        self._check_silence(untouched, drain.strikes[0].at)

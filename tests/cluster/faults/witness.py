@@ -20,7 +20,7 @@ from .history import Operation, assert_linearizable, assert_one_place_at_a_time
 
 PAGES = 8
 _CLIENTS_AN_ADDRESS = 2
-_PAUSE_S = 0.02
+PAUSE_S = 0.02  # Between a client's visits to a page, on average.
 _VALUE_BYTES = 32  # It is repeated to fill the page.
 
 
@@ -29,8 +29,9 @@ class Moved(Exception):
 
 
 class Witness:
-    def __init__(self, name, address):
+    def __init__(self, name, address, pause_s):
         self.name = name
+        self._pause_s = pause_s
         self.last_served = 0.0  # When the newest request that was answered was sent.
         self._operations = {}  # By number.
         self._numbers = itertools.count()
@@ -78,7 +79,7 @@ class Witness:
                     self._converse(connection)
 
     def _converse(self, connection):
-        while not self._stopping.wait(random.uniform(0, 2 * _PAUSE_S)):
+        while not self._stopping.wait(random.uniform(0, 2 * self._pause_s)):
             page = random.randrange(PAGES)
             try:
                 # The read comes first, so that a write does not cover up the loss of another.
@@ -112,8 +113,8 @@ class Witness:
 class Witnesses(dict):
     """A Witness for each of some VMs, by name."""
 
-    def add(self, vm):
-        self[vm["name"]] = Witness(vm["name"], vm["address"])
+    def add(self, vm, pause_s):
+        self[vm["name"]] = Witness(vm["name"], vm["address"], pause_s)
 
     def learn(self, vms):
         """Tells the clients what `vm list` says, as an operator's load balancer would."""

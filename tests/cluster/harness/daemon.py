@@ -102,7 +102,12 @@ class Daemon:
 
     def running(self):
         """Whether the process that `start` made is alive, frozen or not."""
-        return os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+        return self._ending() is None
+
+    def exit_code(self):
+        """None while it runs, or if a signal ended it."""
+        ending = self._ending()
+        return ending.si_status if ending and ending.si_code == os.CLD_EXITED else None
 
     def log(self):
         return self.log_path.read_text(errors="replace")
@@ -124,6 +129,9 @@ class Daemon:
         self.kill()
         while self._leaders:
             self._leaders.pop().wait()
+
+    def _ending(self):
+        return os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
     def _wait_until_frozen(self):
         """A signal is only asked for, and on a busy machine other threads run on for a while."""

@@ -1,0 +1,81 @@
+"""What the command line tells an operator, and P9: that it is true.
+
+The truth is how things stand once every fault is over, as `vm list` gives it. The caller has made
+sure of that listing, by reading each VM's memory at an address of the host that it names.
+"""
+
+import threading
+
+from harness import ABORTED, DONE, FAILED, REFUSED, UNSETTLED
+
+EXIT_CODES = {"committed": DONE, "refused": REFUSED, "aborted": ABORTED}
+FINAL = tuple(EXIT_CODES)
+_GLANCE_S = 0.25
+
+
+class Operator:
+    """Keeps listing the VMs and one migration, and remembers every answer."""
+
+    def __init__(self, look, ask):
+        self.statuses = []
+        self._stopping = threading.Event()
+        self._failures = []
+        self._threads = [
+            threading.Thread(target=self._repeat, args=(action,), daemon=True)
+            for action in (look, lambda: self.statuses.append(ask()))
+        ]
+
+    def start(self):
+        for thread in self._threads:
+            thread.start()
+
+    def stop(self):
+        self._stopping.set()
+
+    def finish(self):
+        self.stop()
+        for thread in self._threads:
+            if thread.is_alive():
+                thread.join()
+        assert not self._failures
+
+    def _repeat(self, action):
+        try:
+            while not self._stopping.wait(_GLANCE_S):
+                action()
+        except Exception as failure:  # Such as a command that crashed.
+            self._failures.append(failure)
+
+
+def assert_status_true(status, vms):
+    """It names no VM that did not move, and once it says that it is over, every one that did."""
+    group = [name for name in status["vms"] if name in vms]  # The others have been deleted.
+    moved = {name for name in group if vms[name]["host"] == status["destination"]}
+    named = set(status["committed_vms"]).intersection(group)
+    assert named <= moved, f"P9: only {sorted(moved)} moved: {status}"
+    if status["state"] in FINAL:
+        assert named == moved, f"P9: {sorted(moved)} moved: {status}"
+        assert {vms[name]["host"] for name in set(group) - moved} <= {status["source"]}
+        whole = status["committed_vms"] == status["vms"]
+        assert whole == (status["state"] == "committed"), f"P9: {status}"
+    if status["state"] == "refused":
+        assert not moved, f"P9: {sorted(moved)} moved: {status}"
+
+
+def assert_exit_true(code, report, source, group, vms):
+    """Of a command that was to move `group` from `source`, and followed it to the end."""
+    if "state" in report:
+        assert code == EXIT_CODES.get(report["state"], UNSETTLED), f"P9: exit {code}: {report}"
+        assert sorted(report["vms"]) == sorted(group)
+        assert_status_true(report, vms)
+    elif code != UNSETTLED:
+        assert code == FAILED, f"P9: exit {code}: {report}"
+        moved = [name for name in group if name in vms and vms[name]["host"] != source]
+        assert not moved, f"P9: an error changes nothing, yet {moved} moved: {report}"
+
+
+def assert_listing_true(listing, vms):
+    """A VM that is called `lost` is gone, so it does not come back."""
+    for name, vm in listing.items():
+        if vm["state"] == "lost" and name in vms:
+            assert vms[name]["state"] == "lost", f"P9: {vm} has come back as {vms[name]}"

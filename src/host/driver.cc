@@ -136,6 +136,7 @@ void Driver::settle_proposal() {
   spdlog::info("migration={} etcd says {} after {:.1f} ms", round,
                *outcome == Outcome::kCommit ? "commit" : "abort",
                to_milliseconds(host_.lock.now() - asked_at));
+  if (*proposal == Outcome::kCommit && *outcome == Outcome::kCommit) fault_point("won");
   locked.lock();
   party_->decided(*outcome);
 }

@@ -126,7 +126,7 @@ void Inbound::attend() {
   const std::vector<std::string> survivors = destination_->survivors();
   const records::Migration round = record_of_round(*record_, destination_->round());
   locked.unlock();
-  fault_point("won");
+  fault_point("confirming");
   const Result<Arrivals> arrivals = host_.registry.confirm_arrivals(host_.self, round, survivors);
   if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
   fault_point("confirmed");

@@ -137,7 +137,9 @@ void Outbound::attend() {
     locked.unlock();
     const Status cordoned = host_.registry.cordon(host_.name(), record_.status().started_by());
     locked.lock();
-    cordon_settled_ = cordoned.ok();
+    // The news of an abort waits for one attempt at most, and all that follows needs etcd too.
+    cordon_settled_ = cordoned.ok() || source_->finished();
+    if (cordoned.code() == Code::kUnavailable) return;
   }
   publish();
   note_end_of_round();

@@ -50,6 +50,7 @@ class Strike:
     at: float
     passed: dict  # Each role's fault points.
     may_have_asked: bool  # The destination, that etcd record a commit.
+    may_have_answered: bool  # The guests, when the destination asked them after the commit.
     may_have_confirmed: bool  # The destination, that it runs the guests.
     confirmed: bool  # For certain, and of them all.
 
@@ -127,8 +128,15 @@ class Drain:
         fault.inject(self)
         passed = {role: points.passed() for role, points in self.points.items()}
         beyond = self.points[DESTINATION].left_behind()
-        confirmed = "confirmed" in passed[DESTINATION] and not self.commits_each
-        strike = Strike(fault, at, passed, "proposing" in beyond, "won" in beyond, confirmed)
+        strike = Strike(
+            fault,
+            at,
+            passed,
+            may_have_asked="proposing" in beyond,
+            may_have_answered="won" in beyond or "confirming" in passed[DESTINATION],
+            may_have_confirmed="confirming" in beyond,
+            confirmed="confirmed" in passed[DESTINATION] and not self.commits_each,
+        )
         self.strikes.append(strike)
         return strike
 

@@ -85,6 +85,10 @@ class Trial:
     def _any(self, condition):
         return any(condition(strike.fault) for strike in self._drain.strikes)
 
+    def _has_won(self):
+        """Whether the destination has heard that a commit has won."""
+        return not {"won", "confirming"}.isdisjoint(self._drain.points[DESTINATION].passed())
+
     def _check_destination_frees(self, since):
         drain = self._drain
         host = drain.hosts[DESTINATION]
@@ -93,7 +97,7 @@ class Trial:
 
         def freed():
             figures = host.show()
-            if "won" in drain.points[DESTINATION].passed():
+            if self._has_won():
                 owned = len(drain.rig.cli("vm", "list", "--host", host.name))
                 return (figures["vms"], figures["frames_reserved"]) == (owned, 0)
             return (figures["frames_used"], figures["frames_reserved"]) == (drain.frames_before, 0)
@@ -156,11 +160,14 @@ class Trial:
         )
         if owner == DESTINATION:
             # The source keeps its copies until the destination has confirmed.
-            return any(on_source or strike.may_have_confirmed for strike in on_destination)
+            return any(
+                on_source or (s.may_have_answered if s.fault.lethal else s.may_have_confirmed)
+                for s in on_destination
+            )
         # Once it is lent, a guest is whole on the source without its process.
         all_lent = {"auditing"} if drain.commits_each else {"auditing", "committing"}
         fatal = [s for s in on_source if s.fault.destroys or all_lent.isdisjoint(s.passed[SOURCE])]
-        if not fatal or drain.commits_each or "won" not in drain.points[DESTINATION].passed():
+        if not fatal or drain.commits_each or not self._has_won():
             return bool(fatal)
         # A commit won. A source takes its guests back only from a destination that has failed it.
         earlier = (strike.fault for strike in drain.strikes if strike.at < fatal[0].at)

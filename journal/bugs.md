@@ -399,3 +399,21 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By the simulator, in seed 12822000 of a million.
 - **Cause:** It read the leave before it heard of the exits.
 - **Fix:** It refuses a leave if the time at which any of the guests gives its agent up has passed.
+
+## The news of an abort waited for etcd
+
+- **Symptom:** etcd failed just after admission, and then the destination died. The guests were back on the
+  source in time, but `drain` still showed `releasing` 5 s later.
+- **Found:** By `test_a_destination_that_fails_while_etcd_is_away_leaves_no_doubt`.
+- **Cause:** A drain's end is not shown before its host is cordoned. The source tried that again after the
+  abort, and each attempt on a silent etcd takes 3.5 s.
+- **Fix:** An attempt that fails after the end is the last, and nothing else is asked of etcd between attempts.
+
+## The fault point `won` came too late to test what it was for
+
+- **Symptom:** A guest that was killed on the destination at `won` was confirmed all the same, and was lost.
+- **Found:** By `test_a_guest_that_dies_as_its_commit_wins_comes_back_alone`.
+- **Cause:** The point lay after the destination had asked its guests whether they were alive, and not just
+  after the commit as documented. So no trial had struck between the commit and that question.
+- **Fix:** `won` is now just after the commit, and the later point is called `confirming`. Trials strike at both.
+  A guest that dies between its answer and the write that confirms it is still lost, as it would be a moment later.

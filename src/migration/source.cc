@@ -269,6 +269,7 @@ void Source::go_on() {
   if (count(Stage::kSettled) == group_.size()) {
     status_.set_state(api::Migration::COMMITTED);
     status_.clear_reason();
+    *status_.mutable_committed_vms() = status_.vms();  // In their order, and not that of rounds.
     lender_.end();
     phase_ = Phase::kReleasing;
     phase_since_ = now();

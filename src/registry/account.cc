@@ -28,7 +28,10 @@ void Account::apply_to(api::Migration& status) const {
   if (!state) return;
   status.set_state(*state);
   status.set_in_doubt(false);
-  if (state == api::Migration::COMMITTED) status.clear_reason();
+  if (state == api::Migration::COMMITTED) {
+    status.clear_reason();
+    *status.mutable_committed_vms() = status.vms();  // In their order, and not that of rounds.
+  }
   if (!status.reason().empty()) return;
   if (state == api::Migration::UNCONFIRMED) {
     status.set_reason(fmt::format("{} has not said that it runs the VMs", status.destination()));

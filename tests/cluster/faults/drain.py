@@ -79,7 +79,7 @@ class Drain:
         self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
         self.strikes = []
-        self.listings = []  # Of the VMs: every one that anybody has seen.
+        self.listings = []  # Of the VMs: every one that anybody has seen, with its time.
         self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
         words += ("--except", f"resident-{tag}-{source.name}", *mode_flags, *flags, "-o", "json")
@@ -161,7 +161,7 @@ class Drain:
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
         vms = self.rig.cli("vm", "list", expect=None)
         listing = {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
-        self.listings.append(listing)
+        self.listings.append((time.monotonic(), listing))
         self.witnesses.learn(listing.values())
         return {name: listing[name] for name in names or self.movers if name in listing}
 
@@ -240,10 +240,8 @@ class Drain:
             assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms)
         for each in filter(None, [*self._operator.statuses, status]):
             assert_status_true(each, vms)
-        for listing in self.listings:
-            assert_listing_true(listing, vms)
-        for name, vm in vms.items():
-            assert vm["state"] != "lost" or not _processes_of(name), f"P9: it has a process: {vm}"
+        for at, listing in self.listings:
+            assert_listing_true(listing, at, vms, self.witnesses)
 
 
 def _processes_of(name):

@@ -74,8 +74,9 @@ def assert_exit_true(code, report, source, group, vms):
         assert not moved, f"P9: an error changes nothing, yet {moved} moved: {report}"
 
 
-def assert_listing_true(listing, vms):
-    """A VM that is called `lost` is gone, so it does not come back."""
+def assert_listing_true(listing, at, vms, witnesses):
+    """A VM that was called `lost` at that time is gone: it does not come back, or answer again."""
     for name, vm in listing.items():
         if vm["state"] == "lost" and name in vms:
             assert vms[name]["state"] == "lost", f"P9: {vm} has come back as {vms[name]}"
+            assert not witnesses.served_since(at, [name]), f"P9: {vm} has answered since"

@@ -180,7 +180,7 @@ class Trial:
             for role, host in drain.hosts.items()
             if self._any(lambda fault: role == fault.mutes or role in fault.deprives)
         }
-        for vm in (vm for listing in drain.listings for vm in listing.values()):
+        for vm in (vm for _, listing in drain.listings for vm in listing.values()):
             assert vm["state"] != "unknown" or vm["host"] in troubled, f"P9: it answers: {vm}"
 
     def _check_silence(self, names, since):

@@ -55,6 +55,9 @@ class EtcdTrio:
             member.start()
         self.heal()
 
+    def admit(self):
+        """It has no access control, so a new host needs nothing."""
+
     def leader(self):
         leading = (m for m in self.members * 100 if m.says("/metrics", "server_is_leader 1"))
         return next(leading)

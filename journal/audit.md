@@ -77,3 +77,13 @@ frame.
 | every page that was used | `storm` 1/16 | 8.0, 33.0 ms | 11.8, 55.9 ms | 0.38, 0.81 |
 | each shared frame once | `storm` 1/64 | 7.3, 34.2 ms | 15.9, 40.2 ms | 0.36, 0.61 |
 | each frame once | `storm` 1/64 | 8.2, 8.4 ms | 19.3, 12.2 ms | 0.35, 0.45 |
+| each frame once | `lumenfield` 1/16 | 16.0, 17.7 ms | 19.9, 23.9 ms | 0.37, 0.41 |
+
+In that last pair the drain took 41.5 s without validation and 41.3 s with it, the least work kept was
+99.8% and 99.9%, and the source's agent grew from 70 to 94 MiB.
+
+On an unshaped link validation seems to cost something. In 15 pairs of `lumenfield` at 1/16, in alternating
+order, the median drain took 1.47 s without it and 1.58 s with it, and it was the slower in 12 pairs. Single
+runs ranged from 1.2 to 4.2 s. We suspected page faults on the table of remembered hashes, but faulting that
+in beforehand gave a median of 1.61 s in seven runs. The cause is not known, and the comparison should be
+repeated on a quiet machine.

@@ -417,3 +417,52 @@ Each one that a test or a check found in code that had landed.
   after the commit as documented. So no trial had struck between the commit and that question.
 - **Fix:** `won` is now just after the commit, and the later point is called `confirming`. Trials strike at both.
   A guest that dies between its answer and the write that confirms it is still lost, as it would be a moment later.
+## A restart at either end aborted what was the only copy
+
+- **Symptom:** The source crashed just after it gave leave, while the destination could not reach etcd. If the source
+  came back first, or if the destination's agent restarted, the migration aborted and whole guests were ended.
+- **Found:** By reading the promises for the simulator's judge; `Commit.ASourceThatComesBackEmptyDoesNotAbortWhatMayBeTheOnlyCopy`
+  and `Commit.ANewAgentOnTheDestinationDoesNotAbortWhatMayBeTheOnlyCopy`.
+- **Cause:** Every new agent proposed `abort`, for the migration and for any round that was undecided.
+- **Fix:** A new agent on the destination proposes `commit`, as the old one would have. A source with none of the guests leaves
+  the decision to the destination, until that has been in touch with etcd for 7.5 s. The first version of this read the
+  destination's sign of life from a member of etcd that could be stale, and seed 328 lost a guest by that.
+  A source that has kept some of the guests still aborts, since it cannot know that the destination has any.
+
+## A guest that died in doubt waited for the destination's etcd
+
+- **Symptom:** It ran nowhere for as long as the destination was cut from etcd, though the source could have aborted.
+- **Found:** By the simulator, in seed 5449; `Commit.AGuestThatDiesInDoubtGoesHomeThoughOnlyTheSourceReachesEtcd`.
+- **Cause:** A destination in doubt had no way to tell the source of its trouble.
+- **Fix:** Its pulses say why it proposes `abort`, and the source then proposes that too.
+
+## A lent copy was lost if its new process was killed as well
+
+- **Symptom:** After an abort the guest was `lost`, though its memory had been whole.
+- **Found:** By the simulator, in seed 443; `Loan.ALentCopyOutlivesAProcessThatIsKilledBeforeItHasBooted`.
+- **Cause:** A process that died before it had booted was not replaced, for fear of a loop.
+- **Fix:** It is replaced until five have done so in a row.
+
+## A round's record stayed open for good
+
+- **Symptom:** A `--commit each` drain had ended, and one of its rounds was still open in etcd.
+- **Found:** By the simulator, in seeds 3230, 3854 and 5512.
+- **Cause:** The source released its lock to close earlier rounds. If the next round began meanwhile, it took the place of
+  the one that had just ended.
+- **Fix:** Rounds are closed after the next one has been opened.
+
+## `committed_vms` named a VM twice, or left one out
+
+- **Symptom:** A new agent listed guests twice, and so a destination called a migration `aborted` that had committed. So did one
+  whose guest died between a confirmation that had no answer and its repetition.
+- **Found:** By the simulator, in seeds 665, 1002 and 4289.
+- **Cause:** Each agent added what it saw to what etcd had recorded already, and the destination counted only guests that were still alive.
+- **Fix:** The destination goes by the list that stands in etcd, and each VM is added once.
+
+## A restarted source reported more than it knew
+
+- **Symptom:** It called a `--commit each` drain `aborted` whose last round then committed. One that had lost its guests
+  listed them all in `committed_vms` for a moment, though the destination had confirmed none.
+- **Found:** By the simulator, in seeds 4990 and 7693.
+- **Cause:** It used its own ending while etcd had none, and it took a group with no guests left for one that had arrived.
+- **Fix:** It reports `committing` while a round is undecided, and lists only what it has counted.

@@ -1,6 +1,6 @@
 # The simulator
 
-`tests/sim` runs whole clusters in one thread, in simulated time, and holds them to P1 to P8.
+`tests/sim` runs whole clusters in one thread, in simulated time, and holds them to P1 to P9.
 
 ```
 build/test/simulate --seeds 10000 --all-paths    # what CI runs
@@ -42,29 +42,58 @@ thread, it is left out of the thread sanitizer's build.
 `story` makes up 2 to 4 hosts, some nearly full, with guests of a few dozen pages: from templates that
 a host may hold whole, in part or not at all, as clones, and with merged pages. Clients read and write
 through old and new addresses. Up to five migrations overlap or follow each other, in modes drawn from
-the API's enum, while an operator creates, pauses, deletes (by force too), reclaims and discards.
+the API's enum, while an operator creates, pauses and deletes (by force too). One seed in fifty adds a
+set of 40 guests. No operator ever helps a migration to its end.
 
-`chaos` has 17 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
-the moments that matter, so each one waits for a message of some kind, and strikes that migration.
+`chaos` has 19 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
+the moments that matter, so each one waits for a cue and strikes that migration. A cue is a message of some
+kind, a write to etcd (the commit, the abort, the confirmation or the take-back), or the end of another fault,
+such as an agent's restart. Up to three faults strike on one cue. In one seed of seven, the source is
+switched off the moment that anybody first says `committed`.
 
 ## What is checked
 
 | | how |
 | --- | --- |
 | P1, P2 | Whenever a copy takes over, every page that is present equals the guest's twin and what its clients were told. Every read by a client is checked. Between honest hosts, a failed audit or a protocol error is a failure too. |
-| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. A VM that was deleted never returns. |
-| P4 | A lent guest is home within 5 s of a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link, unless its source says that it is in doubt and cannot reach etcd. A VM is lost only if a fault killed it where it was owned, or killed both its copies. |
+| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. A destination never ends a copy that has leave until etcd has ruled it out. A VM that was deleted never returns. |
+| P4 | A lent guest is home within 5 s of a cancel, a timeout, a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link. That holds after an unconfirmed commit too. A group does not stand still for 5 s unless its memory is moving or a guest is stuck. The only excuse is a source that has given leave, cannot reach etcd, and says so. No leave is given once etcd has been away for 0.5 s, nor after a timeout or a cancel. |
 | P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
-| P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for an inbound drain, unless its commit has won, or it is in doubt with a broken link: then 2 s once etcd answers. |
+| P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for a guest that has no leave, and for one that has, 2 s once etcd answers. |
 | P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them or `--no-sharing` moved them. |
-| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The status lists exactly the VMs that moved. |
+| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The destination leaves a guest out only if one of that guest's copies, or a source's copy of another, was destroyed. |
+| P9 | Every status of the source, the destination and the registry is held against what the destination has confirmed: at each write to etcd, as an agent dies, and every 50 ms while a migration is open. `committed_vms` never names too many, and at the end it is exact. An ending must stay true, and the source must report a confirmation within 5 s. A creation, a deletion or a pause that succeeds has had its effect. |
 
-Once the faults stop everything must settle, and every guest must step and answer. `--all-paths` also
-fails unless each of some 40 rare paths was reached, and every accepted mode has committed. The rarest
+A VM may be lost only in these ways (`ending.cc`):
+
+- A fault killed the resident copy, or killed the destination's after it had answered for a confirmation.
+- The source's copy was destroyed, and the destination's was too, or had no leave.
+- The source's copy was destroyed, and an abort or a take-back had been sent to etcd before that.
+- The source's copy was destroyed, and the group was aborted for the sake of others of which the source still had copies.
+
+An earlier judge ran the operator's `reclaim` before it looked, and took a hand-back for an injected fault.
+So it passed millions of seeds on a protocol that lost data. On that protocol (478b165), this judge's first
+draft failed 64 of 1,000 seeds, a few of them by its own fault, and the scripted tests of a lost commit, of a destination that dies as it wins,
+and of an outage of etcd all failed.
+
+The simulator does not run the client or the command line, so exit codes are left to `tests/cluster`. Nor does it hold
+P4 to a shorter limit on a short link.
+
+Once the faults stop everything must settle with no operator, and every guest must step and answer. `--all-paths` also
+fails unless each of some 50 rare paths was reached, and every accepted mode has committed. The rarest
 comes up in one seed of a thousand. A source that runs out of frames during a loan is rarer still, and
 has a scripted test instead.
 
 ## Results
+
+At 35d7533, 52,000 new seeds from 20,000,000 passed. Then a fault was added that kills both agents and one guest,
+because no seed had caught the planted bug `ceded-counts-as-arrived`. With it, 7 of CI's seeds failed: six by two false
+reports of a restarted source (see `bugs.md`), and one because the judge expected a frozen guest to have paused.
+The nine planted bugs of the new rules are each caught by one of the first 3,400 seeds.
+
+A seed takes about 40 ms of processor time, against 24 ms under the earlier judge.
+
+### Under the earlier judge
 
 Three million seeds that had not been used before were run on separate machines, a million from 10,000,001
 at 17af38f, from 11,000,001 at df5dc5c, and from 12,000,001 at 1137095. Six failed:

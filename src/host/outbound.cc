@@ -121,6 +121,7 @@ void Outbound::await_account(const api::Migration& own_ending) {
     Result<MigrationEntry> entry;
     driver_.insist([&] { return (entry = host_.registry.migration(id_)).status(); }).IgnoreError();
     api::Migration status = own_ending;
+    if (entry.ok() && entry->account.undecided_round) status.set_state(api::Migration::COMMITTING);
     if (entry.ok()) entry->account.apply_to(status);
     const std::lock_guard lock(mutex_);
     if (status.state() != status_.state())

@@ -269,7 +269,9 @@ void Source::go_on() {
   if (count(Stage::kSettled) == group_.size()) {
     status_.set_state(api::Migration::COMMITTED);
     status_.clear_reason();
-    *status_.mutable_committed_vms() = status_.vms();  // In their order, and not that of rounds.
+    // In their order, and not that of rounds. A new agent may have found only some of them.
+    if (status_.committed_vms_size() == status_.vms_size())
+      *status_.mutable_committed_vms() = status_.vms();
     lender_.end();
     phase_ = Phase::kReleasing;
     phase_since_ = now();

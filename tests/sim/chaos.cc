@@ -19,6 +19,7 @@ Chaos::Chaos(World& world) : world_(world) {
   const std::pair<const char*, Fault> all[] = {
       {"crash", &Chaos::crash_host},
       {"kill the agent of", &Chaos::kill_agent},
+      {"kill both agents, and a guest of", &Chaos::kill_agents_and_guest},
       {"kill, in a checkpoint, the agent of", &Chaos::kill_agent_in_checkpoint},
       {"kill, in a page table, the agent of", &Chaos::kill_agent_in_any_table},
       {"kill a guest of", &Chaos::kill_guest},
@@ -159,6 +160,17 @@ void Chaos::kill_agent(const Move&, Machine& victim) {
   victim.kill_agent();
   last();
   victim.restart();
+}
+
+// One end is left with a part of the group, and the other cannot say at once what it has.
+void Chaos::kill_agents_and_guest(const Move& move, Machine& victim) {
+  Machine& other = other_end(move, victim);
+  victim.kill_agent();
+  other.kill_agent();
+  kill_guest(move, victim);
+  victim.restart();
+  last();
+  other.restart();
 }
 
 void Chaos::kill_agent_in_checkpoint(const Move& move, Machine&) {

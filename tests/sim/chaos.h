@@ -45,6 +45,7 @@ class Chaos final : Tap {
 
   void crash_host(const Move& move, Machine& victim);
   void kill_agent(const Move& move, Machine& victim);
+  void kill_agents_and_guest(const Move& move, Machine& victim);
   void kill_agent_in_checkpoint(const Move& move, Machine& victim);
   void kill_agent_in_any_table(const Move& move, Machine& victim);
   void kill_guest(const Move& move, Machine& victim);

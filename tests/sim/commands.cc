@@ -107,9 +107,10 @@ Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpe
 Status pause(Machine& machine, const std::string& vm, bool paused) {
   return order(machine, (paused ? "pause " : "resume ") + vm, [&](Agent& agent) {
     RETURN_IF_ERROR(set_paused(agent.host(), only(vm), paused));
-    const Copy& copy = machine.world().oracle.lives().at(vm).latest_on(machine);
-    if (copy.is(Standing::kResident) &&
-        (copy.notes().paused != paused || (paused && copy.may_execute())))
+    Copy& copy = machine.world().oracle.lives().at(vm).latest_on(machine);
+    // One that is frozen inside its gate stops as soon as it thaws.
+    const bool executes = copy.may_execute() && copy.process().running();
+    if (copy.is(Standing::kResident) && (copy.notes().paused != paused || (paused && executes)))
       machine.world().chronicle.violation("P9: {} is not as the operator was told", vm);
     return ok();
   });

@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "base/event.h"
+#include "base/notifier.h"
 #include "base/random.h"
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan {
 namespace {
@@ -16,7 +16,7 @@ class NativeWakeup final : public Platform::Wakeup {
   bool wait(Duration timeout) override { return event_.wait(timeout); }
 
  private:
-  Event event_;
+  Notifier event_;
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ namespace caravan {
 enum class FrameId : uint32_t {};
 // A page's place in its guest's memory.
 enum class PageNumber : uint32_t {};
+// A guest's place in the group that it migrates with.
+enum class GuestIndex : uint32_t {};
 // Tells a VM from an earlier one of the same name.
 enum class VmId : uint64_t {};
 // Counts a VM's committed moves.

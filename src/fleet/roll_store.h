@@ -14,7 +14,7 @@
 #include <string>
 #include <thread>
 
-#include "base/event.h"
+#include "base/notifier.h"
 #include "proto/fleet.pb.h"
 #include "registry/store.h"
 
@@ -46,7 +46,7 @@ class RunnerLease {
   ~RunnerLease();
 
  private:
-  Event ending_;
+  Notifier ending_;
   std::jthread renewer_;
 };
 

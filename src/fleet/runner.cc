@@ -262,7 +262,7 @@ class Runner {
   Instant next_refresh_{};
 
   std::atomic<Wish> wish_ = Wish::kGoOn;
-  Event ended_;
+  Notifier ended_;
   std::mutex mutex_;
   std::map<std::string, Ending> endings_;  // Guarded by `mutex_`. Kept until they are stored.
   std::map<std::string, std::jthread> errands_;

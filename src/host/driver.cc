@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "host/fault_points.h"
+#include "host/requests.h"
 
 namespace caravan {
 namespace {
@@ -13,21 +13,7 @@ constexpr Duration kRetryInterval = 200ms;
 
 }  // namespace
 
-records::Migration record_of_round(const records::Migration& whole, const Party::Round& round) {
-  if (round.id == whole.status().id()) return whole;
-  records::Migration part = whole;
-  part.clear_vms();
-  for (const records::Vm& vm : whole.vms()) {
-    if (std::ranges::count(round.vms, vm.name()) > 0) *part.add_vms() = vm;
-  }
-  api::Migration& status = *part.mutable_status();
-  status.set_id(round.id);
-  status.set_round_of(whole.status().id());
-  status.mutable_vms()->Assign(round.vms.begin(), round.vms.end());
-  return part;
-}
-
-Party::Wake Driver::wake() {
+Participant::Wake Driver::wake() {
   return [this](Duty duty) {
     switch (duty) {
       case Duty::kSendControl:
@@ -44,17 +30,17 @@ Party::Wake Driver::wake() {
   };
 }
 
-void Driver::start(Party& party, std::function<void()> on_tick) {
-  party_ = &party;
+void Driver::start(Participant& participant, std::function<void()> on_tick) {
+  participant_ = &participant;
   threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
     for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
       const Duration silence = link ? link->longest_silence() : Duration();
       std::unique_lock locked(host_.lock);
-      if (!link_) party_->await_link();
-      party_->tick(silence);
+      if (!link_) participant_->await_link();
+      participant_->tick(silence);
       on_tick();
       link = link_;
-      const bool failed = link && !party_->link_up();
+      const bool failed = link && !participant_->link_up();
       locked.unlock();
       // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
       if (failed) link->close();
@@ -75,7 +61,7 @@ Locked Driver::lock_for(bool background) const {
 void Driver::work() {
   while (work_wanted_->wait(1s)) {
     const auto locked = lock_for(/*background=*/true);
-    while (party_->work()) host_.lock.yield();
+    while (participant_->work()) host_.lock.yield();
   }
 }
 
@@ -87,33 +73,33 @@ void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>&
   link_->start({
       .produce =
           [this, on_parcel](Lane lane, Parcel& parcel) {
-            const auto locked = lock_for(lane == Lane::kBulk && party_->sends_memory());
+            const auto locked = lock_for(lane == Lane::kBulk && participant_->sends_memory());
             on_parcel();
-            return party_->produce(lane, parcel);
+            return participant_->produce(lane, parcel);
           },
       .consume =
           [this, on_parcel](Lane lane, const Parcel& parcel) {
-            const auto locked = lock_for(lane == Lane::kBulk && !party_->sends_memory());
-            party_->consume(lane, parcel);
+            const auto locked = lock_for(lane == Lane::kBulk && !participant_->sends_memory());
+            participant_->consume(lane, parcel);
             on_parcel();
           },
       .failed =
           [this](const Status& why) {
             const Locked locked(host_.lock);
-            party_->link_failed(message_of(why));
+            participant_->link_failed(message_of(why));
           },
   });
 }
 
-void Driver::run_to_end(const std::function<void()>& attend) {
+void Driver::run_to_end(const records::Migration& record, const std::function<void()>& attend) {
   const auto finished = [&] {
     const Locked locked(host_.lock);
-    return party_->finished();
+    return participant_->finished();
   };
   for (bool last = false; !last;) {
     last = finished();
-    settle_proposal();
     attend();
+    ask_registry(record);
     if (!last) attention_wanted_->wait(kRetryInterval);
   }
   if (link_) link_->close();
@@ -122,23 +108,17 @@ void Driver::run_to_end(const std::function<void()>& attend) {
   threads_.clear();
 }
 
-void Driver::settle_proposal() {
+void Driver::ask_registry(const records::Migration& record) {
   std::unique_lock locked(host_.lock);
-  const std::optional<Outcome> proposal = party_->proposal();
-  if (!proposal) return;
-  const std::string round = party_->round().id;
-  const Instant asked_at = host_.lock.now();
+  const std::optional<protocol::Request> request = participant_->registry_request();
+  if (!request) return;
   locked.unlock();
-  if (*proposal == Outcome::kCommit) fault_point("proposing");
-  const Result<Outcome> outcome = host_.registry.settle_doubt(host_.self, round, *proposal);
-  if (!outcome.ok())
-    return spdlog::warn("migration={} in doubt: {}", id_, message_of(outcome.status()));
-  spdlog::info("migration={} etcd says {} after {:.1f} ms", round,
-               *outcome == Outcome::kCommit ? "commit" : "abort",
-               to_milliseconds(host_.lock.now() - asked_at));
-  if (*proposal == Outcome::kCommit && *outcome == Outcome::kCommit) fault_point("won");
+  if (const auto* opening = std::get_if<protocol::Record>(&*request))
+    rounds_opened_ = opening->round.number;
+  Result<protocol::Event> event = answer(*request, host_, record, participant_->terms());
+  if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
   locked.lock();
-  party_->decided(*outcome);
+  participant_->tell(*std::move(event));
 }
 
 Status Driver::insist(const std::function<Status()>& attempt) const {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "host/fault_points.h"
 #include "json/json.h"
 
 namespace caravan {
@@ -24,13 +23,14 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
   finish();
 }
 
-void Inbound::recover(Group adopted) {
+void Inbound::recover(const Group& adopted) {
+  recovered_ = true;
   read_record();
   if (adopted.empty()) return close_record(fmt::format("the agent on {} restarted", host_.name()));
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
-                         driver_.wake(), std::move(adopted));
+                         driver_.wake(), adopted);
   }
   driver_.start(*destination_, [this] { publish(); });
   finish();
@@ -41,9 +41,6 @@ void Inbound::read_record() {
       .insist([&]() -> Status {
         ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
         record_ = entry.record;
-        const std::vector<std::string>& confirmed = entry.account.confirmed;
-        record_->mutable_status()->mutable_committed_vms()->Assign(confirmed.begin(),
-                                                                   confirmed.end());
         return ok();
       })
       .IgnoreError();
@@ -80,12 +77,12 @@ Destination::Ticket Inbound::fetch_ticket() {
 }
 
 void Inbound::finish() {
-  driver_.run_to_end([this] { attend(); });
+  driver_.run_to_end(record_.value_or(records::Migration()));
   std::unique_lock locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   const std::string reason = destination_->reason();
-  destination_->free_books();
+  destination_->free_tables();
   destination_.reset();
   locked.unlock();
   // If the source is still there, its own account is the fuller one.
@@ -95,51 +92,30 @@ void Inbound::finish() {
 }
 
 api::Migration::State Inbound::state() const {
-  if (!destination_->finished())
-    return destination_->proposal() ? api::Migration::COMMITTING : api::Migration::COPYING;
-  const bool all_arrived = record_ && record_->status().committed_vms_size() == record_->vms_size();
-  return all_arrived ? api::Migration::COMMITTED : api::Migration::ABORTED;
+  if (destination_->finished())
+    return destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED;
+  return destination_->in_doubt() ? api::Migration::COMMITTING : api::Migration::COPYING;
 }
 
 void Inbound::publish() {
-  if (!record_) return;
+  // A new agent knows only the guests that it found, so it is etcd that says how this has ended.
+  if (!record_ || (recovered_ && destination_->finished())) return;
   const std::lock_guard lock(mutex_);
   if (!status_) status_ = record_->status();
   status_->set_state(state());
   status_->set_reason(destination_->reason());
-  status_->set_in_doubt(destination_->proposal().has_value());
+  status_->set_in_doubt(destination_->in_doubt());
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status_->set_wire_bytes(traffic->received);
     status_->set_reverse_wire_bytes(traffic->sent);
   }
-  *status_->mutable_committed_vms() = record_->status().committed_vms();
+  const std::vector<std::string> moved = destination_->moved();
+  status_->mutable_committed_vms()->Assign(moved.begin(), moved.end());
 }
 
 std::optional<api::Migration> Inbound::status() const {
   const std::lock_guard lock(mutex_);
   return status_;
-}
-
-void Inbound::attend() {
-  std::unique_lock locked(host_.lock);
-  if (!destination_->confirming()) return;
-  const std::vector<std::string> survivors = destination_->survivors();
-  const records::Migration round = record_of_round(*record_, destination_->round());
-  locked.unlock();
-  fault_point("confirming");
-  const Result<Arrivals> arrivals = host_.registry.confirm_arrivals(host_.self, round, survivors);
-  if (!arrivals.ok()) return spdlog::warn("migration={} {}", id_, message_of(arrivals.status()));
-  fault_point("confirmed");
-  locked.lock();
-  // The list that stands may be from an earlier attempt, or from the last agent.
-  api::Migration& status = *record_->mutable_status();
-  for (const std::string& vm : arrivals->listed) {
-    if (std::ranges::count(arrivals->missing, vm) +
-            std::ranges::count(status.committed_vms(), vm) ==
-        0)
-      status.add_committed_vms(vm);
-  }
-  destination_->confirmed(arrivals->listed, arrivals->deleted);
 }
 
 Result<MigrationEntry> Inbound::settle_record() {

@@ -19,7 +19,7 @@ class Inbound {
   // Each of these takes the migration to its end, in the calling thread.
   void run(std::shared_ptr<Carrier> link);
   // With the guests that an earlier agent left, which may be none.
-  void recover(Group adopted);
+  void recover(const Group& adopted);
 
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
   std::optional<api::Migration> status() const;
@@ -28,7 +28,6 @@ class Inbound {
   Destination::Ticket fetch_ticket();
   void read_record();
   void finish();
-  void attend();
   // For when this end has no more guests to decide on, in case the source is gone. The record gives
   // `reason` unless every VM has arrived.
   void close_record(const std::string& reason);
@@ -42,7 +41,8 @@ class Inbound {
   Host& host_;
   const std::string id_;
   const std::string source_;
-  std::optional<records::Migration> record_;  // Its status has the VMs confirmed so far.
+  std::optional<records::Migration> record_;
+  bool recovered_ = false;
   Driver driver_;
   std::optional<Destination> destination_;  // Guarded by the host's lock.
 

@@ -56,8 +56,8 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
     return invalid("{} has VMs to move, so name a destination", host_.name());
   for (const auto& vm : group) status.add_vms(vm->name());
   const auto outbound = std::make_shared<Outbound>(
-      host_, Source::Order{status, request.options(), host_.platform.fresh_seed()},
-      std::move(group), request.drain());
+      host_, Source::Order{status, request.options(), host_.platform.fresh_seed()}, group,
+      request.drain());
   launch(outbound, [outbound, destination] { outbound->run(destination); });
   return outbound->status();
 }

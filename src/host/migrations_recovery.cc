@@ -71,17 +71,11 @@ void Migrations::take_up(const MigrationEntry& entry) {
     api::Migration fresh = status;
     fresh.clear_unshared_bytes();
     fresh.clear_committed_vms();
-    // Those that it has found are counted as it releases them.
-    for (const std::string& name : entry.account.confirmed) {
-      if (std::ranges::count(members, host_.hypervisor.find(name)) == 0)
-        fresh.add_committed_vms(name);
-    }
     const bool has_copies = std::ranges::any_of(status.vms(), [&](const std::string& name) {
       return host_.hypervisor.find(name) != nullptr;
     });
-    const auto outbound =
-        std::make_shared<Outbound>(host_, Source::Order{.status = fresh, .recovered = true},
-                                   std::move(group), /*drain=*/false);
+    const auto outbound = std::make_shared<Outbound>(
+        host_, Source::Order{.status = fresh, .recovered = true}, group, /*drain=*/false);
     launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());

@@ -24,7 +24,7 @@ size_t bulk_streams_for(const records::Migration& record) {
 
 }  // namespace
 
-Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
+Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
     : host_(host),
       id_(order.status.id()),
       options_(order.options),
@@ -33,7 +33,7 @@ Outbound::Outbound(Host& host, Source::Order order, Group group, bool drain)
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
-  source_.emplace(host.hypervisor, std::move(order), std::move(group), driver_.wake());
+  source_.emplace(host.hypervisor, order, group, driver_.wake());
   status_ = source_->status();
   // So an account that is made from the record shows that it has no figures.
   status_.clear_seconds();
@@ -45,7 +45,7 @@ void Outbound::run(const HostEntry& destination) {
   driver_.start(*source_, [this] { publish(); });
   if (const auto link = connect(destination); !link.ok()) {
     const Locked locked(host_.lock);
-    source_->refuse(message_of(link.status()));
+    source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
     source_->link_failed(message_of(link.status()));
   } else {
     driver_.plug_in(*link, [this] { pass_fault_point(); });
@@ -96,19 +96,19 @@ Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination)
 }
 
 void Outbound::finish() {
-  driver_.run_to_end([this] { attend(); });
+  driver_.run_to_end(record_, [this] { attend(); });
   api::Migration own_ending;
   {
     const Locked locked(host_.lock);
     cordon_settled_ = true;
     publish();
     if (recovered_) own_ending = source_->status();
-    host_.lock.on_release([books = source_->take_books()] {});
+    host_.lock.on_release([tables = source_->take_tables()] {});
     source_.reset();
     if (host_.drain == id_) host_.drain.clear();
   }
   if (options_.dry_run()) return;
-  driver_.insist([&] { return close_rounds(); }).IgnoreError();
+  driver_.insist([&] { return close_rounds(driver_.rounds_opened()); }).IgnoreError();
   if (recovered_) await_account(own_ending);
   driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
       .IgnoreError();
@@ -138,75 +138,35 @@ void Outbound::attend() {
     locked.unlock();
     const Status cordoned = host_.registry.cordon(host_.name(), record_.status().started_by());
     locked.lock();
-    // The news of an abort waits for one attempt at most, and all that follows needs etcd too.
+    // The news of an abort waits for one attempt at most.
     cordon_settled_ = cordoned.ok() || source_->finished();
-    if (cordoned.code() == Code::kUnavailable) return;
   }
   publish();
-  note_end_of_round();
-  if (source_->needs_registry()) consult_registry();
-  if (source_->unconfirmed()) settle_arrivals();
+  const bool etcd_wanted = source_->registry_request().has_value();
   locked.unlock();
-  close_rounds().IgnoreError();
+  // A round is opened only when the one before it is over.
+  if (!etcd_wanted && driver_.rounds_opened() > 0)
+    close_rounds(driver_.rounds_opened() - 1).IgnoreError();
 }
 
-void Outbound::consult_registry() {
-  const bool for_leave = source_->round_awaits_leave();
-  const records::Migration round = for_leave ? record_of_round(record_, source_->round()) : record_;
-  const bool own_record = round.status().id() != id_;
-  if (own_record) round_ = round.status();
-  Status answer;
-  host_.lock.unlocked([&] {
-    answer = own_record ? host_.registry.open_migration(host_.self, round)
-                        : host_.registry.migration(id_).status();
-  });
-  // While etcd is away the guests run on, and this is tried again.
-  if (answer.code() == Code::kUnavailable) return;
-  if (!answer.ok()) return source_->cancel(message_of(answer));
-  source_->registry_answered();
-  if (for_leave) source_->give_leave();
-}
-
-// The destination's word may have been lost with the link, but it leaves it in the registry too.
-void Outbound::settle_arrivals() {
-  const std::string round = source_->round().id;
-  const bool take_back = source_->wants_back();
-  Result<std::vector<records::Vm>> returned;
-  Result<MigrationEntry> entry;
-  host_.lock.unlocked([&, kept = source_->kept()] {
-    if (take_back) returned = host_.registry.reclaim(host_.self, round, kept);
-    entry = host_.registry.migration(round);
-  });
-  if (!entry.ok() || !entry->arrivals || source_->round().id != round) return;
-  source_->confirmed(*entry->arrivals);
-  if (!returned.ok() || source_->round().id != round) return;
-  std::map<std::string, Epoch> epochs;
-  for (const records::Vm& vm : *returned) epochs[vm.name()] = Epoch{vm.epoch()};
-  source_->taken_back(epochs);
-}
-
-// With `commit_each`: each round's record is closed when the round is over. The lock must be held
-// from here until the next round takes its place in `round_`.
-void Outbound::note_end_of_round() {
-  if (!round_ || (round_->id() == source_->round().id && !source_->round_over())) return;
-  const api::Migration whole = source_->status();
-  for (const std::string& vm : round_->vms()) {
-    if (std::ranges::count(whole.committed_vms(), vm) > 0) round_->add_committed_vms(vm);
-  }
-  const bool committed = round_->committed_vms_size() == round_->vms_size();
-  round_->set_state(committed ? api::Migration::COMMITTED : api::Migration::ABORTED);
-  rounds_to_close_.push_back(*std::exchange(round_, std::nullopt));
-}
-
-Status Outbound::close_rounds() {
-  for (; !rounds_to_close_.empty(); rounds_to_close_.pop_back()) {
-    RETURN_IF_ERROR(host_.registry.close_migration(rounds_to_close_.back(), /*overwrite=*/true));
+Status Outbound::close_rounds(uint32_t last) {
+  for (; rounds_closed_ < last; ++rounds_closed_) {
+    api::Migration status = record_.status();
+    status.set_id(round_id(id_, rounds_closed_ + 1));
+    status.set_round_of(id_);
+    // Its record may not have been written, or not yet. Closing it sees to it that it never is.
+    const Result<MigrationEntry> entry = host_.registry.migration(status.id());
+    if (!absl::IsNotFound(entry.status())) RETURN_IF_ERROR(entry.status());
+    if (entry.ok()) status = entry->record.status();
+    status.set_state(api::Migration::ABORTED);
+    if (entry.ok()) entry->account.apply_to(status);
+    RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
   }
   return ok();
 }
 
 void Outbound::publish() {
-  const api::Migration::State state = source_->phase_for_operator();
+  const api::Migration::State state = source_->phase();
   // An operator who sees a drain end must find its host cordoned.
   if (is_final(state) && !cordon_settled_) return;
   if (is_final(state) && recovered_) return;  // See await_account.
@@ -230,7 +190,7 @@ void Outbound::publish() {
 // Each phase has one at its start.
 void Outbound::pass_fault_point() {
   if (!fault_points_enabled()) return;
-  const api::Migration::State state = source_->phase_for_operator();
+  const api::Migration::State state = source_->phase();
   if (std::exchange(last_fault_point_, state) != state)
     fault_point(absl::AsciiStrToLower(api::Migration::State_Name(state)));
 }
@@ -250,7 +210,7 @@ api::Migration Outbound::next_status(const api::Migration& seen) const {
 
 void Outbound::cancel(const std::string& reason) {
   const Locked locked(host_.lock);
-  if (source_) source_->cancel(reason);
+  if (source_) source_->tell(protocol::GiveUp{tidy_text(reason)});
 }
 
 void Outbound::locate(const Vm& vm, api::Vm& description) const {

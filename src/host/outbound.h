@@ -16,7 +16,7 @@ namespace caravan {
 class Outbound {
  public:
   // Call this with the lock. From here on the group is busy.
-  Outbound(Host& host, Source::Order order, Group group, bool drain);
+  Outbound(Host& host, const Source::Order& order, const Group& group, bool drain);
 
   // Each of these takes the migration to its end, in the calling thread.
   void run(const HostEntry& destination);
@@ -37,13 +37,10 @@ class Outbound {
   void finish();
   void await_account(const api::Migration& own_ending);
   void attend();
-  Status close_rounds();
+  Status close_rounds(uint32_t last);
   // With the lock.
-  void note_end_of_round();
   void publish();
   void pass_fault_point();
-  void consult_registry();
-  void settle_arrivals();
 
   Host& host_;
   const std::string id_;
@@ -57,9 +54,7 @@ class Outbound {
   std::optional<api::Migration::State> last_fault_point_;
   Instant published_at_{};
   bool published_end_ = false;
-  // Only the running thread uses these, which say how things stand in the registry.
-  std::optional<api::Migration> round_;
-  std::vector<api::Migration> rounds_to_close_;
+  uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
 
   mutable std::mutex mutex_;  // Taken after the host's lock.
   mutable std::condition_variable changed_;

@@ -17,7 +17,7 @@ namespace caravan {
 // things from here and the time from the HostLock, and hold no mutex of its own while it blocks.
 class Platform {
  public:
-  // An Event (base/event.h) for this platform's threads.
+  // A Notifier (base/notifier.h) for this platform's threads.
   class Wakeup {
    public:
     virtual ~Wakeup() = default;

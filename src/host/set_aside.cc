@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/vms.h"
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan {
 namespace {

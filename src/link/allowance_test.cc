@@ -31,7 +31,7 @@ TEST(DecodedBytes, CoverWhatTheDecoderTakes) {
   for (int i = 0; i < kMany; ++i) {
     templates.mutable_offer()->add_templates();
     codes.mutable_map()->add_codes(0);
-    names.mutable_committed()->add_running();
+    names.mutable_accept()->add_linked();
   }
   for (const wire::Message& message : {templates, codes, names})
     EXPECT_GE(estimate(message), message.SpaceUsedLong());

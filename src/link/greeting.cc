@@ -52,7 +52,7 @@ class Deadline {
 
  private:
   Fd socket_;
-  Event met_;
+  Notifier met_;
   std::jthread thread_;
 };
 

@@ -63,7 +63,7 @@ Duration Link::longest_silence() {
 void Link::close() {
   const std::lock_guard lock(mutex_);
   closed_ = true;
-  for (Event* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
+  for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
   for (const Pump& pump : pumps_) pump.stream->shut_down();
   for (Pump& pump : pumps_) {
     if (pump.thread.joinable()) pump.thread.join();
@@ -89,7 +89,7 @@ Status Link::receive(const Pump& pump) {
 
 Status Link::send(const Pump& pump) {
   const bool bulk = pump.lane == Lane::kBulk;
-  Event& wanted = bulk ? bulk_wanted_ : control_wanted_;
+  Notifier& wanted = bulk ? bulk_wanted_ : control_wanted_;
   Outflow outflow(pump.stream->fd());
   Compressor compressor;
   Parcel parcel;

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <thread>
 
-#include "base/event.h"
 #include "base/meters.h"
+#include "base/notifier.h"
 #include "link/carrier.h"
 #include "link/outflow.h"
 #include "link/pacer.h"
@@ -67,9 +67,9 @@ class Link final : public Carrier {
   std::atomic<uint64_t> bytes_sent_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
   std::atomic<bool> lossy_path_ = false;
-  Event control_wanted_;
-  Event bulk_wanted_;
-  Event closing_;
+  Notifier control_wanted_;
+  Notifier bulk_wanted_;
+  Notifier closing_;
 
   // How many of the bulk streams are in use. More of them than the link needs only add queueing.
   std::atomic<size_t> width_ = 1;

@@ -19,52 +19,62 @@ constexpr int kEnoughReads = 1024;    // For one parcel.
 
 }  // namespace
 
-void Borrower::assume_rate(double pages_per_s) {
+Borrower::Borrower(Participant& destination, const wire::Offer& offer)
+    : destination_(destination),
+      bandwidth_bits_per_s_(offer.bandwidth_bits_per_s()),
+      max_stall_(std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us),
+      audit_seed_(offer.audit_seed()),
+      guests_(group_.size()) {}
+
+void Borrower::warm_up() {
+  constexpr Duration kLongRoundTrip = 10ms;
+  constexpr int kRoundTrips = 8;
+  const Duration round_trip = destination_.round_trip();
+  if (round_trip > kLongRoundTrip) warm_up_until_ = destination_.now() + kRoundTrips * round_trip;
+}
+
+void Borrower::set_limits(uint32_t checkpoint_pages, double pages_per_s) {
+  warm_up_until_ = {};
   if (credit_pages_ > 0) return;
+  checkpoint_pages_ = std::min(checkpoint_pages, kMaxCheckpointPages);
+  const Duration round_trip = destination_.round_trip();
+  const double way_here = std::max(pages_per_s, assumed_pages_per_s(bandwidth_bits_per_s_) / 4);
   // A lost packet costs all that is behind it a second round trip.
-  const Duration under_way = round_trip_ * 5 / 2 + max_stall_ / 4;
+  const Duration under_way = round_trip * 5 / 2 + max_stall_ / 4;
   credit_pages_ =
-      std::max(kLeastCredit, return_pages_per_s(pages_per_s, round_trip_) * to_seconds(under_way));
+      std::max(kLeastCredit, return_pages_per_s(way_here, round_trip) * to_seconds(under_way));
   least_credit_pages_ = std::max(kLeastCredit, credit_pages_ / 10);
 }
 
-void Borrower::borrow(GuestIndex guest, uint32_t checkpoint_pages) {
-  if (checkpoint_pages <= kOvershootPages) return;
-  checkpoint_pages_ = checkpoint_pages;
+bool Borrower::can_borrow() const { return checkpoint_pages_ > kOvershootPages; }
+
+void Borrower::borrow(GuestIndex guest) {
   ControlBlock& control = group_[guest]->control();
   control.checkpoints_acknowledged = 0;
   control.hash_seed = audit_seed_;
   control.tracks_reads = true;
-  control.lease_end = lease_end_;
-  guests_[guest].checkpointed_at = host_.environment().now();
+  guests_[guest].checkpointed_at = destination_.now();
   guests_[guest].steps_at_checkpoint = control.steps;
   guests_[guest].lent = true;
   lent_.push_back(guest);
   share_credit();
 }
 
-void Borrower::renew(Instant lease_end, Duration round_trip) {
-  const bool lapsed = lease_end_ <= host_.environment().now();
-  lease_end_ = lease_end;
-  round_trip_ = round_trip;
-  for (const GuestIndex guest : lent_) {
-    group_[guest]->control().lease_end = lease_end;
-    if (lapsed) group_[guest]->ring();
-  }
+void Borrower::review(GuestIndex guest) {
+  queue_if_due(guest);
+  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
-bool Borrower::review(GuestIndex guest) {
+void Borrower::review_all() {
+  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
+}
+
+void Borrower::queue_if_due(GuestIndex guest) {
   Guest& state = guests_[guest];
-  if (state.lent && !state.due_at && needs_checkpoint(guest)) {
-    state.due_at = host_.environment().now();
-    line_.push_back(guest);
-  }
-  return !line_.empty();
-}
-
-bool Borrower::review_all() {
-  for (const GuestIndex guest : lent_) review(guest);
-  return !line_.empty();
+  if (!state.lent || state.due_at || !needs_checkpoint(guest)) return;
+  state.due_at = destination_.now();
+  line_.push_back(guest);
 }
 
 bool Borrower::needs_checkpoint(GuestIndex guest) const {
@@ -72,7 +82,7 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   if (control.checkpoint_wanted > control.checkpoints_taken) return true;
   const Guest& state = guests_[guest];
   const uint64_t dirtied = control.pages_dirtied;
-  const Duration waited = host_.environment().now() - state.checkpointed_at;
+  const Duration waited = destination_.now() - state.checkpointed_at;
   if (dirtied == state.dirtied_at_checkpoint) {
     const uint64_t reads = control.steps - state.steps_at_checkpoint;
     return (reads > 0 && waited >= kReadersInterval) || (reads >= kManyReads && state.sent.empty());
@@ -81,12 +91,17 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   return dirtied >= control.dirty_limit || waited >= max_stall_ / 5;
 }
 
-Result<bool> Borrower::pack(Parcel& parcel) {
+bool Borrower::pack(Parcel& parcel) {
+  constexpr size_t kWarmUpPages = 16;
+  if (destination_.now() < warm_up_until_) {
+    parcel.fill_with_padding(kWarmUpPages);
+    return true;
+  }
   // A parcel is acknowledged whole, so its first checkpoint waits for its last.
   const auto enough_pages = static_cast<size_t>(std::clamp(credit_pages_ / 8, 16.0, 128.0));
   // After a parcel the lane asks again, so until it is sent away empty, guests need not ring.
   set_polled(false);
-  review_all();
+  for (const GuestIndex guest : lent_) queue_if_due(guest);
   wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
@@ -103,7 +118,10 @@ Result<bool> Borrower::pack(Parcel& parcel) {
     next = line_.erase(next);
     stops.push_back(std::move(stop));
     wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
-    RETURN_IF_ERROR(take(guest, checkpoint, frames));
+    if (const Status taken = take(guest, checkpoint, frames); !taken.ok()) {
+      destination_.give_up_unless(taken);
+      return false;
+    }
     reads += checkpoint.read_size();
   }
   if (stops.empty()) return false;
@@ -142,38 +160,28 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   }
   const bool holds_reply = control.checkpoint_wanted > control.checkpoints_taken;
   checkpoint.set_number(++control.checkpoints_taken);
+  destination_.tell(protocol::Checkpoint{guest, checkpoint.number()});
   *checkpoint.mutable_cpu() = to_wire(control.cpu);
 
   Guest& state = guests_[guest];
   state.dirtied_at_checkpoint = control.pages_dirtied;
   state.steps_at_checkpoint = control.steps;
-  state.checkpointed_at = host_.environment().now();
+  state.checkpointed_at = destination_.now();
   adapt(state.checkpointed_at - *state.due_at);
   state.sent.push_back({checkpoint.number(), state.dirtied_at_checkpoint,
                         *std::exchange(state.due_at, std::nullopt), holds_reply});
   return ok();
 }
 
-Status Borrower::acknowledge(const wire::Applied& applied) {
-  const Instant now = host_.environment().now();
-  for (const wire::Applied::Checkpoint& receipt : applied.checkpoints()) {
-    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(receipt.guest()));
-    Guest& state = guests_[guest];
-    if (!state.lent) continue;
-    if (state.sent.empty() || state.sent.front().number != receipt.number()) {
-      return protocol_error("checkpoint {} was acknowledged out of turn", receipt.number());
-    }
-    const Unacknowledged checkpoint = state.sent.front();
-    state.sent.pop_front();
-    state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
-    group_[guest]->control().checkpoints_acknowledged = checkpoint.number;
-    if (checkpoint.holds_reply) {
-      group_[guest]->ring();
-      state.longest_hold = std::max(state.longest_hold, now - checkpoint.due_at);
-    }
-  }
-  share_credit();
-  return ok();
+void Borrower::release(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  const Unacknowledged checkpoint = state.sent.front();
+  state.sent.pop_front();
+  state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
+  group_[guest]->control().checkpoints_acknowledged = checkpoint.number;
+  if (!checkpoint.holds_reply) return;
+  group_[guest]->ring();
+  state.longest_hold = std::max(state.longest_hold, destination_.now() - checkpoint.due_at);
 }
 
 // The way back may be slower than the way here, or busy. Then checkpoints have to wait in line for
@@ -181,9 +189,9 @@ Status Borrower::acknowledge(const wire::Applied& applied) {
 // line that clears by itself, as after a lost packet. So it goes by the shortest wait in a round
 // trip.
 void Borrower::adapt(Duration wait_in_line) {
-  const Instant now = host_.environment().now();
+  const Instant now = destination_.now();
   shortest_wait_ = std::min(shortest_wait_, wait_in_line);
-  if (now - adapted_at_ < wait_in_line + round_trip_ + 5ms) return;
+  if (now - adapted_at_ < wait_in_line + destination_.round_trip() + 5ms) return;
   adapted_at_ = now;
   if (std::exchange(shortest_wait_, Duration::max()) > max_stall_ / 5) {
     credit_pages_ = std::max(least_credit_pages_, credit_pages_ * 0.9);
@@ -214,12 +222,14 @@ void Borrower::end(GuestIndex guest) {
   state.lent = false;
   std::erase(lent_, guest);
   line_.remove(guest);
-  const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
-  if (held != state.sent.end())
-    state.longest_hold = std::max(state.longest_hold, host_.environment().now() - held->due_at);
   state.stop.reset();
 }
 
-Duration Borrower::longest_hold(GuestIndex guest) const { return guests_[guest].longest_hold; }
+Duration Borrower::longest_hold(GuestIndex guest) const {
+  const Guest& state = guests_[guest];
+  const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
+  if (held == state.sent.end()) return state.longest_hold;
+  return std::max(state.longest_hold, destination_.now() - held->due_at);
+}
 
 }  // namespace caravan

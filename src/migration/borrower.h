@@ -5,14 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "transfer/group.h"
-#include "transfer/parcel.h"
-#include "vm/hypervisor.h"
+#include "migration/participant.h"
 
 namespace caravan {
 
-// The destination's side of a loan. It renews the guests' lease, sends back what they write, and
-// lets their replies out once the source has everything that those depend on.
+// The destination's side of the loans. It takes checkpoints of what the guests write, and lets
+// their replies out when the protocol says that the source has them.
 //
 // A reply waits for every page that is ahead of its checkpoint, so the stall is bounded by bounding
 // the *debt*: pages that were written and are not acknowledged yet. All guests draw on one credit
@@ -20,25 +18,26 @@ namespace caravan {
 // among ports: a lone writer may take much, and many writers get equal shares.
 class Borrower {
  public:
-  Borrower(Hypervisor& host, const Group& group, Duration max_stall, uint64_t audit_seed)
-      : host_(host),
-        group_(group),
-        max_stall_(max_stall),
-        audit_seed_(audit_seed),
-        guests_(group.size()) {}
+  Borrower(Participant& destination, const wire::Offer& offer);
 
-  // Sets up a guest that is about to run on loan. With `checkpoint_pages` 0, it may not.
-  void borrow(GuestIndex guest, uint32_t checkpoint_pages);
-  void renew(Instant lease_end, Duration round_trip);
-  // What the way here carries, from which the way back is guessed.
-  void assume_rate(double pages_per_s);
+  // TCP takes several round trips to gather speed, and the first lent guest would stall through
+  // them. So on a long path the way back carries padding at first, unless a guest needs it sooner.
+  void warm_up();
+  // With each handover: the largest checkpoint that the source can stage, and what the way here
+  // carries, from which the way back is guessed.
+  void set_limits(uint32_t checkpoint_pages, double pages_per_s);
+  bool can_borrow() const;
+  // Sets up a guest that is about to run on loan.
+  void borrow(GuestIndex guest);
 
-  // Puts the guest in line for a checkpoint if it needs one. Returns whether `pack` has work.
-  bool review(GuestIndex guest);
-  bool review_all();
+  // Puts the guest in line for a checkpoint if it needs one.
+  void review(GuestIndex guest);
+  void review_all();
   // Takes the checkpoints that are due. It releases the lock for the copy.
-  Result<bool> pack(Parcel& parcel);
-  Status acknowledge(const wire::Applied& applied);
+  bool pack(Parcel& parcel);
+  // The source has applied the guest's oldest checkpoint. Share the credit anew after a batch.
+  void release(GuestIndex guest);
+  void share_credit();
 
   uint32_t guests_slowed() const { return slowed_; }
 
@@ -68,22 +67,23 @@ class Borrower {
     Duration longest_hold{};
   };
 
+  void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void set_polled(bool polled);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
   void adapt(Duration wait_in_line);
-  void share_credit();
 
-  Hypervisor& host_;
-  const Group& group_;
+  Participant& destination_;
+  Hypervisor& host_ = destination_.host();
+  const Group& group_ = destination_.group();
+  const uint64_t bandwidth_bits_per_s_;
   const Duration max_stall_;
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;
 
-  Instant lease_end_{};
-  Duration round_trip_{};
+  Instant warm_up_until_{};
   uint32_t checkpoint_pages_ = 0;
   double credit_pages_ = 0;
   double least_credit_pages_ = 0;

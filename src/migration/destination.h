@@ -1,44 +1,31 @@
 #pragma once
 
-#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "base/meters.h"
-#include "memory/huge_pages.h"
 #include "migration/borrower.h"
-#include "migration/fetcher.h"
-#include "migration/party.h"
-#include "transfer/audit.h"
-#include "transfer/receiver.h"
+#include "migration/importer.h"
+#include "migration/participant.h"
 
 namespace caravan {
 
-// The destination's state machine.
-//
-//                                              ┌──────────────────────────────────────────┐
-//                                              ▼                                          │
-//   kWaiting ─▶ kAdmitting ─▶ kBuilding ─▶ kReceiving ─▶ kInDoubt ─▶ kCallingRoll ─▶ kConfirming
-//       └───────────┴─────────────┴────────────┴────────────┴─▶ kStopping ─▶ kAborted     ▼
-//                                                                                    kCommitted
-//
-// Until it has leave it aborts on its own, and that is final: only it could ever write `commit`.
-// With leave it is in doubt, and does only what etcd or the source says. It goes back to receiving
-// if a round commits and guests are left.
+// The destination's end of a migration. Its Importer builds the guests and fills their memory, and
+// its Borrower sends back what they write on loan.
 //
 // It gives way to its residents only until it has leave. From then on its guests may have no other
 // copy, so they stay, and a resident that finds no frame waits.
-class Destination final : public Party, public Tenant {
+class Destination final : public Participant, public Tenant {
  public:
-  struct Guest {
-    std::string name;
-    VmId id;
-    Epoch epoch;  // After the commit.
-  };
-
   // What the registry says of the migration.
   struct Ticket {
+    struct Guest {
+      std::string name;
+      VmId id;
+      Epoch epoch;  // After the commit.
+    };
+
     std::string id;
     std::string source;
     std::string destination;
@@ -46,125 +33,63 @@ class Destination final : public Party, public Tenant {
     std::string refusal;        // Why this host takes no guests just now.
   };
 
-  Destination(Hypervisor& host, Ticket ticket, Wake wake);
-  // Carries on for an agent that died in doubt, with the guests that it left.
-  Destination(Hypervisor& host, Ticket ticket, Wake wake, Group adopted);
-  ~Destination() override;
+  // With guests that are `adopted`, it carries on for an agent that died in doubt.
+  Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group& adopted = {});
+  ~Destination() override { host().remove_tenant(*this); }
 
   bool work() override;
-  std::optional<Outcome> proposal() const override;
-  void decided(Outcome outcome) override;
+  std::optional<protocol::Request> registry_request() const override {
+    return protocol_.registry_request();
+  }
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
-  // After a commit, the driver tells the registry which guests have shown life since, and
-  // reports the list that stands there. The loan lasts until then, so the source can safely take
-  // back any guest that is not on the list.
-  bool confirming() const { return phase_ == Phase::kConfirming; }
-  std::vector<std::string> survivors() const;
-  void confirmed(std::span<const std::string> running, std::span<const std::string> deleted = {});
+  bool in_doubt() const;
+  bool committed() const;
+  std::vector<std::string> moved() const;
+  // Why it has given up, or will once the round is over.
+  std::string reason() const;
 
-  std::vector<std::string> committed_vms() const;
-  const std::string& reason() const { return reason_; }
-
-  // Once it has finished. The books grow with the guests, so it releases the lock to free them.
-  void free_books();
+  // Once it has finished. The tables grow with the guests, so it releases the lock to free them.
+  void free_tables();
 
  private:
-  enum class Phase {
-    kWaiting,    // For the Offer.
-    kAdmitting,  // Linking templates.
-    kBuilding,   // Page tables and processes.
-    kReceiving,
-    kInDoubt,
-    kCallingRoll,  // The commit has won, and the guests are asked whether they live.
-    kConfirming,
-    kCommitted,
-    kStopping,  // Aborted, but a guest may still be executing.
-    kAborted,
-  };
-
-  enum class Stage { kArriving, kHandedOver, kAudited, kInRound, kCommitted };
-
+  void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Parcel& parcel) override;
   bool produce_more(Lane lane, Parcel& parcel) override;
-  void on_tick() override;
-  void give_up(const std::string& reason) override;
-  std::string peer() const override { return ticket_.source; }
+  void on_tick(wire::Pulse& heartbeat) override;
   void guest_rang(Vm& vm) override;
-  void guest_exited(Vm& vm) override;
-  bool spare_frames() override;
+  void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
+  bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;
 
-  // destination_intake.cc: from the Offer to the last digest.
   Status on_offer(const wire::Offer& offer);
   void consider_offer();
-  void describe_room(wire::Capacity& capacity) const;
-  Status take_in(uint64_t frames);
-  bool build_some();
-  void launch_next();
-  void announce_if_ready();
-  void give_up_if_stuck();
-  Status on_frames(const Parcel& parcel);
+  Status create_guests();
   Status on_handover(const wire::Handover& handover);
-  void serve_faults(GuestIndex guest);
-  bool audit_some();
-  void report_if_audited(GuestIndex guest);
-  // Puts figures to a lack of frames.
-  Status explain(const Status& status) const;
-
-  // destination.cc: the ending.
-  Status on_leave(const wire::Leave& leave);
-  void on_abort(const wire::Abort& message);
-  void confirm_if_answered();
-  void abort(const std::string& reason);
-  void end_guests_before(Stage stage);
-  void confirm_if_stopped();
-  void take_over(GuestIndex guest, bool runs);
-  void report(wire::Pulse& pulse);
+  void watch_guests();
   void tally(wire::Tally& tally) const;
 
-  bool filling() const { return phase_ == Phase::kBuilding || receiving(); }
-  bool receiving() const { return phase_ >= Phase::kReceiving && phase_ <= Phase::kConfirming; }
-
-  bool auditing() const { return receiving() && !giving_way_; }
-
-  std::vector<GuestIndex> before(Stage stage) const {
-    return stages_.where([stage](Stage reached) { return reached < stage; });
-  }
+  void carry_out(const protocol::Send& sent);
+  void carry_out(protocol::Borrow borrow);
+  void carry_out(protocol::SetLease lease);
+  void carry_out(protocol::SetExpiry expiry);
+  void carry_out(protocol::ReleaseOutput output) { borrower_->release(output.guest); }
+  void carry_out(protocol::NoteRound noted);
+  void carry_out(protocol::NoteCommit noted);
+  void carry_out(protocol::Ping ping);
+  void carry_out(protocol::Resume resume);
+  void carry_out(protocol::Destroy destroy);
+  void carry_out(const auto&) { CHECK(!"an effect of the source's"); }
+  void let_go(GuestIndex guest);
 
   const Ticket ticket_;
-  Phase phase_ = Phase::kWaiting;
-  uint32_t rounds_ = 0;
-  std::string reason_;  // For aborting. In the middle of a round, that waits for the outcome.
-
-  bool giving_way_ = false;  // In the middle of a round. The guests outside it are gone.
-
-  Reservation reservation_{host_.store()};
-  std::unique_ptr<Receiver> receiver_;
-  std::unique_ptr<Audit> audit_;
-  std::optional<Borrower> borrower_;
-  Fetcher fetcher_;
-  HugePages huge_pages_{host_.store(), host_.environment()};
-  PerGuest<Stage> stages_;
-
-  // TCP takes several round trips to gather speed, and the first lent guest would stall through
-  // them. So on a long path the way back carries padding at first, unless a guest needs it sooner.
-  static constexpr Duration kLongRoundTrip = 10ms;
-  static constexpr int kWarmUpRoundTrips = 8;
-  static constexpr size_t kWarmUpPages = 16;
-  Instant warm_up_until_{};
-
+  protocol::DestinationProtocol protocol_;
+  std::optional<Importer> importer_;  // From the offer on.
+  std::optional<Borrower> borrower_;  // From the admission on.
   Instant offered_at_{};
-  Instant room_reported_at_{};
-  Instant roll_called_at_{};
-  uint64_t admitted_frames_ = 0;
-  uint32_t launches_begun_ = 0;
-  size_t boots_seen_ = 0;
-  Instant progressed_at_{};  // When a guest was last launched, or seen to have booted.
-  bool templates_to_index_ = false;
-  bool tidying_ = false;
-  RateMeter receive_rate_{300ms};
+  std::set<GuestIndex> pinged_;    // Those that have yet to answer.
+  std::set<GuestIndex> stopping_;  // Destroyed, but perhaps still executing.
 };
 
 }  // namespace caravan

@@ -4,22 +4,18 @@
 
 namespace caravan {
 
-void Lender::reserve() {
+void Lender::prepare() {
   constexpr uint32_t kLeastPages = 64;
+  for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
+  if (at_end(protocol_.state().commit)) return;
   // Guests on the source need frames too, so the loan takes at most half of what is free.
   checkpoint_pages_ = std::min(kMaxCheckpointPages, host_.store().room() / 2);
   if (checkpoint_pages_ < kLeastPages) checkpoint_pages_ = 0;
   staging_.grow_to(checkpoint_pages_);
 }
 
-void Lender::end() {
-  for (Guest& guest : guests_) guest.ended = true;
-  staging_.shrink_to(0);
-}
-
-Result<Lender::Receipt> Lender::apply(const wire::Checkpoints& checkpoints,
-                                      const Payload& payload) {
-  Receipt receipt;
+Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
+  checkpoint_bytes_ += payload.size();
   // As many as there are frames for are staged together, so that the lock is released only once.
   std::vector<Staged> staged;
   size_t first_page = 0;
@@ -30,23 +26,19 @@ Result<Lender::Receipt> Lender::apply(const wire::Checkpoints& checkpoints,
       return protocol_error("a checkpoint of {} pages does not fit", more);
     }
     if (pages + more > staging_.frames()) {
-      apply_together(std::exchange(staged, {}), payload.pages(first_page, pages), receipt);
+      offer_together(std::exchange(staged, {}), payload.pages(first_page, pages));
       first_page += std::exchange(pages, 0);
     }
     ASSIGN_OR_RETURN(staged.emplace_back(), check(checkpoint));
     pages += more;
   }
-  apply_together(std::move(staged), payload.pages(first_page, pages), receipt);
-  return receipt;
+  offer_together(std::move(staged), payload.pages(first_page, pages));
+  return ok();
 }
 
-Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkpoint) {
+Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkpoint) const {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
   ASSIGN_OR_RETURN(const CpuState cpu, from_wire(checkpoint.cpu()));
-  Guest& state = guests_[guest];
-  if (!state.lent || checkpoint.number() != ++state.last_checkpoint) {
-    return protocol_error("checkpoint {} is out of turn", checkpoint.number());
-  }
   const std::span read(checkpoint.read().data(), checkpoint.read_size());
   const Digest found = from_wire(checkpoint.found());
   // Rising, so that there cannot be more of them than the guest has pages.
@@ -60,35 +52,42 @@ Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkp
   return staged;
 }
 
-void Lender::apply_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes,
-                            Receipt& receipt) {
+void Lender::offer_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes) {
   Pins frames(host_.store());
   for (Staged& checkpoint : checkpoints) {
-    bool& ended = guests_[checkpoint.guest].ended;
+    checkpoint.has_frames = lent(checkpoint.guest);
     for (auto& [page, frame] : checkpoint.pages) {
-      if (!ended) frame = frames.add_new(staging_).value_or(kZeroFrame);
-      ended = frame == kZeroFrame;
-      if (ended) frames.add(kZeroFrame);  // Its bytes are passed over.
+      if (checkpoint.has_frames) frame = frames.add_new(staging_).value_or(kZeroFrame);
+      checkpoint.has_frames = frame != kZeroFrame;
+      if (!checkpoint.has_frames) frames.add(kZeroFrame);  // Its bytes are passed over.
     }
   }
   stage(checkpoints, frames, bytes);
 
   for (const Staged& checkpoint : checkpoints) {
-    if (guests_[checkpoint.guest].ended) continue;
-    if (checkpoint.held != checkpoint.found) {
-      end(checkpoint.guest);
-      receipt.refused.push_back(
-          Mismatch::locate(checkpoint.guest, checkpoint.read, checkpoint.held, checkpoint.found));
-      continue;
-    }
-    for (const auto& [page, frame] : checkpoint.pages) audit_.capture(checkpoint.guest, page);
-    group_[checkpoint.guest]->apply_checkpoint(checkpoint.cpu, checkpoint.pages);
-    staging_.grow_to(checkpoint_pages_);
-    wire::Applied::Checkpoint& applied = *receipt.applied.add_checkpoints();
-    applied.set_guest(raw(checkpoint.guest));
-    applied.set_number(checkpoint.number);
-    ++applied_;
+    const GuestIndex guest = checkpoint.guest;
+    const bool damaged = checkpoint.has_frames && checkpoint.held != checkpoint.found;
+    if (lent(guest) && damaged)
+      report(Mismatch::locate(guest, checkpoint.read, checkpoint.held, checkpoint.found));
+    if (lent(guest) && (damaged || !checkpoint.has_frames)) source_.tell(protocol::Rejected{guest});
+    on_offer_ = &checkpoint;
+    source_.tell(protocol::Checkpoint{guest, checkpoint.number});
+    on_offer_ = nullptr;
+    judge(guest);
   }
+  if (!receipts_.checkpoints().empty())
+    *source_.send().mutable_applied() = std::exchange(receipts_, {});
+}
+
+void Lender::apply_staged() {
+  const Staged& checkpoint = *on_offer_;
+  for (const auto& [page, frame] : checkpoint.pages) audit_.capture(checkpoint.guest, page);
+  group_[checkpoint.guest]->apply_checkpoint(checkpoint.cpu, checkpoint.pages);
+  staging_.grow_to(checkpoint_pages_);
+  wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
+  receipt.set_guest(raw(checkpoint.guest));
+  receipt.set_number(checkpoint.number);
+  ++applied_;
 }
 
 void Lender::stage(std::span<Staged> checkpoints, const Pins& frames,
@@ -101,7 +100,7 @@ void Lender::stage(std::span<Staged> checkpoints, const Pins& frames,
   };
   std::vector<Use> uses;
   for (Staged& checkpoint : checkpoints) {
-    if (guests_[checkpoint.guest].ended) continue;  // Its copy may be gone.
+    if (!checkpoint.has_frames) continue;  // Its copy may be gone.
     const AddressSpace& memory = group_[checkpoint.guest]->memory();
     for (const uint32_t page : checkpoint.read) {
       const FrameId frame = memory.at(PageNumber{page}).frame;
@@ -132,6 +131,46 @@ void Lender::stage(std::span<Staged> checkpoints, const Pins& frames,
     use.held->add(use.page, use.hash);
     audit_.remember(use.frame, use.hash);
   }
+}
+
+Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
+  using namespace protocol::source_loan;
+  if (protocol::is<Home, Pausing>(protocol_.loan(guest)) || digests_[guest].match ||
+      std::cmp_not_equal(digests.blocks_size(), audit_.blocks(guest))) {
+    return protocol_error("digests that were not expected");
+  }
+  digests_[guest].theirs = digests;
+  judge(guest);
+  return ok();
+}
+
+bool Lender::audit_some() {
+  if (protocol_.state().facts.trouble) return false;  // A guest may be running here again.
+  const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
+  if (!sweep) return false;
+  judge(sweep->guest);
+  if (audit_.wants_more_threads()) source_.wake(Duty::kWork);
+  return true;
+}
+
+void Lender::judge(GuestIndex guest) {
+  Digests& digests = digests_[guest];
+  if (!digests.theirs || !audit_.complete(guest) || protocol_.state().facts.trouble) return;
+  const std::optional<Mismatch> mismatch = audit_.compare(guest, *digests.theirs);
+  digests = {.match = !mismatch};
+  mismatch ? report(*mismatch) : source_.tell(protocol::Audited{guest});
+}
+
+void Lender::report(const Mismatch& mismatch) {
+  if (std::ranges::count(mismatches_, mismatch.guest, &Mismatch::guest) == 0)
+    mismatches_.push_back(mismatch);
+  const protocol::Terms& terms = source_.terms();
+  const auto [first, last] = std::pair(raw(mismatch.first_page), raw(mismatch.last_page));
+  source_.tell(protocol::GiveUp{
+      fmt::format("the audit failed: the memory of VM {} differs between {} and {}, {}",
+                  terms.name(mismatch.guest), terms.source, terms.destination,
+                  first == last ? fmt::format("in page {}", first)
+                                : fmt::format("within pages {} to {}", first, last))});
 }
 
 }  // namespace caravan

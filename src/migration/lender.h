@@ -1,57 +1,53 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "migration/participant.h"
 #include "transfer/audit.h"
-#include "transfer/group.h"
 #include "transfer/mismatch.h"
-#include "transfer/parcel.h"
-#include "vm/hypervisor.h"
 
 namespace caravan {
 
-// The source's side of a loan. It keeps each lent guest's copy up with the checkpoints that come
-// back, so that an abort loses nothing that a client has seen.
+// The source's side of the loans. It keeps each lent guest's copy up with the checkpoints that come
+// back, so that an abort loses nothing that a client has seen, and it judges the audit.
 //
 // A checkpoint is applied only if the guest found, in every page that it used, what this copy holds
 // there. So damage to the destination's memory does not spread here, and its replies stay held.
 class Lender {
  public:
-  Lender(Hypervisor& host, const Group& group, Audit& audit)
-      : host_(host), group_(group), audit_(audit), guests_(group.size()) {}
+  Lender(Participant& source, const protocol::SourceProtocol& protocol, uint64_t audit_seed)
+      : source_(source),
+        protocol_(protocol),
+        audit_(host_, group_, audit_seed),
+        digests_(group_.size()) {}
 
-  // Sets frames aside for checkpoints to be staged in. With too few there is no loan.
-  void reserve();
-  // The largest checkpoint that can be staged. 0 if there is no loan.
+  // Sets frames aside for checkpoints to be staged in, if there are enough. It releases the lock.
+  void prepare();
+  void close() { staging_.shrink_to(0); }
+  bool can_lend() const { return checkpoint_pages_ > 0; }
+  // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
-  void lend(GuestIndex guest) { guests_[guest].lent = true; }
-  struct Receipt {
-    wire::Applied applied;
-    std::vector<Mismatch> refused;
-  };
-  // Applies each checkpoint whole, or not at all. It releases the lock.
-  Result<Receipt> apply(const wire::Checkpoints& checkpoints, const Payload& payload);
-  // No checkpoint is applied after this, not even one that is being copied at this moment.
-  void end();
-  void end(GuestIndex guest) { guests_[guest].ended = true; }
-  // Whether the guest, once it is handed over, stands still until the commit.
-  bool stalls(GuestIndex guest) const { return checkpoint_pages_ == 0 || guests_[guest].ended; }
+  void lend(GuestIndex guest) { audit_.begin(guest); }
+  // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
+  // releases the lock.
+  Status receive(const wire::Checkpoints& checkpoints, const Payload& payload);
+  void apply_staged();
 
+  // The destination's half of a guest's audit, and a slice of ours. The latter releases the lock.
+  Status receive(GuestIndex guest, const wire::Digests& digests);
+  bool audit_some();
+  bool audited(GuestIndex guest) const { return digests_[guest].match; }
+
+  uint64_t checkpoint_bytes() const { return checkpoint_bytes_; }
   uint64_t checkpoints_applied() const { return applied_; }
+  const std::vector<Mismatch>& mismatches() const { return mismatches_; }
+  Audit take_tables() { return std::move(audit_); }
 
  private:
-  struct Guest {
-    bool lent = false;
-    // It has committed, or else one of its checkpoints was refused or found no frames. Then it
-    // stalls on the destination until the end, and its copy here stays the last that any client
-    // saw.
-    bool ended = false;
-    uint64_t last_checkpoint = 0;
-  };
-
   struct Staged {
     GuestIndex guest;
     uint64_t number;
@@ -60,20 +56,37 @@ class Lender {
     Digest found;  // In the pages that were read, by the guest.
     Digest held;   // In the same pages, here.
     std::vector<Notes::Redo::Page> pages;
+    bool has_frames = true;
   };
 
-  Result<Staged> check(const wire::Checkpoints::Checkpoint& checkpoint);
-  void apply_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes,
-                      Receipt& receipt);
+  struct Digests {
+    std::optional<wire::Digests> theirs;
+    bool match = false;
+  };
+
+  bool lent(GuestIndex guest) const {
+    return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
+  }
+  Result<Staged> check(const wire::Checkpoints::Checkpoint& checkpoint) const;
+  void offer_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes);
   // Copies the written pages into `frames`, and works out each `held`. It releases the lock.
   void stage(std::span<Staged> checkpoints, const Pins& frames, std::span<const std::byte> bytes);
+  void judge(GuestIndex guest);
+  void report(const Mismatch& mismatch);
 
-  Hypervisor& host_;
-  const Group& group_;
-  Audit& audit_;
-  PerGuest<Guest> guests_;
+  Participant& source_;
+  const protocol::SourceProtocol& protocol_;
+  Hypervisor& host_ = source_.host();
+  const Group& group_ = source_.group();
+  Audit audit_;
+  PerGuest<Digests> digests_;
+  std::vector<Mismatch> mismatches_;  // The first of each guest.
+
   Reservation staging_{host_.store()};
   uint32_t checkpoint_pages_ = 0;
+  const Staged* on_offer_ = nullptr;
+  wire::Applied receipts_;
+  uint64_t checkpoint_bytes_ = 0;
   uint64_t applied_ = 0;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "migration/admission.h"
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan {
 
@@ -18,11 +18,11 @@ void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   if (now - *loaded_since_ > 100ms + 4 * round_trip) bytes_per_s_ = delivery_.per_second();
 }
 
-void LinkGauge::hear_of_slowed(uint32_t guests, Instant now) {
+void LinkGauge::hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests, Instant now) {
   guests_slowed_ = guests;
   if (guests > 0) ++strained_pulses_;
   strain_.sample(strained_pulses_, now);
-  checkpoints_.sample(checkpoint_bytes_, now);
+  checkpoints_.sample(checkpoint_bytes, now);
 }
 
 double LinkGauge::pages_per_s() const {

@@ -17,9 +17,9 @@ class LinkGauge {
   // The destination has had this much in all. Only a link that has work to do says how fast it is,
   // so call this only while it has.
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
-  void checkpoints_arrived(size_t bytes) { checkpoint_bytes_ += bytes; }
-  // With each pulse: how many lent guests the destination is slowing.
-  void hear_of_slowed(uint32_t guests, Instant now);
+  // With each heartbeat: all that has come back so far, and how many lent guests the destination is
+  // slowing.
+  void hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests_slowed, Instant now);
 
   // Empty until it has been measured.
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
@@ -42,7 +42,6 @@ class LinkGauge {
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;
 
-  uint64_t checkpoint_bytes_ = 0;
   RateMeter checkpoints_{500ms};
   uint32_t guests_slowed_ = 0;
   uint64_t strained_pulses_ = 0;

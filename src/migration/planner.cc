@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan {
 namespace {

@@ -14,8 +14,6 @@
 
 namespace caravan {
 
-// A guest's place in its group.
-enum class GuestIndex : uint32_t {};
 // A shared source frame's number within one migration.
 enum class ShareId : uint32_t {};
 

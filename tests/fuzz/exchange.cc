@@ -12,7 +12,7 @@ Exchange::Exchange(Hosts& hosts, const api::MigrationOptions& options, const std
     order.status.add_vms(vm->name());
     if (refusal.empty()) ticket.guests.push_back({vm->name(), VmId{1}, Epoch{2}});
   }
-  source_.emplace(hosts.source.host(), std::move(order), std::move(group), [](Duty) {});
+  source_.emplace(hosts.source.host(), order, group, [](Duty) {});
   destination_.emplace(hosts.destination.host(), std::move(ticket), [](Duty) {});
   for (const Lane lane : {Lane::kControl, Lane::kBulk}) {
     streams_.push_back({*source_, *destination_, lane});
@@ -60,15 +60,27 @@ void Exchange::deliver(Stream& stream) {
 
 void Exchange::pass(Duration time) {
   hosts_.world.time += time;
-  for (Party* party : std::array<Party*, 2>{&*destination_, &*source_}) {
-    party->tick();
-    if (const std::optional<Outcome> proposal = party->proposal()) {
-      party->decided(outcomes_.try_emplace(party->round().id, *proposal).first->second);
-    }
+  for (Participant* participant : std::array<Participant*, 2>{&*destination_, &*source_}) {
+    participant->tick();
+    if (const std::optional<protocol::Request> request = participant->registry_request())
+      participant->tell(std::visit([this](const auto& each) { return answer(each); }, *request));
   }
-  source_->registry_answered();
-  source_->give_leave();
-  if (destination_->confirming()) destination_->confirmed(destination_->survivors());
+}
+
+protocol::Event Exchange::answer(const protocol::Decide& decide) {
+  return protocol::Decided{
+      outcomes_.try_emplace(decide.round.number, decide.proposal).first->second};
+}
+
+protocol::Event Exchange::answer(const protocol::Confirm& confirm) {
+  return protocol::Arrived{
+      arrivals_.try_emplace(confirm.round.number, confirm.alive).first->second};
+}
+
+protocol::Event Exchange::answer(const protocol::TakeBack& take_back) {
+  protocol::TakenBack back{arrivals_[take_back.round.number]};
+  for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};
+  return back;
 }
 
 void Exchange::round() {
@@ -87,8 +99,7 @@ void Exchange::end() {
   hosts_.world.in_gap = nullptr;
   source_->link_failed("cut");
   destination_->link_failed("cut");
-  pass(kLeaseWait);
-  source_->confirmed(std::array<std::string, 2>{"one", "two"});
+  for (int request = 0; request < 4; ++request) pass(kLeaseWait);
   while (source_->work() || destination_->work()) continue;
   CHECK(source_->finished() && destination_->finished());
   source_.reset();

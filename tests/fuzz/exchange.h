@@ -17,8 +17,8 @@ class Exchange {
  public:
   // One direction of one lane.
   struct Stream {
-    Party& from;
-    Party& to;
+    Participant& from;
+    Participant& to;
     Lane lane;
     std::deque<Parcel> in_flight;
   };
@@ -39,23 +39,29 @@ class Exchange {
 
   bool produce(Stream& stream);
   void deliver(Stream& stream);
-  // Ticks both parties, and plays etcd for them.
+  // Ticks both ends, and plays etcd for them.
   void pass(Duration time);
   // What honest drivers do in a tick. It ends with new parcels in flight.
   void round();
 
-  // Cuts the link and lets time pass. Stops the process unless both parties then finish, having
+  // Cuts the link and lets time pass. Stops the process unless both ends then finish, having
   // done no harm and left nothing behind.
   void end();
 
  private:
   Group make_group();
+  protocol::Event answer(const protocol::Record&) { return protocol::Recorded{}; }
+  protocol::Event answer(const protocol::Decide& decide);
+  protocol::Event answer(const protocol::Confirm& confirm);
+  protocol::Event answer(const protocol::TakeBack& take_back);
+  protocol::Event answer(const auto&) { return protocol::Reachable{}; }
 
   Hosts& hosts_;
   std::optional<Source> source_;
   std::optional<Destination> destination_;
   std::deque<Stream> streams_;
-  std::map<std::string, Outcome> outcomes_;  // By round.
+  std::map<uint32_t, Outcome> outcomes_;  // By round, as is the next.
+  std::map<uint32_t, protocol::Guests> arrivals_;
 };
 
 }  // namespace caravan

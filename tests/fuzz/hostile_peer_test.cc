@@ -87,7 +87,7 @@ TEST_F(HostilePeer, CannotPassTheAuditWithoutThePages) {
 TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
   begin();
   intercept(wire::Message::kRunning);
-  exchange_->source().cancel("cancelled");
+  exchange_->source().tell(protocol::GiveUp{"cancelled"});
   wire::Message pulse;
   for (Duration waited{}; waited < 2 * kSilenceLimit; waited += 100ms) {
     pulse.mutable_pulse()->set_echo_ns(hosts_.world.now().time_since_epoch().count());

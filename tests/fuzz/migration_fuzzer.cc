@@ -139,7 +139,7 @@ class Script {
     Victim& victim = input_.ConsumeBool() ? hosts_.source : hosts_.destination;
     const std::shared_ptr<Vm> vm = victim.host().find(input_.ConsumeBool() ? "one" : "two");
     const int what = input_.ConsumeIntegralInRange(0, 15);
-    if (what == 15) return exchange_.source().cancel("cancelled");
+    if (what == 15) return exchange_.source().tell(protocol::GiveUp{"cancelled"});
     if (what == 14) return under_pressure(victim, [&] { victim.grow_resident(); });
     if (!vm) return;
     if (what == 13) return victim.host().guest_exited(*vm);

@@ -1,6 +1,6 @@
 // What can happen between the leave to commit and the release of the source.
 
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -44,15 +44,14 @@ TEST_F(Commit, TheTimeBeforeThereIsALinkIsNotThePeersSilence) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
 }
 
-TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmed) {
+TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmedAndTheGroupGoesBackWhole) {
   start_and_hold_leave();
   release();
   world.kill_slowly(copy(vms[0], destination), 3s);
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 
-  EXPECT_THAT(move->ending->committed_vms(), testing::ElementsAre(vms[1]));
-  EXPECT_TRUE(copy(vms[1], destination).is(Standing::kResident));
-  EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
+  EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
+  for (const std::string& vm : vms) EXPECT_TRUE(copy(vm, source).is(Standing::kResident));
 }
 
 TEST_F(Commit, ADestinationThatDiesAsItWinsIsNeverCalledCommittedAndNeedsNoOperator) {

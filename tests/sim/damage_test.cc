@@ -49,7 +49,7 @@ class Damage : public Stage {
 
   void expect_abort_naming(const std::string& vm, uint32_t page = kPage) {
     ASSERT_EQ(finish(), api::Migration::ABORTED);
-    EXPECT_THAT(move->ending->reason(), HasSubstr("the memory of guest " + vm));
+    EXPECT_THAT(move->ending->reason(), HasSubstr("the memory of VM " + vm));
     EXPECT_THAT(move->ending->reason(), testing::EndsWith(fmt::format("in page {}", page)));
   }
   void expect_whole_at_home(const std::string& vm) {
@@ -169,7 +169,7 @@ TEST_F(Damage, ThatIsFoundTooLateToStopTheCommitMakesItsGuestSuspect) {
   flip(vms[0], destination);
   expect_withheld(&Client::read, vms[0]);
   release();
-  AWAIT(count(Kind::kCommitted) == 1);
+  AWAIT(count(Kind::kConfirmed) == 1);
   --etcd_cuts;
 
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
@@ -189,7 +189,7 @@ class DamageAfterARound : public Damage {
   }
   void commit_the_first() {
     start(vms, Options::POSTCOPY);
-    AWAIT(count(Kind::kCommitted) == 1 && landed(vms[1], kPage));
+    AWAIT(count(Kind::kConfirmed) == 1 && landed(vms[1], kPage));
   }
 };
 

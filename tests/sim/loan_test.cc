@@ -81,9 +81,12 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
 
   // The destination has no frame for this split, so the page still maps its share there.
   ASSERT_TRUE(write(busy, 0));
-  release();
+  held = every(Kind::kReturned);
   AWAIT(count(Kind::kHandover) == 2);
   EXPECT_FALSE(read(busy, 0));
+  // It had no leave, so it goes home without waiting for the round.
+  release();
+  EXPECT_TRUE(read(busy, 0));
   --etcd_cuts(full);
   EXPECT_EQ(finish(), api::Migration::ABORTED);
 }
@@ -181,9 +184,9 @@ TEST_F(SlowBoot, EndsTheDrainAndNamesTheGuestOnceThereIsNone) {
 
 TEST_F(Loan, AGroupWhoseEveryRoundCommittedIsCommittedThoughTheSourceNeverSaidSo) {
   options.set_commit_each(true);
-  held = every(Kind::kCommitted);
+  held = every(Kind::kConfirmed);
   start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kCommitted) == 1);
+  AWAIT(count(Kind::kConfirmed) == 1);
   source.kill_agent();
   source.restart();
   EXPECT_EQ(finish(), api::Migration::COMMITTED);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
-#include "migration/timing.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::sim {
 namespace {

@@ -9,7 +9,7 @@
 namespace caravan {
 
 // Wakes one thread, now or when it next waits. Several signals may merge into one. Thread-safe.
-class Event {
+class Notifier {
  public:
   void signal() {
     {

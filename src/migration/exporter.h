@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "base/meters.h"
+#include "migration/growth_watch.h"
+#include "migration/link_gauge.h"
+#include "migration/participant.h"
+#include "migration/planner.h"
+#include "migration/throttle.h"
+#include "proto/model.pb.h"
+#include "transfer/sender.h"
+
+namespace caravan {
+
+// The source's side of the copy. It measures the guests and the link, asks the Planner what goes
+// next, and has the Sender pack it.
+class Exporter {
+ public:
+  Exporter(Participant& source, const protocol::SourceProtocol& protocol,
+           const api::MigrationOptions& options, uint64_t audit_seed);
+
+  // Walks a slice of the page tables, and makes the offer after the last.
+  void survey_some();
+  // It releases the lock.
+  Status accept(const wire::Accept& accept);
+  bool admitted() const { return admitted_at_.has_value(); }
+  bool produce(Lane lane, Parcel& parcel);
+  Status fetch(const wire::Fetch& fetch);
+  // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
+  // the destination.
+  Status hear(const wire::Pulse& heartbeat, uint64_t checkpoint_bytes);
+
+  // On every tick: takes the dirty logs, and brings the plan up to date.
+  void harvest(bool can_lend);
+  std::vector<GuestIndex> take_due() { return planner_.take_due(); }
+  // The guest has paused. Call `send_stale` before its handover is sent.
+  void hand_over(GuestIndex guest);
+  void send_stale();
+
+  uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
+  const Sender& sender() const { return sender_; }
+  const Planner& planner() const { return planner_; }
+  // Fills in its figures.
+  void describe(api::Migration& status) const;
+  uint32_t private_pages(GuestIndex guest) const { return private_pages_[guest]; }
+  Sender take_tables() { return std::move(sender_); }
+
+ private:
+  template <typename... States>
+  bool in() const {
+    return protocol::is<States...>(protocol_.state().copy);
+  }
+  void send_offer();
+  void end_dry_run_if_due();
+  size_t batch_pages() const;
+  bool pack_fetched(Parcel& parcel);
+  bool pack_map_or_shares(Parcel& parcel);
+
+  Participant& source_;
+  const protocol::SourceProtocol& protocol_;
+  const Group& group_ = source_.group();
+  const uint64_t bandwidth_bits_per_s_;
+  const Duration max_stall_;
+  const uint64_t audit_seed_;
+
+  Sender sender_;
+  Planner planner_;
+  Throttle throttle_{group_};
+  LinkGauge gauge_{bandwidth_bits_per_s_};
+  GrowthWatch growth_{group_, sender_};
+  RateMeter dirty_rate_{1s};
+
+  PerGuest<uint32_t> private_pages_;  // As surveyed.
+  double splits_per_s_ = 0;           // As offered.
+  std::optional<Instant> admitted_at_;
+  wire::Stale stale_;
+  std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
+  uint64_t shared_fetches_ = 0;
+  uint32_t parcels_while_mapping_ = 0;
+  uint64_t harvests_ = 0;
+};
+
+}  // namespace caravan

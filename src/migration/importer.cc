@@ -1,0 +1,268 @@
+#include "migration/importer.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/units.h"
+#include "migration/admission.h"
+
+namespace caravan {
+
+using namespace protocol::destination_copy;
+
+Importer::Importer(Participant& destination, const protocol::DestinationProtocol& protocol,
+                   const wire::Offer& offer)
+    : destination_(destination),
+      protocol_(protocol),
+      receiver_(std::make_unique<Receiver>(host_, group_, reservation_, offer)),
+      digests_sent_(offer.guests_size()) {}
+
+// Admission.
+
+wire::Accept Importer::link() {
+  wire::Accept accept = receiver_->link();
+  describe_room(*accept.mutable_capacity());
+  return accept;
+}
+
+void Importer::describe_room(wire::Capacity& capacity) const {
+  constexpr double kLeastSplitsPerS = 0.1;
+  capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames());
+  for (const auto& [name, vm] : host_.vms()) {
+    if (vm->notes().standing != Standing::kResident || vm->splits_per_s() < kLeastSplitsPerS)
+      continue;
+    // Only a survey would tell how much it shares, so that is taken to be half.
+    *capacity.add_residents() =
+        growth_of(vm->splits_per_s(), vm->splits(), vm->memory().pages() / 2);
+  }
+}
+
+Status Importer::admit(const wire::Capacity& capacity) {
+  ASSIGN_OR_RETURN(const uint64_t frames, caravan::admit(offer(), capacity, host_.store(),
+                                                         destination_.terms().destination));
+  admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
+  if (!offer().dry_run()) CHECK(reservation_.grow_to(frames));
+  return ok();
+}
+
+Status Importer::place_shares() {
+  audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
+  for (bool more = true; more && in<Building>(); host_.environment().yield()) {
+    ASSIGN_OR_RETURN(more, receiver_->place_some());
+  }
+  return ok();
+}
+
+bool Importer::spare_frames() {
+  // What the page tables have yet to take is not spare.
+  const uint64_t taken = std::min(admitted_frames_, reservation_.allocated());
+  const uint64_t owed = in<Building>() ? admitted_frames_ - taken : 0;
+  if (reservation_.frames() <= owed) return false;
+  reservation_.shrink_to(std::midpoint<uint64_t>(owed, reservation_.frames()));
+  return true;
+}
+
+void Importer::tick(wire::Pulse& heartbeat) {
+  constexpr Duration kRoomInterval = 500ms;
+  const Instant now = destination_.now();
+  receive_rate_.sample(destination_.bytes_received(), now);
+  // With leave the guests stay, so it must not hold on to frames that a resident could use.
+  if (!in<Receiving>() ||
+      !protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
+    return;
+  reservation_.grow_to(headroom(offer().splits_per_s()));
+  if (now - room_reported_at_ < kRoomInterval) return;
+  room_reported_at_ = now;
+  describe_room(*heartbeat.mutable_room());
+}
+
+bool Importer::work() {
+  if (in<Building>() && build_some()) return true;
+  if (in<Building, Receiving>() && huge_pages_.prepare_some()) {
+    destination_.wake(Duty::kWork);
+    return true;
+  }
+  if (in<Closed>()) return tidy_some();
+  return in<Receiving>() && audit_some();
+}
+
+// Building.
+
+bool Importer::build_some() {
+  if (launches_begun_ < group_.size()) {
+    launch_next();
+  } else if (receiver_->mapped() && receiver_->pins_shares()) {
+    receiver_->unpin_some();
+  } else {
+    return false;
+  }
+  announce_if_built();
+  return true;
+}
+
+void Importer::launch_next() {
+  destination_.wake(Duty::kWork);
+  const GuestIndex guest{launches_begun_++};
+  if (raw(guest) == 0) {
+    const FrameStore& store = host_.store();
+    host_.environment().unlocked(
+        [&, frames = store.used() + store.reserved()] { store.prefault_books(frames); });
+  }
+  receiver_->prefault_tables(guest);
+  audit_->prepare(guest);
+  if (!in<Building>()) return;
+  destination_.give_up_unless(host_.launch(group_[guest]));
+  guest_rang(guest);  // It may have booted before the host had its handle.
+}
+
+Status Importer::install(const wire::Map& map) {
+  RETURN_IF_ERROR(explain(receiver_->install(map)));
+  if (receiver_->mapped()) destination_.wake(Duty::kWork);
+  announce_if_built();
+  return ok();
+}
+
+void Importer::announce_if_built() {
+  const auto* const building = std::get_if<Building>(&protocol_.state().copy);
+  if (building == nullptr || !building->unbooted.empty() || !receiver_->mapped() ||
+      receiver_->pins_shares())
+    return;
+  destination_.tell(protocol::Built{});
+  wire::Ready& ready = *destination_.send().mutable_ready();
+  for (const auto& vm : group_) {
+    wire::Ready::Guest& guest = *ready.add_guests();
+    guest.set_address(vm->address().pack());
+    guest.set_pid(vm->pid());
+  }
+}
+
+// Filling.
+
+Status Importer::land(const wire::Frames& frames, const Payload& payload) {
+  std::vector<GuestIndex> woken;
+  const auto landed = [&](std::span<const FrameId> filled) {
+    woken = fetcher_.landed(filled, destination_.now());
+    if (huge_pages_.follow(filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
+  };
+  RETURN_IF_ERROR(explain(receiver_->land(frames, payload, landed)));
+  for (const GuestIndex guest : woken) serve_faults(guest);
+  return ok();
+}
+
+void Importer::seal(GuestIndex guest) {
+  receiver_->seal(guest);
+  audit_->begin(guest);
+}
+
+void Importer::guest_rang(GuestIndex guest) {
+  if (in<Building>() && group_[guest]->alive() && group_[guest]->control().booted) {
+    destination_.tell(protocol::Booted{guest});
+    announce_if_built();
+  }
+  serve_faults(guest);
+}
+
+void Importer::serve_faults(GuestIndex guest) {
+  if (!borrowed(guest)) return;
+  Vm& vm = *group_[guest];
+  vm.serve_faults([&](PageNumber page, Access access) {
+    const FrameId frame = vm.memory().at(page).frame;
+    if (host_.store().arena().absent(frame)) {
+      fetcher_.wait(guest, page, frame, destination_.now());
+      return false;
+    }
+    if (access == Access::kRead) return true;
+    audit_->capture(guest, page);
+    return vm.allow_write(page, Access::kWrite, reservation_);
+  });
+  if (fetcher_.has_requests()) destination_.wake(Duty::kSendControl);
+  report_if_audited(guest);
+  // During a round, the guest waits for a frame like any resident: the group is about to be one.
+  if (vm.waiting_for_memory() &&
+      protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
+    destination_.give_up_unless(explain(error(Code::kResourceExhausted, "no frame")));
+}
+
+bool Importer::pack_fetch(Parcel& parcel) {
+  if (!fetcher_.has_requests()) return false;
+  *parcel.message.mutable_fetch() = fetcher_.take_requests();
+  return true;
+}
+
+void Importer::tally(wire::Tally& tally) const {
+  fetcher_.tally(tally);
+  tally.set_shared_frames_resent(receiver_->shares_resent());
+}
+
+Status Importer::explain(const Status& status) const {
+  if (status.code() != Code::kResourceExhausted) return status;
+  if (host_.store().short_of_disk()) {
+    return error(Code::kResourceExhausted,
+                 "the file system of the --store-file on {} is full; make room there",
+                 destination_.terms().destination);
+  }
+  return error(
+      Code::kResourceExhausted,
+      "the group outgrew {}: it needed {} at admission, and its growth, then {} a second, has "
+      "filled the host's {}; pause the busiest VMs, or choose a host with more room",
+      destination_.terms().destination, format_frames(admitted_frames_),
+      format_frames(static_cast<uint64_t>(offer().splits_per_s())),
+      format_frames(host_.store().capacity()));
+}
+
+// The audit.
+
+bool Importer::audit_some() {
+  // With trouble, the guests that have yet to pass are gone, and their tables mean nothing.
+  if (protocol_.state().facts.trouble) return host_.dismantling() && host_.tidy_some();
+  const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
+  if (!sweep) return false;
+  if (!borrowed(sweep->guest)) return true;
+  for (uint32_t page = sweep->first_page; page < sweep->end_page; ++page)
+    receiver_->unprotect(sweep->guest, PageNumber{page});
+  report_if_audited(sweep->guest);
+  if (audit_->wants_more_threads()) destination_.wake(Duty::kWork);
+  return true;
+}
+
+void Importer::report_if_audited(GuestIndex guest) {
+  if (!borrowed(guest) || !audit_->complete(guest) || !digests_sent_.insert(raw(guest))) return;
+  *destination_.send(Lane::kBulk).mutable_digests() = audit_->digests(guest);
+  destination_.tell(protocol::Audited{guest});
+}
+
+// The end.
+
+void Importer::close() {
+  if (templates_ != Templates::kArriving) return;
+  reservation_.shrink_to(0);
+  const bool any_moved = std::ranges::any_of(protocol_.state().loans, [](const auto& loan) {
+    return protocol::is<protocol::destination_loan::Resident>(loan);
+  });
+  templates_ = any_moved ? Templates::kToIndex : Templates::kDone;
+}
+
+bool Importer::tidy_some() {
+  // Frames that only aborted guests mapped were never audited, so those must be gone first.
+  if (templates_ == Templates::kToIndex && !host_.dismantling()) {
+    templates_ = Templates::kIndexing;
+    receiver_->index_templates();
+    templates_ = Templates::kDone;
+    destination_.wake(Duty::kAttend);
+  }
+  if (!receiver_->pins_shares()) return host_.dismantling() && host_.tidy_some();
+  receiver_->unpin_some();
+  return true;
+}
+
+void Importer::free_tables() {
+  for (; receiver_->pins_shares(); host_.environment().yield()) receiver_->unpin_some();
+  std::unique_ptr<Receiver> receiver = std::move(receiver_);
+  std::unique_ptr<Audit> audit = std::move(audit_);
+  host_.environment().unlocked([&] {
+    receiver.reset();
+    audit.reset();
+  });
+}
+
+}  // namespace caravan

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+
+#include "base/meters.h"
+#include "memory/huge_pages.h"
+#include "migration/fetcher.h"
+#include "migration/participant.h"
+#include "transfer/audit.h"
+#include "transfer/receiver.h"
+
+namespace caravan {
+
+// The destination's side of the copy. It holds the group's reservation, has the Receiver build and
+// fill the guests' memory, serves their faults on loan, and makes this end's half of the audit.
+class Importer {
+ public:
+  // The offer must be valid.
+  Importer(Participant& destination, const protocol::DestinationProtocol& protocol,
+           const wire::Offer& offer);
+  const wire::Offer& offer() const { return receiver_->offer(); }
+
+  // Admission, in this order. The guests are made before the last. `link` and `place_shares`
+  // release the lock.
+  wire::Accept link();
+  Status admit(const wire::Capacity& capacity);
+  Status place_shares();
+
+  Status install(const wire::Map& map);
+  Status land(const wire::Frames& frames, const Payload& payload);  // It releases the lock.
+  Status forget(const wire::Stale& stale) { return explain(receiver_->forget(stale)); }
+  // The guest is about to run, and after `finish` it is no longer this migration's.
+  void seal(GuestIndex guest);
+  void finish(GuestIndex guest) { receiver_->finish(guest); }
+
+  void guest_rang(GuestIndex guest);
+  bool pack_fetch(Parcel& parcel);
+  // Does a piece of whatever is next, and returns whether there may be more. It releases the lock.
+  bool work();
+  void tick(wire::Pulse& heartbeat);
+  // Gives back part of the reservation, if any can be spared.
+  bool spare_frames();
+
+  // No more guests will move. There is `work` to do until it is `tidy`.
+  void close();
+  bool tidy() const { return templates_ == Templates::kDone; }
+  void free_tables();
+
+  double pages_per_s() const { return receive_rate_.per_second() / kPageBytes; }
+  void tally(wire::Tally& tally) const;
+
+ private:
+  template <typename... States>
+  bool in() const {
+    return protocol::is<States...>(protocol_.state().copy);
+  }
+  bool borrowed(GuestIndex guest) const {
+    return protocol::is<protocol::destination_loan::Borrowed>(protocol_.loan(guest));
+  }
+  void describe_room(wire::Capacity& capacity) const;
+  bool build_some();
+  void launch_next();
+  void announce_if_built();
+  void serve_faults(GuestIndex guest);
+  bool audit_some();
+  void report_if_audited(GuestIndex guest);
+  bool tidy_some();
+  // Puts figures to a lack of frames.
+  Status explain(const Status& status) const;
+
+  Participant& destination_;
+  const protocol::DestinationProtocol& protocol_;
+  Hypervisor& host_ = destination_.host();
+  const Group& group_ = destination_.group();
+
+  Reservation reservation_{host_.store()};
+  std::unique_ptr<Receiver> receiver_;
+  std::unique_ptr<Audit> audit_;
+  Fetcher fetcher_;
+  HugePages huge_pages_{host_.store(), host_.environment()};
+  RateMeter receive_rate_{300ms};
+
+  uint64_t admitted_frames_ = 0;
+  uint32_t launches_begun_ = 0;
+  Bitmap digests_sent_;
+  Instant room_reported_at_{};
+  // Template frames that arrived are indexed at the end, for later groups to link.
+  enum class Templates { kArriving, kToIndex, kIndexing, kDone } templates_ = Templates::kArriving;
+};
+
+}  // namespace caravan

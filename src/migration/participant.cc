@@ -1,0 +1,114 @@
+#include "migration/participant.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "migration/codec.h"
+
+namespace caravan {
+
+Participant::Participant(Hypervisor& host, std::string id, protocol::Terms terms, Wake wake)
+    : id_(std::move(id)), host_(host), terms_(std::move(terms)), wake_(std::move(wake)) {}
+
+Participant::~Participant() {
+  for (const auto& vm : group_) dismiss(*vm);
+}
+
+bool Participant::produce(Lane lane, Parcel& parcel) {
+  if (!link_up_) return false;
+  parcel.clear();
+  if (std::deque<wire::Message>& queued = outbox(lane); !queued.empty()) {
+    parcel.message = std::move(queued.front());
+    queued.pop_front();
+  } else if (!produce_more(lane, parcel)) {
+    return false;
+  }
+  bytes_sent_ += parcel.wire_bytes();
+  return true;
+}
+
+void Participant::consume(Lane lane, const Parcel& parcel) {
+  if (parcel.message.has_pulse()) liveness_.hear(parcel.message.pulse(), now());
+  check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
+  if (!link_up_) return;
+  bytes_received_ += parcel.wire_bytes();
+  give_up_unless(receive(lane, parcel));
+  // Many messages call for an answer. An honest peer takes them as fast as they come.
+  constexpr size_t kMostQueued = 50'000;
+  if (control_.size() > kMostQueued) link_failed("it does not read what it is sent");
+}
+
+Status Participant::receive(Lane lane, const Parcel& parcel) {
+  const wire::Message& message = parcel.message;
+  if (message.has_padding()) return ok();
+  const bool bulk = message.has_map() || message.has_checkpoints() || message.has_digests();
+  if (bulk != (lane == Lane::kBulk) && !message.has_frames())
+    return protocol_error("message {} is on the wrong lane", static_cast<int>(message.kind_case()));
+
+  RETURN_IF_ERROR(handle(lane, parcel));
+  ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(message, terms_.vms.size()));
+  // No lease is granted once a stream has been silent for the limit, however long the verdict on
+  // the link takes.
+  if (event && (!message.has_renew() || liveness_.all_streams_work(now()))) tell(*std::move(event));
+  return ok();
+}
+
+void Participant::tick(Duration longest_silence) {
+  check_liveness();
+  wire::Pulse heartbeat;
+  liveness_.fill(heartbeat, longest_silence, now());
+  heartbeat.set_bytes_received(bytes_received_);
+  tell(protocol::Tick{});
+  on_tick(heartbeat);
+  *send().mutable_pulse() = std::move(heartbeat);
+}
+
+void Participant::check_liveness() {
+  if (link_up_ && liveness_.silent(now()))
+    link_failed(fmt::format("nothing was heard for {}", format_duration(kSilenceLimit)));
+}
+
+void Participant::link_failed(const std::string& why) {
+  if (!std::exchange(link_up_, false)) return;
+  const std::string& peer = sends_memory() ? terms_.destination : terms_.source;
+  tell(protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer, why))});
+  wake(Duty::kAttend);
+}
+
+void Participant::tell(protocol::Event event) {
+  events_.push_back(std::move(event));
+  if (events_.size() > 1) return;
+  for (; !events_.empty(); events_.pop_front()) step(events_.front());
+}
+
+void Participant::give_up_unless(const Status& status) {
+  if (!status.ok()) tell(protocol::GiveUp{tidy_text(message_of(status))});
+}
+
+wire::Message& Participant::send(Lane lane) {
+  if (!link_up_) outbox(lane).clear();
+  wake(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
+  return outbox(lane).emplace_back();
+}
+
+void Participant::enlist(std::shared_ptr<Vm> vm) {
+  vm->supervisor = this;
+  vm->busy = fmt::format("in migration {}", id_);
+  vm->notes().migration = id_;
+  group_.push_back(std::move(vm));
+}
+
+void Participant::dismiss(Vm& vm) {
+  if (vm.supervisor != this) return;
+  vm.supervisor = nullptr;
+  vm.busy.clear();
+  vm.notes().migration = "";
+}
+
+GuestIndex Participant::index_of(const Vm& vm) const {
+  const auto found = std::ranges::find(group_, &vm, &std::shared_ptr<Vm>::get);
+  CHECK(found != group_.end());
+  return static_cast<GuestIndex>(found - group_.begin());
+}
+
+}  // namespace caravan

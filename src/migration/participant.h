@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "migration/liveness.h"
+#include "migration/protocol/protocol.h"
+#include "transfer/group.h"
+#include "transfer/parcel.h"
+#include "vm/hypervisor.h"
+
+namespace caravan {
+
+// The things that a driver does for a participant. Each may have threads of its own.
+enum class Duty {
+  kSendControl,  // Call `produce` for the control lane.
+  kSendBulk,     // The same for the bulk lane.
+  kWork,         // Call `work`.
+  kAttend,       // Look at `registry_request` and `finished`.
+};
+
+// One end of a migration. It tells its protocol what happens, carries out the effects on this
+// host's guests, and moves the pages that the protocol's state allows. It does no I/O: a driver
+// gives it a link, a clock, threads and etcd.
+//
+// Call it only with the host's lock. `produce`, `consume` and `work` release that to copy and to
+// hash, and may be running in several threads. Destroy a participant only once it has finished and
+// they have all returned.
+class Participant : public Supervisor {
+ public:
+  // Says that a duty may have something new to do. It must not call back into the participant.
+  using Wake = std::function<void(Duty)>;
+
+  // For the driver.
+
+  // The next thing to send on a lane, if there is one. It is asked for only when the lane has room,
+  // so that choices are made as late as possible.
+  bool produce(Lane lane, Parcel& parcel);
+  void consume(Lane lane, const Parcel& parcel);
+  // Does a piece of background work, and returns whether there may be more.
+  virtual bool work() = 0;
+  // Every kTickInterval, with how long the quietest incoming stream has brought nothing.
+  void tick(Duration longest_silence = {});
+  // Before each tick until there is a link, since the peer cannot be heard without one.
+  void await_link() { liveness_ = Liveness(now()); }
+  // Nothing more will be sent or received.
+  void link_failed(const std::string& why);
+  bool link_up() const { return link_up_; }
+
+  virtual std::optional<protocol::Request> registry_request() const = 0;
+  virtual bool finished() const = 0;
+  // Whether its bulk is the background copy. If not, it is checkpoints, which replies wait for.
+  virtual bool sends_memory() const = 0;
+
+  // For the driver, and for the participant's own parts.
+
+  // Steps the protocol and carries out the effects, without releasing the lock. An event that an
+  // effect causes waits its turn.
+  void tell(protocol::Event event);
+  // A failure ends the migration, with the message as its reason.
+  void give_up_unless(const Status& status);
+  // Queues a message, for the caller to fill in.
+  wire::Message& send(Lane lane = Lane::kControl);
+  void wake(Duty duty) const { wake_(duty); }
+
+  Hypervisor& host() const { return host_; }
+  const Group& group() const { return group_; }
+  const protocol::Terms& terms() const { return terms_; }
+  Instant now() const { return host_.environment().now(); }
+  Duration round_trip() const { return liveness_.round_trip(); }
+  uint64_t bytes_sent() const { return bytes_sent_; }
+  uint64_t bytes_received() const { return bytes_received_; }
+
+ protected:
+  Participant(Hypervisor& host, std::string id, protocol::Terms terms, Wake wake);
+  ~Participant() override;
+
+  virtual void step(const protocol::Event& event) = 0;
+  // Anything that is not a message of the protocol itself.
+  virtual Status handle(Lane lane, const Parcel& parcel) = 0;
+  // What to send when no message is queued.
+  virtual bool produce_more(Lane lane, Parcel& parcel) = 0;
+  virtual void on_tick(wire::Pulse& heartbeat) = 0;
+
+  // Steps a protocol, and wakes every duty if that has come to a new phase.
+  template <typename Protocol>
+  std::vector<protocol::Effect> advance(Protocol& protocol, const protocol::Event& event) {
+    const auto phase = [&] {
+      return std::tuple(protocol.state().copy.index(), protocol.state().commit.index(),
+                        protocol.finished());
+    };
+    const auto before = phase();
+    std::vector<protocol::Effect> effects = protocol.step(event, now());
+    if (phase() != before) {
+      for (const Duty duty : {Duty::kSendBulk, Duty::kWork, Duty::kAttend}) wake(duty);
+    }
+    return effects;
+  }
+
+  // From `enlist` to `dismiss` the guest reports to this migration, and takes no commands.
+  void enlist(std::shared_ptr<Vm> vm);
+  void dismiss(Vm& vm);
+  GuestIndex index_of(const Vm& vm) const;
+
+  const std::string id_;
+  bool link_up_ = true;
+
+ private:
+  Status receive(Lane lane, const Parcel& parcel);
+  void check_liveness();
+  std::deque<wire::Message>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
+
+  Hypervisor& host_;
+  const protocol::Terms terms_;
+  const Wake wake_;
+  Group group_;
+  Liveness liveness_{now()};
+  std::deque<protocol::Event> events_;  // The first is the one that is being stepped.
+  std::deque<wire::Message> control_;
+  std::deque<wire::Message> bulk_;
+  uint64_t bytes_sent_ = 0;
+  uint64_t bytes_received_ = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(protocol USES caravan::base)

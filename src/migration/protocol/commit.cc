@@ -1,0 +1,298 @@
+#include "migration/protocol/commit.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "migration/protocol/timing.h"
+
+namespace caravan::protocol {
+namespace {
+
+bool contains(const Guests& guests, GuestIndex guest) {
+  return std::ranges::find(guests, guest) != guests.end();
+}
+
+void insert(Guests& guests, GuestIndex guest) {
+  guests.insert(std::ranges::upper_bound(guests, guest), guest);
+}
+
+Ended end(Ended ending, const Progress& progress, Turn& turn) {
+  if (ending.verdict != Verdict::kCommitted) turn.send(Abort{ending.reason, progress.guests_moved});
+  turn.raise(ending);
+  return ending;
+}
+
+// Whoever made etcd say `abort` has had trouble, so if this end has had none, it was the other.
+Ended abort(const Progress& progress, Turn& turn) {
+  const GiveUp trouble = turn.facts.trouble.value_or(GiveUp{"the source aborted first"});
+  return end({trouble.verdict, trouble.reason}, progress, turn);
+}
+
+// Between two rounds: whether that was the last.
+std::optional<Ended> end_if_due(const Progress& progress, Turn& turn) {
+  if (progress.guests_moved == turn.terms.vms.size())
+    return end({Verdict::kCommitted}, progress, turn);
+  if (turn.facts.trouble) return abort(progress, turn);
+  return std::nullopt;
+}
+
+void enrol(const Round& round, Progress& progress, Turn& turn) {
+  progress.rounds = round.number;
+  std::erase_if(progress.audited, [&](GuestIndex guest) { return contains(round.guests, guest); });
+  for (const GuestIndex guest : round.guests) {
+    turn.order(NoteRound{guest, round.number});
+    turn.raise(Enrolled{guest});
+  }
+}
+
+// Takes the guests that etcd lists as arrived out of the round.
+void settle(const Arrived& arrived, Round& round, Progress& progress, Turn& turn) {
+  std::erase_if(round.guests, [&](GuestIndex guest) {
+    if (!contains(arrived.guests, guest)) return false;
+    ++progress.guests_moved;
+    turn.raise(contains(arrived.deleted, guest) ? Event(Deleted{guest}) : Event(Moved{guest}));
+    return true;
+  });
+}
+
+void note_commit(const Round& round, Turn& turn) {
+  for (const GuestIndex guest : round.guests) turn.order(NoteCommit{guest});
+}
+
+}  // namespace
+
+namespace source_commit {
+namespace {
+
+using Next = std::optional<State>;
+
+template <typename S>
+concept GaveLeave = In<S, InDoubt, Aborting, Unconfirmed, TakingBack>;
+
+Next on(const auto&, const auto&, Turn&) { return kStay; }
+
+State between_rounds(const Progress& progress, Turn& turn) {
+  if (const std::optional<Ended> ending = end_if_due(progress, turn)) return Over{*ending};
+  const bool each = turn.terms.commit_each;
+  if (progress.audited.size() < (each ? 1 : turn.terms.vms.size())) return Open{progress};
+  return Recording{progress, {each ? progress.rounds + 1 : 0, progress.audited}, turn.now};
+}
+
+Next on(Open state, Audited audited, Turn& turn) {
+  insert(state.progress.audited, audited.guest);
+  return between_rounds(state.progress, turn);
+}
+
+template <In<Recording, InDoubt> S>
+Next on(const S& state, const Audited& audited, Turn&) {
+  S next = state;
+  insert(next.progress.audited, audited.guest);
+  return next;
+}
+
+Next on(Recording state, Recorded, Turn& turn) {
+  enrol(state.round, state.progress, turn);
+  turn.send(Leave{state.round});
+  return InDoubt{state.progress, state.round};
+}
+
+// Aborting.
+
+Next on(const In<Open, Recording> auto& state, const GiveUp&, Turn& turn) {
+  return Over{abort(state.progress, turn)};
+}
+
+Next on(const InDoubt& state, const GiveUp&, Turn&) {
+  return Aborting{state.progress, state.round};
+}
+
+// The destination never had the leave, or has seen `abort` in etcd.
+Next on(const In<InDoubt, Aborting> auto& state, const Abort&, Turn& turn) {
+  return Over{abort(state.progress, turn)};
+}
+
+Next on(const Aborting& state, Decided decided, Turn& turn) {
+  // A new agent may have found none of the round's copies, and then has no say in their fate.
+  if (decided.outcome == Outcome::kAbort || state.round.guests.empty())
+    return Over{abort(state.progress, turn)};
+  note_commit(state.round, turn);
+  return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
+}
+
+// Committing. The destination's word may be lost with the link, but it is in etcd too.
+
+Next on(const GaveLeave auto& state, const Arrived& arrived, Turn& turn) {
+  TakingBack rest{state.progress, state.round};
+  settle(arrived, rest.round, rest.progress, turn);
+  if (rest.round.guests.empty()) return between_rounds(rest.progress, turn);
+  note_commit(rest.round, turn);
+  return rest;
+}
+
+Next on(const GaveLeave auto& state, const Confirmed& confirmed, Turn& turn) {
+  return on(state, Arrived{confirmed.guests}, turn);
+}
+
+Next on(const In<Open, Recording> auto&, const Confirmed&, Turn& turn) {
+  turn.protocol_error("a commit without leave");
+  return kStay;
+}
+
+Next on(const Unconfirmed& state, Tick, Turn& turn) {
+  if (turn.now < state.take_back_at) return kStay;
+  return TakingBack{state.progress, state.round};
+}
+
+Next on(TakingBack state, const TakenBack& back, Turn& turn) {
+  settle({back.arrived}, state.round, state.progress, turn);
+  if (state.round.guests.empty()) return between_rounds(state.progress, turn);
+  for (const GuestIndex guest : state.round.guests) {
+    if (back.epochs.contains(guest)) {
+      turn.order(NoteEpoch{guest, back.epochs.at(guest)});
+    } else {
+      turn.raise(Deleted{guest});
+    }
+  }
+  const std::string reason =
+      fmt::format("{}{} did not confirm that it runs {} of the VMs, so {} took them back",
+                  turn.facts.trouble ? turn.facts.trouble->reason + "; " : "",
+                  turn.terms.destination, state.round.guests.size(), turn.terms.source);
+  return Over{end({Verdict::kAborted, reason}, state.progress, turn)};
+}
+
+}  // namespace
+
+Next react(const State& state, const Event& event, Turn& turn) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+}
+
+std::optional<Request> request(const State& state) {
+  if (const auto* s = std::get_if<Recording>(&state)) return Record{s->round};
+  if (const auto* s = std::get_if<Aborting>(&state)) return Decide{s->round, Outcome::kAbort};
+  if (const auto* s = std::get_if<Unconfirmed>(&state)) return ReadArrivals{s->round};
+  if (const auto* s = std::get_if<TakingBack>(&state)) return TakeBack{s->round};
+  return std::nullopt;
+}
+
+}  // namespace source_commit
+
+namespace destination_commit {
+namespace {
+
+using Next = std::optional<State>;
+
+template <typename S>
+concept HasLeave = In<S, Proposing, Pinging, Confirming>;
+
+Next on(const auto&, const auto&, Turn&) { return kStay; }
+
+template <In<Open, Proposing, Pinging, Confirming> S>
+Next on(const S& state, const Audited& audited, Turn&) {
+  S next = state;
+  insert(next.progress.audited, audited.guest);
+  return next;
+}
+
+Next on(Open state, const Leave& leave, Turn& turn) {
+  const auto& [number, guests] = leave.round;
+  const bool in_turn =
+      number == 0 ? guests.size() == turn.terms.vms.size() : number == state.progress.rounds + 1;
+  if (!in_turn || guests.empty() || !std::ranges::includes(state.progress.audited, guests)) {
+    turn.protocol_error("leave to commit came out of turn, or before the audit");
+    return kStay;
+  }
+  enrol(leave.round, state.progress, turn);
+  return Proposing{state.progress, leave.round, Outcome::kCommit};
+}
+
+Next on(const HasLeave auto&, const Leave&, Turn& turn) {
+  turn.protocol_error("leave to commit came in the middle of a round");
+  return kStay;
+}
+
+// The copies here may be the only ones. So no trouble makes this end propose `abort`, except the
+// death of one of them while the source, which has them all, is known to be there.
+Next on(Proposing state, Died died, Turn& turn) {
+  if (contains(state.round.guests, died.guest) && turn.facts.peer_present)
+    state.proposal = Outcome::kAbort;
+  return state;
+}
+
+Next on(Proposing state, const LinkLost&, Turn&) {
+  state.proposal = Outcome::kCommit;
+  return state;
+}
+
+Next on(const Proposing& state, Decided decided, Turn& turn) {
+  if (decided.outcome == Outcome::kAbort) return Over{abort(state.progress, turn)};
+  note_commit(state.round, turn);
+  for (const GuestIndex guest : state.round.guests) turn.order(Ping{guest});
+  return Pinging{state.progress, state.round, state.round.guests, {}, turn.now + kStuckLimit};
+}
+
+// A group that lacks a guest goes back whole, unless the source may not be there to take it.
+Confirming confirm(const Progress& progress, const Round& round, const Guests& alive,
+                   const Turn& turn) {
+  const bool goes_back = round.number == 0 && alive != round.guests && turn.facts.peer_present;
+  return {progress, round, goes_back ? Guests{} : alive};
+}
+
+// One that neither answers nor exits is taken for dead in the end.
+State confirm_if_answered(const Pinging& state, const Turn& turn) {
+  if (!state.silent.empty() && turn.now <= state.until) return state;
+  return confirm(state.progress, state.round, state.alive, turn);
+}
+
+Next on(Pinging state, Answered answered, Turn& turn) {
+  if (std::erase(state.silent, answered.guest) > 0) insert(state.alive, answered.guest);
+  return confirm_if_answered(state, turn);
+}
+
+Next on(Pinging state, Died died, Turn& turn) {
+  std::erase(state.silent, died.guest);
+  std::erase(state.alive, died.guest);
+  return confirm_if_answered(state, turn);
+}
+
+Next on(const Pinging& state, Tick, Turn& turn) { return confirm_if_answered(state, turn); }
+
+Next on(Confirming state, Died died, Turn& turn) {
+  std::erase(state.alive, died.guest);
+  return confirm(state.progress, state.round, state.alive, turn);
+}
+
+Next on(Confirming state, const Arrived& arrived, Turn& turn) {
+  turn.send(Confirmed{arrived.guests});
+  settle(arrived, state.round, state.progress, turn);
+  if (!state.round.guests.empty() && !turn.facts.trouble) {
+    turn.give_up("{} did not confirm in time that it runs VM {}", turn.terms.destination,
+                 turn.terms.name(state.round.guests.front()));
+  }
+  if (const std::optional<Ended> ending = end_if_due(state.progress, turn)) return Over{*ending};
+  return Open{state.progress};
+}
+
+Next on(const Open& state, const GiveUp&, Turn& turn) { return Over{abort(state.progress, turn)}; }
+
+// The source says its last word only when it knows how the round has ended.
+template <HasLeave S>
+Next on(const S& state, const Abort& last_word, Turn& turn) {
+  if (last_word.guests_moved <= state.progress.guests_moved)
+    return Over{abort(state.progress, turn)};
+  return on(state, Decided{Outcome::kCommit}, turn);
+}
+
+}  // namespace
+
+Next react(const State& state, const Event& event, Turn& turn) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+}
+
+std::optional<Request> request(const State& state) {
+  if (const auto* s = std::get_if<Proposing>(&state)) return Decide{s->round, s->proposal};
+  if (const auto* s = std::get_if<Confirming>(&state)) return Confirm{s->round, s->alive};
+  return std::nullopt;
+}
+
+}  // namespace destination_commit
+}  // namespace caravan::protocol

@@ -1,0 +1,70 @@
+#pragma once
+
+// The commit: whose the guests are. Two keys in etcd, each written once, settle a round.
+//
+// The *outcome* is `commit` or `abort`. Only the destination writes `commit`, and only with the
+// source's leave. So until leave is given either end aborts by itself, and that is final. After
+// that an end does only what etcd or its peer says, however long that takes.
+//
+// After a commit, the *arrivals* list the guests that the destination takes over. The destination
+// writes those that have shown life. If it is slow to, the source writes an empty list. The source
+// frees the guests that are listed and takes the others back. Until then the loan goes on.
+
+#include "migration/protocol/turn.h"
+
+namespace caravan::protocol {
+
+// clang-format off
+
+// What is carried from one round to the next.
+struct Progress {
+  uint32_t rounds = 0;
+  uint32_t guests_moved = 0;
+  Guests audited;  // Those that are in no round yet.
+};
+
+//     ┌────────────────────────┬───────────┬────────────┐  all of the round has arrived
+//     ▼                        │           │            │
+//   Open ─▶ Recording ─▶ InDoubt ─▶ Aborting ─▶ Unconfirmed ─▶ TakingBack
+//     └─────────┴───────────┴───────────┴─▶ Over ◀─────────────────┘
+namespace source_commit {
+
+struct Open { Progress progress; };
+// Doubt lasts for as long as etcd is away, so leave is given only when etcd has just answered.
+struct Recording { Progress progress; Round round; Instant since; };
+struct InDoubt { Progress progress; Round round; };
+struct Aborting { Progress progress; Round round; };  // In doubt, and proposing `abort`.
+// The commit has won. From here on the round has only the guests that are still kept.
+struct Unconfirmed { Progress progress; Round round; Instant take_back_at; };
+struct TakingBack { Progress progress; Round round; };
+struct Over { Ended end; };
+
+using State = std::variant<Open, Recording, InDoubt, Aborting, Unconfirmed, TakingBack, Over>;
+std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<Request> request(const State& state);
+inline bool at_end(const State& state) { return is<Over>(state); }
+
+}  // namespace source_commit
+
+//     ┌──────────────────────────────────┐  guests are left for a later round
+//     ▼                                  │
+//   Open ─▶ Proposing ─▶ Pinging ─▶ Confirming ─▶ Over, as from any other state
+namespace destination_commit {
+
+struct Open { Progress progress; };
+struct Proposing { Progress progress; Round round; Outcome proposal; };
+// The commit has won. A process that was killed can look alive for seconds, so each must answer.
+struct Pinging { Progress progress; Round round; Guests silent; Guests alive; Instant until; };
+struct Confirming { Progress progress; Round round; Guests alive; };
+struct Over { Ended end; };
+
+using State = std::variant<Open, Proposing, Pinging, Confirming, Over>;
+std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<Request> request(const State& state);
+inline bool at_end(const State& state) { return is<Over>(state); }
+
+}  // namespace destination_commit
+
+// clang-format on
+
+}  // namespace caravan::protocol

@@ -1,0 +1,56 @@
+#pragma once
+
+// The copy: the conversation between the two ends, from the offer to the last word. Its state says
+// which pages may flow. It also carries the lease, which lasts as long as the conversation does.
+
+#include "migration/protocol/turn.h"
+
+namespace caravan::protocol {
+
+// clang-format off
+
+//   Surveying ─▶ Offering ─▶ SendingMaps ─▶ Copying ─▶ Freeing ─▶ Closed
+//       │           ├─▶ Probing   │            │                    ▲
+//       └───────────┴──────┴──────┴────────────┴─────▶ Closing ─────┘
+namespace source_copy {
+
+struct Surveying {};
+struct Offering {};
+struct Probing {};  // A dry run measures the link.
+struct SendingMaps {};
+struct Copying {    // Handovers, the audit and the rounds included.
+  bool short_of_frames = false;
+  std::optional<Instant> registry_seen_at;  // Looked for only while it is short of frames.
+};
+struct Freeing { Instant until; };
+struct Closing { Instant until; };  // The peer's last word says that it is clean.
+struct Closed {};
+
+using State = std::variant<Surveying, Offering, Probing, SendingMaps, Copying, Freeing, Closing, Closed>;
+std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<Request> request(const State& state);
+inline bool at_end(const State& state) { return is<Closed>(state); }
+// Without a loan a guest stands still until the commit, so it waits at home while etcd is away.
+bool may_hand_over(const State& state, Instant now);
+
+}  // namespace source_copy
+
+//   Waiting ─▶ Admitting ─▶ Building ─▶ Receiving ─▶ Closed, as from any other state
+namespace destination_copy {
+
+struct Waiting {};
+struct Admitting {};
+struct Building { Guests unbooted; Instant stuck_at; };  // Page tables and processes.
+struct Receiving { Instant renew_at; };
+struct Closed {};
+
+using State = std::variant<Waiting, Admitting, Building, Receiving, Closed>;
+std::optional<State> react(const State& state, const Event& event, Turn& turn);
+inline std::optional<Request> request(const State&) { return std::nullopt; }
+inline bool at_end(const State& state) { return is<Closed>(state); }
+
+}  // namespace destination_copy
+
+// clang-format on
+
+}  // namespace caravan::protocol

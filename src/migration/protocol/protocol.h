@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "migration/protocol/commit.h"
+#include "migration/protocol/copy.h"
+#include "migration/protocol/loan.h"
+
+namespace caravan::protocol {
+
+// One end of a migration: a copy, a loan for each guest, and a commit.
+//
+// It is a plain value that does no I/O and reads no clock. Events go in through `step`, and the
+// effects that come out are for the caller to carry out. The agent, the simulator and the
+// exhaustive exploration all run this code.
+template <typename Copy, typename Loan, typename Commit>
+class Protocol {
+ public:
+  struct State {
+    Copy copy;
+    std::vector<Loan> loans;
+    Commit commit;
+    Facts facts;
+  };
+
+  // The terms must outlive it.
+  explicit Protocol(const Terms& terms)
+      : Protocol(terms, {.loans = std::vector<Loan>(terms.vms.size())}) {}
+  Protocol(const Terms& terms, State state) : terms_(&terms), state_(std::move(state)) {}
+
+  // The only way in which the state changes. Any guest that the event names must be of the group.
+  [[nodiscard]] std::vector<Effect> step(const Event& event, Instant now);
+
+  // What it wants of the registry. Ask until there is an answer, one request at a time.
+  std::optional<Request> registry_request() const {
+    if (std::optional<Request> wanted = request(state_.commit)) return wanted;
+    return request(state_.copy);
+  }
+
+  bool finished() const {
+    return at_end(state_.copy) && at_end(state_.commit) &&
+           std::ranges::all_of(state_.loans, [](const Loan& loan) { return at_end(loan); });
+  }
+
+  const Terms& terms() const { return *terms_; }
+  const State& state() const { return state_; }
+  const Loan& loan(GuestIndex guest) const { return state_.loans.at(raw(guest)); }
+
+ private:
+  void dispatch(const Event& event, Turn& turn);
+
+  const Terms* terms_;
+  State state_;
+};
+
+using SourceProtocol = Protocol<source_copy::State, source_loan::State, source_commit::State>;
+using DestinationProtocol =
+    Protocol<destination_copy::State, destination_loan::State, destination_commit::State>;
+
+// These carry on for an agent that died, from what was noted beside its guests. Each takes up one
+// round, and has no link. The source cannot tell whether it gave leave, so it proposes `abort`.
+// The destination's guests all have leave and may have no other copy, so it proposes `commit`.
+SourceProtocol recover_source(const Terms& terms, const Guests& lent, Instant now);
+DestinationProtocol recover_destination(const Terms& terms);
+
+}  // namespace caravan::protocol

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <concepts>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "migration/protocol/events.h"
+
+namespace caravan::protocol {
+
+// What is fixed for the whole of a migration. Names only go into reasons.
+struct Terms {
+  std::string source;
+  std::string destination;
+  std::vector<std::string> vms;
+  bool commit_each = false;
+  bool dry_run = false;
+  Duration timeout{};  // Zero is never.
+  Instant started_at{};
+
+  const std::string& name(GuestIndex guest) const { return vms.at(raw(guest)); }
+  Guests all_guests() const {
+    Guests all;
+    while (all.size() < vms.size()) all.push_back(static_cast<GuestIndex>(all.size()));
+    return all;
+  }
+};
+
+// What has happened once and stays so. Every machine may read these.
+struct Facts {
+  bool peer_present = true;  // The link is up, and the peer has not said its last word.
+  std::optional<GiveUp>
+      trouble;  // The first reason to give up, which may have to wait for a round.
+};
+
+// One event's way through the machines: what a rule may read, and where its output goes.
+struct Turn {
+  const Terms& terms;
+  const Facts& facts;
+  Instant now;
+  std::vector<Effect> effects;
+  std::vector<Event> raised;  // For the machines of this end, once they have all seen this event.
+
+  void order(Effect effect) { effects.push_back(std::move(effect)); }
+  void send(Message message) { order(Send{std::move(message)}); }
+  void raise(Event event) { raised.push_back(std::move(event)); }
+  template <typename... Args>
+  void give_up(fmt::format_string<Args...> reason, Args&&... args) {
+    raise(GiveUp{fmt::format(reason, std::forward<Args>(args)...)});
+  }
+  void protocol_error(std::string_view what) { give_up("protocol error: {}", what); }
+};
+
+// A machine is a variant of states and a list of rules, each `on(state, event, turn)`, which gives
+// the next state. Where there is no rule, the event is none of its business in that state.
+inline constexpr std::nullopt_t kStay = std::nullopt;
+
+template <typename T, typename... Ts>
+concept In = (std::same_as<T, Ts> || ...);
+
+template <typename... Wanted, typename... States>
+bool is(const std::variant<States...>& state) {
+  return (std::holds_alternative<Wanted>(state) || ...);
+}
+
+}  // namespace caravan::protocol

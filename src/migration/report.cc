@@ -1,0 +1,193 @@
+#include "migration/report.h"
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+using namespace protocol;
+using namespace protocol::source_commit;
+using namespace protocol::source_loan;
+using api::Migration;
+
+Migration::State state_for(Verdict verdict) {
+  switch (verdict) {
+    case Verdict::kAborted:
+      return Migration::ABORTED;
+    case Verdict::kRefused:
+      return Migration::REFUSED;
+    case Verdict::kFits:
+      return Migration::FITS;
+    case Verdict::kCommitted:
+      break;
+  }
+  return Migration::COMMITTED;
+}
+
+// A guest that goes back to the source is never suspect, because no checkpoint that depends on a
+// mismatch was applied. One that has committed stays on the destination's frames. It is suspect if
+// the pages are its own, or are shared: the source no longer knows with whom.
+void name_suspects(Migration& status) {
+  for (const std::string& vm : status.committed_vms()) {
+    const auto concerns = [&](const Migration::Mismatch& found) {
+      return found.shared() || found.vm() == vm;
+    };
+    if (std::ranges::any_of(status.mismatches(), concerns)) status.add_suspect_vms(vm);
+  }
+}
+
+}  // namespace
+
+Report::Report(const Participant& source, const SourceProtocol& protocol, const Exporter& exporter,
+               const Lender& lender, Migration start)
+    : source_(source),
+      state_(protocol.state()),
+      exporter_(exporter),
+      lender_(lender),
+      heard_(std::move(start)),
+      stalls_(source.group().size()) {
+  for (const auto& vm : source.group())
+    heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
+}
+
+void Report::hear(const wire::Message& message) {
+  if (message.has_accept()) note(message.accept().capacity());
+  if (message.has_refuse()) note(message.refuse().capacity());
+  if (message.has_pulse()) note(message.pulse().tally());
+  for (const uint32_t guest : message.running().guests()) {
+    if (guest >= stalls_.size() || !lender_.can_lend()) continue;
+    stalls_.at(guest).longest = source_.now() - stalls_.at(guest).paused_at;
+  }
+  if (!message.has_confirmed()) return;
+  const wire::Confirmed& confirmed = message.confirmed();
+  note(confirmed.tally());
+  for (int i = 0; i < std::min(confirmed.guests_size(), confirmed.longest_hold_us_size()); ++i) {
+    if (confirmed.guests(i) >= stalls_.size()) continue;
+    Stall& stall = stalls_.at(confirmed.guests(i));
+    stall.longest = std::max<Duration>(stall.longest.value_or(source_.now() - stall.paused_at),
+                                       confirmed.longest_hold_us(i) * 1us);
+  }
+}
+
+void Report::note(const wire::Capacity& capacity) {
+  const uint64_t linked = std::min(capacity.linked_frames(), exporter_.sender().footprint());
+  heard_.set_linked_bytes(linked * kPageBytes);
+  heard_.set_destination_free_bytes(capacity.free_frames() * kPageBytes);
+}
+
+void Report::note(const wire::Tally& tally) {
+  heard_.set_shared_frames_resent(tally.shared_frames_resent());
+  heard_.set_faults(tally.faults());
+  heard_.set_fault_requests(tally.fault_requests());
+  heard_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);
+  heard_.mutable_fault_ms()->set_p99(tally.fault_p99_us() / 1e3);
+  heard_.mutable_fault_ms()->set_max(tally.fault_max_us() / 1e3);
+}
+
+void Report::note_mismatches() {
+  while (heard_.mismatches_size() < std::ssize(lender_.mismatches())) {
+    const Mismatch& mismatch = lender_.mismatches()[heard_.mismatches_size()];
+    Migration::Mismatch& found = *heard_.add_mismatches();
+    found.set_vm(source_.terms().name(mismatch.guest));
+    found.set_first_page(raw(mismatch.first_page));
+    found.set_last_page(raw(mismatch.last_page));
+    for (uint32_t page = found.first_page(); page <= found.last_page() && !found.shared(); ++page)
+      found.set_shared(exporter_.sender().is_shared(mismatch.guest, PageNumber{page}));
+  }
+}
+
+Migration::State Report::phase() const {
+  if (const auto* over = std::get_if<Over>(&state_.commit)) {
+    if (source_.finished()) return state_for(over->end.verdict);
+    const bool began = exporter_.admitted() && !source_.terms().dry_run;
+    return began || count<Recalling>() > 0 ? Migration::RELEASING : Migration::ADMITTING;
+  }
+  if (is<Unconfirmed, TakingBack>(state_.commit)) return Migration::UNCONFIRMED;
+  // Rounds come and go in the shadow of the copy, unless one is stuck or is the last.
+  const auto* in_doubt = std::get_if<InDoubt>(&state_.commit);
+  if (is<Aborting>(state_.commit) ||
+      (in_doubt != nullptr && in_doubt->round.guests.size() + count<Gone>() == state_.loans.size()))
+    return Migration::COMMITTING;
+  return phase_of_copy();
+}
+
+Migration::State Report::phase_of_copy() const {
+  if (!is<source_copy::SendingMaps, source_copy::Copying>(state_.copy)) return Migration::ADMITTING;
+  if (count<Home, Pausing>() == 0 && exporter_.sender().frames_left() == 0)
+    return Migration::AUDITING;
+  return lender_.can_lend() && count<Lent, Parked>() > 0 ? Migration::LENT : Migration::COPYING;
+}
+
+std::string Report::reason() const {
+  const Terms& terms = source_.terms();
+  if (const auto* over = std::get_if<Over>(&state_.commit)) return over->end.reason;
+  if (is<Aborting>(state_.commit))
+    return fmt::format("in doubt until etcd answers, after: {}", state_.facts.trouble->reason);
+  if (is<Unconfirmed, TakingBack>(state_.commit)) {
+    return fmt::format(
+        "{1} has not confirmed that it runs all of the VMs, so {0} keeps their copies, which may "
+        "be the only ones, and takes them back unless it does",
+        terms.source, terms.destination);
+  }
+  const auto* recording = std::get_if<Recording>(&state_.commit);
+  if (recording != nullptr && source_.now() - recording->since > kRegistryWait / 2)
+    return "waiting for etcd, without which no leave to commit is given";
+  return "";
+}
+
+Migration Report::status() const {
+  Migration status = heard_;
+  status.set_state(phase());
+  status.set_reason(reason());
+  status.set_in_doubt(is<Aborting>(state_.commit));
+  status.set_seconds(to_seconds(ended_at_.value_or(source_.now()) - source_.terms().started_at));
+  status.set_wire_bytes(source_.bytes_sent());
+  status.set_reverse_wire_bytes(source_.bytes_received());
+  status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
+  status.set_checkpoints(lender_.checkpoints_applied());
+  if (lender_.can_lend()) status.set_vms_lent(count<Lent, Parked>());
+  exporter_.describe(status);
+  describe_guests(status);
+  describe_stalls(status);
+  name_suspects(status);
+  return status;
+}
+
+void Report::describe_guests(Migration& status) const {
+  using Shown = Migration::Guest;
+  const bool unconfirmed = is<Unconfirmed, TakingBack>(state_.commit);
+  for (const GuestIndex guest : source_.group().indexes()) {
+    const source_loan::State& loan = state_.loans[raw(guest)];
+    const auto* const gone = std::get_if<Gone>(&loan);
+    if (gone != nullptr && gone->moved) status.add_committed_vms(source_.terms().name(guest));
+    if (lender_.audited(guest))
+      status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().pages());
+    if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;
+
+    Shown& shown = *status.add_guests();
+    shown.set_phase(at_end(loan)                     ? Shown::SETTLED
+                    : is<Home, Pausing>(loan)        ? Shown::COPYING
+                    : unconfirmed && has_leave(loan) ? Shown::KEPT
+                    : lender_.audited(guest)         ? Shown::VERIFIED
+                                                     : Shown::HANDED_OVER);
+    shown.set_private_bytes(exporter_.private_pages(guest) * kPageBytes);
+    shown.set_remaining_bytes(exporter_.pages_left(guest) * kPageBytes);
+  }
+  for (const GuestIndex guest : exporter_.planner().waiting()) {
+    if (!status.guests().empty() && is<Home>(state_.loans[raw(guest)]))
+      status.mutable_guests(static_cast<int>(raw(guest)))->set_phase(Shown::WAITING);
+  }
+}
+
+void Report::describe_stalls(Migration& status) const {
+  std::vector<Duration> stalls;
+  for (const Stall& stall : stalls_) {
+    if (stall.longest) stalls.push_back(*stall.longest);
+  }
+  std::ranges::sort(stalls);
+  Migration::Stall& shown = *status.mutable_stall_ms();
+  shown.set_median(stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
+  shown.set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));
+}
+
+}  // namespace caravan

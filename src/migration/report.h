@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "migration/exporter.h"
+#include "migration/lender.h"
+#include "proto/model.pb.h"
+
+namespace caravan {
+
+// A migration as an operator sees it at the source. It only looks on.
+class Report {
+ public:
+  Report(const Participant& source, const protocol::SourceProtocol& protocol,
+         const Exporter& exporter, const Lender& lender, api::Migration start);
+
+  // Takes the figures that only the destination has from any of its messages.
+  void hear(const wire::Message& message);
+  void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
+  // While the guests' tables still show which pages they share.
+  void note_mismatches();
+  void note_end() { ended_at_ = ended_at_.value_or(source_.now()); }
+
+  api::Migration::State phase() const;
+  api::Migration status() const;
+
+ private:
+  struct Stall {
+    Instant paused_at{};
+    std::optional<Duration> longest;
+  };
+
+  template <typename... States>
+  size_t count() const {
+    return std::ranges::count_if(state_.loans,
+                                 [](const auto& loan) { return protocol::is<States...>(loan); });
+  }
+  api::Migration::State phase_of_copy() const;
+  std::string reason() const;
+  void describe_guests(api::Migration& status) const;
+  void describe_stalls(api::Migration& status) const;
+  void note(const wire::Capacity& capacity);
+  void note(const wire::Tally& tally);
+
+  const Participant& source_;
+  const protocol::SourceProtocol::State& state_;
+  const Exporter& exporter_;
+  const Lender& lender_;
+  api::Migration heard_;  // The parts that are not computed on demand.
+  PerGuest<Stall> stalls_;
+  std::optional<Instant> ended_at_;
+};
+
+}  // namespace caravan

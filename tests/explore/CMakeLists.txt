@@ -1,0 +1,8 @@
+# It has one thread and no pointers to get wrong, so a sanitizer would only make it slow.
+if(CARAVAN_SANITIZE)
+  return()
+endif()
+
+caravan_test(explore_test SOURCES explore_test.cc judge.cc successors.cc world.cc
+  USES caravan::protocol absl::flat_hash_set)
+target_include_directories(explore_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

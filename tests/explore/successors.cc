@@ -1,0 +1,249 @@
+// All that may happen next.
+
+#include <algorithm>
+
+#include "explore/steps.h"
+
+namespace caravan::explore {
+
+class World::Explorer {
+ public:
+  Explorer(const World& world, const Visit& progress, const Visit& fault)
+      : world_(world), progress_(progress), fault_(fault) {}
+
+  void run() {
+    agents(&World::source_);
+    agents(&World::destination_);
+    source();
+    destination();
+    etcd();
+    for (const Instant deadline : world_.deadlines())
+      may_fail("all stands still for a while", [&](World& next) { next.now_ = deadline + 1ns; });
+  }
+
+ private:
+  using Action = std::function<void(World&)>;
+
+  static void tidy(World& world) {
+    world.crash_after_.reset();
+    if (!world.destination_.linked) world.link_.forward.clear();
+    if (!world.source_.linked) world.link_.back = world.link_.bulk_back = {};
+  }
+
+  // It may also be cut short by the agent's death, after any of its effects.
+  void may(const char* name, const Action& action) {
+    World next = world_;
+    action(next);
+    tidy(next);
+    progress_(next, name);
+    for (size_t effects = 1; world_.budget_.faults > 0; ++effects) {
+      next = world_;
+      --next.budget_.faults;
+      next.crash_after_ = effects;
+      action(next);
+      if (*next.crash_after_ > 0) return;
+      tidy(next);
+      fault_(next, "the agent dies in the middle of a step");
+    }
+  }
+
+  void may_fail(const char* name, const Action& action) {
+    if (world_.budget_.faults == 0) return;
+    World next = world_;
+    --next.budget_.faults;
+    action(next);
+    tidy(next);
+    fault_(next, name);
+  }
+
+  static Event pop(std::vector<Event>& events, size_t index = 0) {
+    Event event = events[index];
+    events.erase(events.begin() + static_cast<ptrdiff_t>(index));
+    return event;
+  }
+
+  // To the party that has the guest, under the number that it has there.
+  template <typename P>
+  static void tell(World& world, Host<P>& host, Event event) {
+    GuestIndex* const guest = std::visit(
+        [](auto& each) -> GuestIndex* {
+          if constexpr (requires { each.guest; }) return &each.guest;
+          return nullptr;
+        },
+        event);
+    for (size_t party = 0; party < host.parties.size(); ++party) {
+      const Guests& members = host.parties[party].members;
+      const auto found = std::ranges::find(members, *guest);
+      if (found == members.end()) continue;
+      *guest = static_cast<GuestIndex>(found - members.begin());
+      return world.step(host, party, event);
+    }
+  }
+
+  template <typename P>
+  void agents(Host<P> World::*side) {
+    using Life = typename Host<P>::Life;
+    const Host<P>& host = world_.*side;
+    for (size_t party = 0; party < host.parties.size(); ++party) {
+      may("a tick", [=](World& next) { next.step(next.*side, party, Tick{}); });
+      calls(side, party);
+    }
+    if (host.linked) {
+      const auto lose_link = [=](World& next) {
+        (next.*side).linked = false;
+        next.step(next.*side, 0, LinkLost{});
+      };
+      const bool sound = world_.source_.linked && world_.destination_.linked &&
+                         !world_.source_.parties.front().protocol.finished();
+      sound ? may_fail("the link breaks", lose_link) : may("the link is closed", lose_link);
+      if (!host.parties.front().protocol.state().facts.trouble)
+        may_fail("it gives up", [=](World& next) { next.step(next.*side, 0, GiveUp{}); });
+    }
+    if (host.life == Life::kUp)
+      may_fail("an agent dies", [=](World& next) { next.crash_agent(next.*side); });
+    if (host.life == Life::kDead) return;
+    may_fail("a host dies", [=](World& next) {
+      next.crash_agent(next.*side);
+      (next.*side).life = Life::kDead;
+      std::ranges::fill((next.*side).copies, Copy{.killed = true});
+    });
+  }
+
+  template <typename P>
+  void calls(Host<P> World::*side, size_t index) {
+    const auto party = [=](World& world) -> Party<P>& { return (world.*side).parties[index]; };
+    const Party<P>& now = (world_.*side).parties[index];
+    if (!now.call) {
+      const std::optional<Request> request = now.protocol.registry_request();
+      if (!request) return;
+      const uint32_t round = now.recovered_round.value_or(std::visit(
+          Cases{[](Probe) { return 0U; }, [](const auto& r) { return r.round.number; }}, *request));
+      // What changes nothing in etcd is answered at once, since an answer may wait for any time.
+      if (!is<Probe, Record, ReadArrivals>(*request))
+        return may("a request leaves", [&](World& next) {
+          party(next).call = {*request, round};
+          next.may_split_ |= is<Confirm>(*request) && !now.protocol.state().facts.peer_present;
+        });
+      may("etcd is read", [&](World& next) {
+        next.step(next.*side, index, next.serve({*request, round}, now.members));
+      });
+    } else if (!now.call->answer) {
+      may("etcd takes a request",
+          [&](World& next) { party(next).call->answer = next.serve(*now.call, now.members); });
+      may_fail("a request is late", [&](World& next) {
+        if (!now.recovered_round && is<Decide, Confirm>(now.call->request))
+          next.etcd_.orphans.push_back(*now.call);
+        party(next).call.reset();
+      });
+    } else {
+      may("etcd answers", [&](World& next) {
+        party(next).call.reset();
+        next.step(next.*side, index, *now.call->answer);
+      });
+      may_fail("an answer is lost", [&](World& next) { party(next).call.reset(); });
+    }
+  }
+
+  void source() {
+    const Host<SourceProtocol>& host = world_.source_;
+    if (host.life == Host<SourceProtocol>::Life::kAgentDown)
+      may("the source restarts", [](World& next) { next.restart_source(); });
+    for (size_t i = 0; i < host.local.size(); ++i) {
+      may("a guest pauses",
+          [=](World& next) { tell(next, next.source_, pop(next.source_.local, i)); });
+      may_fail("a guest pauses, with no loan", [=](World& next) {
+        tell(next, next.source_, Paused{std::get<Paused>(pop(next.source_.local, i)).guest, false});
+      });
+    }
+    if (!host.linked) return;
+
+    const SourceProtocol& protocol = host.parties.front().protocol;
+    for (const GuestIndex guest : world_.terms_->all_guests()) {
+      if (!is<source_loan::Home>(protocol.loan(guest)) || protocol.state().facts.trouble) continue;
+      may("a guest is due", [=](World& next) { next.step(next.source_, 0, Due{guest}); });
+      break;  // They are alike.
+    }
+    for (std::vector<Event> Link::*lane : {&Link::back, &Link::bulk_back}) {
+      if ((world_.link_.*lane).empty()) continue;
+      may("the source receives",
+          [=](World& next) { next.step(next.source_, 0, pop(next.link_.*lane)); });
+      if (const auto* checkpoint = std::get_if<Checkpoint>(&(world_.link_.*lane).front())) {
+        may_fail("a checkpoint finds no frames", [=](World& next) {
+          pop(next.link_.*lane);
+          next.step(next.source_, 0, Rejected{checkpoint->guest});
+        });
+      }
+    }
+  }
+
+  void destination() {
+    const Host<DestinationProtocol>& host = world_.destination_;
+    if (host.life == Host<DestinationProtocol>::Life::kAgentDown)
+      may("the destination restarts", [](World& next) { next.restart_destination(); });
+    for (size_t i = 0; i < host.local.size(); ++i) {
+      may("a guest on the destination reports", [=](World& next) {
+        const Event event = pop(next.destination_.local, i);
+        if (is<Audited>(event)) send_bulk(next, event);
+        if (const auto* paused = std::get_if<Paused>(&event))
+          next.destination_.copies[raw(paused->guest)].running = false;
+        tell(next, next.destination_, event);
+      });
+    }
+    if (host.linked && !world_.link_.forward.empty()) {
+      may("the destination receives",
+          [](World& next) { next.step(next.destination_, 0, pop(next.link_.forward)); });
+    }
+    for (const GuestIndex guest : world_.terms_->all_guests()) guest_on_destination(guest);
+  }
+
+  void guest_on_destination(GuestIndex guest) {
+    const Copy& copy = world_.destination_.copies[raw(guest)];
+    if (copy.standing != Copy::Standing::kArriving && copy.standing != Copy::Standing::kInDoubt)
+      return;
+    may_fail("a guest dies on the destination", [=](World& next) {
+      next.destination_.copies[raw(guest)] = {.killed = true};
+      if (!next.destination_.parties.empty()) next.destination_.local.emplace_back(Died{guest});
+    });
+    if (!world_.executes(copy) || world_.budget_.writes == 0) return;
+    World next = world_;
+    --next.budget_.writes;
+    const Checkpoint checkpoint{guest, ++next.destination_.copies[raw(guest)].version};
+    send_bulk(next, checkpoint);
+    tell(next, next.destination_, checkpoint);
+    fault_(next, "a client writes");  // Like a fault, it need not ever happen.
+  }
+
+  static void send_bulk(World& world, const Event& event) {
+    if (world.destination_.linked && world.source_.linked) world.link_.bulk_back.push_back(event);
+  }
+
+  void etcd() {
+    for (size_t i = 0; i < world_.etcd_.orphans.size(); ++i) {
+      for (const bool takes_effect : {false, true}) {
+        may("a late request ends", [=](World& next) {
+          std::vector<Call>& orphans = next.etcd_.orphans;
+          if (takes_effect) next.serve(orphans[i], next.terms_->all_guests());
+          orphans.erase(orphans.begin() + static_cast<ptrdiff_t>(i));
+        });
+      }
+    }
+  }
+
+  const World& world_;
+  const Visit& progress_;
+  const Visit& fault_;
+};
+
+void World::successors(const Visit& progress, const Visit& fault) const {
+  Explorer(*this, progress, fault).run();
+}
+
+std::optional<World> World::after_waiting() const {
+  const std::set<Instant> all = deadlines();
+  if (all.empty()) return std::nullopt;
+  World next = *this;
+  next.now_ = *all.begin() + 1ns;
+  return next;
+}
+
+}  // namespace caravan::explore

@@ -1,0 +1,135 @@
+#pragma once
+
+// The smallest world in which the protocol can go wrong: two hosts, a link, etcd, and guests whose
+// memory is one number. The protocol in it is the real code. The world is a value, so the
+// exploration can try everything that may happen next from one copy of it.
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "migration/protocol/protocol.h"
+
+namespace caravan::explore {
+
+using namespace protocol;
+
+// One guest's copy on one host, with what is noted beside it. It outlives the host's agent.
+struct Copy {
+  enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt };
+
+  Standing standing = Standing::kNone;
+  bool running = false;  // Whether anything but its lease would let it execute.
+  Instant lease_end = kNever;
+  uint32_t round = 0;
+  uint64_t version = 0;  // Of its memory. Checkpoint n carries version n.
+  bool killed = false;
+};
+
+// A request that etcd has yet to take, or its answer on the way back.
+struct Call {
+  Request request;
+  uint32_t round = 0;
+  std::optional<Event> answer;
+};
+
+// A protocol, and what its agent keeps for it. After a restart there is one for each round.
+template <typename P>
+struct Party {
+  P protocol;
+  Guests members;
+  std::optional<uint32_t> recovered_round;
+  std::optional<Call> call;
+};
+
+template <typename P>
+struct Host {
+  std::vector<Copy> copies;
+  std::vector<Party<P>> parties;
+  enum class Life { kUp, kAgentDown, kDead } life = Life::kUp;
+  bool linked = true;
+  std::vector<Event> local;  // What its guests have yet to tell the agent, in any order.
+};
+
+// What etcd holds of a round.
+struct Keys {
+  std::optional<Outcome> outcome;
+  std::optional<Guests> arrivals;
+  bool taken_back = false;
+};
+
+struct Etcd {
+  std::vector<Keys> rounds;
+  std::vector<Call> orphans;  // Of agents that have died. They may still take effect.
+};
+
+// Each is in order, and nothing is ordered between them.
+struct Link {
+  std::vector<Event> forward;
+  std::vector<Event> back;
+  std::vector<Event> bulk_back;
+};
+
+struct Budget {
+  int faults;
+  int renewals = 2;
+  int writes = 1;
+};
+
+class World {
+ public:
+  // It starts where the destination is ready, and no guest has been handed over.
+  World(uint32_t guests, bool commit_each, Budget budget);
+
+  using Visit = std::function<void(const World& next, const char* action)>;
+  // Gives every world that can follow this one. Progress happens sooner or later; a fault need not.
+  void successors(const Visit& progress, const Visit& fault) const;
+  // When nothing else can happen, time passes until the next deadline, if there is one.
+  std::optional<World> after_waiting() const;
+
+  // Equal for worlds that differ only in how much time has passed.
+  uint64_t fingerprint() const;
+  std::string describe() const;
+
+  // What is wrong, or null: at any instant, and once nothing but a fault could happen.
+  const char* unsafe() const;
+  const char* unsettled() const;
+  // A few words on how it ended, to show that the exploration got there.
+  std::string ending() const;
+
+ private:
+  class Explorer;
+
+  template <typename P>
+  void step(Host<P>& host, size_t party, const Event& event);
+  void carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestIndex guest);
+  void carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest);
+  template <typename P>
+  void crash_agent(Host<P>& host);
+  void restart_source();
+  void restart_destination();
+  Event serve(const Call& call, const Guests& members);
+  std::set<Instant> deadlines() const;
+
+  bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
+  bool arrived(GuestIndex guest) const;
+
+  const Terms* terms_;
+  Instant now_{1h};
+  Budget budget_;
+  Host<SourceProtocol> source_;
+  Host<DestinationProtocol> destination_;
+  Link link_;
+  Etcd etcd_;
+  std::vector<uint64_t> acknowledged_;  // The newest version of each guest that a client has seen.
+  const char* violation_ = nullptr;
+  // Data comes before P8: a destination that has lost its source confirms whichever guests it has.
+  bool may_split_ = false;
+
+  // The agent dies once it has carried out this many more effects.
+  std::optional<size_t> crash_after_;
+};
+
+}  // namespace caravan::explore

@@ -12,28 +12,20 @@ endif()
 
 add_subdirectory(proto)
 
-# One target a folder. Each may use only those listed above it.
-add_subdirectory(src/base)
-add_subdirectory(src/abi)
-add_subdirectory(src/scenario)
-add_subdirectory(src/guest)
-add_subdirectory(src/memory)
-add_subdirectory(src/vm)
-add_subdirectory(src/transfer)
-add_subdirectory(src/migration/protocol)
-add_subdirectory(src/migration)
-add_subdirectory(src/security)
-add_subdirectory(src/link)
-add_subdirectory(src/registry)
-add_subdirectory(src/json)
-add_subdirectory(src/web)
-add_subdirectory(src/host)
-add_subdirectory(src/agent)
-add_subdirectory(src/client)
-add_subdirectory(src/fleet)
-add_subdirectory(src/cluster)
-add_subdirectory(src/bench)
-add_subdirectory(src/cli)
+# One library a folder. Each may use only those listed above it.
+foreach(folder
+    base base/json base/http
+    security
+    hypervisor/simulated/abi hypervisor/simulated/scenario hypervisor/simulated/guest
+    hypervisor/memory hypervisor
+    registry
+    migration/protocol migration/transfer migration/policy migration/transport migration
+    agent/web agent/host agent/daemon
+    control/client control/fleet
+    lab/cluster lab/bench
+    cli)
+  add_subdirectory(src/${folder})
+endforeach()
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/sim)
 add_subdirectory(tests/explore)

@@ -21,7 +21,7 @@ Only the last was built.
 
 ## The design
 
-`agent/guest_ports.h` takes ports in order from a range that the kernel does not choose from, in blocks of 16. The
+`agent/daemon/guest_ports.h` takes ports in order from a range that the kernel does not choose from, in blocks of 16. The
 agent keeps the first port of a block bound, without listening, until ten minutes after the block's last guest has
 gone. That one socket keeps every other agent on the IP out of the block, with no protocol between them. The other
 ports simply close with their guests, so an aborted copy refuses connections as before. The state folder lists the blocks, and the

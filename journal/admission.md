@@ -25,7 +25,7 @@ were weighed by arithmetic on the scenarios at full size, and only the last was 
 
 ## The rule
 
-`check_growth` in `migration/admission.h` is a pure function. It takes two thirds of each guest's rate over
+`check_growth` in `migration/policy/admission.h` is a pure function. It takes two thirds of each guest's rate over
 the time that the copy needs at least. It caps that at a third of what the guest once shared, less what it has
 split since, but at no less than a tenth of what it still shares. The group's total is capped by what sharing saves,
 since the last user of a frame needs no new one. Residents count in the same way, and for 2 s more. That is their

@@ -24,7 +24,7 @@ keeps standbys waiting. What fences it is that every write is conditional on the
 names the runner. It polls that one key, and the hosts every two seconds; nothing watches etcd.
 
 Taking over needs the hook, and a command that is read from etcd would let any host run code on the
-operator's machine. Hence the seal (`src/fleet/hook.h`).
+operator's machine. Hence the seal (`src/control/fleet/hook.h`).
 
 A runner that was frozen checks the head before it starts a drain. If it is frozen between that check
 and the call, it can still start one. The source refuses it while another is under way; later, it

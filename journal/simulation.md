@@ -16,7 +16,7 @@ story. The seeds in `bugs.md` were found on the code of their day.
 
 We first meant to drive only the two state machines. But the order of calls to etcd, and recovery, are
 where a migration's outcome is settled, and an imitation of them would have had its own bugs and
-lacked ours. So the agent takes threads, sleep, chance and its link from `host/platform.h`, and the
+lacked ours. So the agent takes threads, sleep, chance and its link from `agent/host/platform.h`, and the
 simulator supplies fibers. When `--commit each` arrived, the simulator ran it unchanged.
 
 | real | simulated |
@@ -34,7 +34,7 @@ checkpoint, the linker routes each change of a page table past the simulator (`t
 seed runs in a process of its own.
 
 It does not see races within one batch of a guest or one copy of a page, which take no simulated
-time, nor TCP, TLS, gRPC or `src/link`. The sanitizers and `tests/cluster` are for those. Having one
+time, nor TCP, TLS, gRPC or `src/migration/transport`. The sanitizers and `tests/cluster` are for those. Having one
 thread, it is left out of the thread sanitizer's build.
 
 ## A seed

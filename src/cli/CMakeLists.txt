@@ -1,4 +1,4 @@
-caravan_library(cli USES caravan::agent caravan::bench caravan::fleet absl::strings CLI11::CLI11)
+caravan_library(cli USES caravan::daemon caravan::bench caravan::fleet absl::strings CLI11::CLI11)
 
 add_executable(caravan main.cc)
 target_link_libraries(caravan PRIVATE caravan::cli)

@@ -1,6 +1,6 @@
 // caravan agent.
 
-#include "agent/agent.h"
+#include "agent/daemon/agent.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/config_file.h"

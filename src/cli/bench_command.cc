@@ -3,15 +3,15 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "base/units.h"
-#include "bench/benchmark.h"
-#include "bench/keeper.h"
 #include "cli/bench_report.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/migration_flags.h"
 #include "cli/progress.h"
 #include "cli/scenario_flags.h"
-#include "client/migrations.h"
+#include "control/client/migrations.h"
+#include "lab/bench/benchmark.h"
+#include "lab/bench/keeper.h"
 
 namespace caravan {
 namespace {

@@ -5,10 +5,10 @@
 
 #include <fstream>
 
+#include "base/json/json.h"
 #include "base/process.h"
 #include "base/testing.h"
 #include "base/units.h"
-#include "json/json.h"
 
 namespace caravan {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <string>
 
-#include "bench/options.h"
-#include "bench/result.h"
+#include "base/json/json.h"
 #include "cli/scenario_flags.h"
-#include "json/json.h"
+#include "lab/bench/options.h"
+#include "lab/bench/result.h"
 
 namespace caravan {
 

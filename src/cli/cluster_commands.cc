@@ -2,14 +2,14 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/http/http_server.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/table.h"
 #include "cli/views.h"
-#include "client/hosts.h"
-#include "cluster/cluster.h"
-#include "web/http_server.h"
+#include "control/client/hosts.h"
+#include "lab/cluster/cluster.h"
 
 namespace caravan {
 namespace {

@@ -9,7 +9,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "client/unsettled.h"
+#include "control/client/unsettled.h"
 
 namespace caravan {
 namespace {

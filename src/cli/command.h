@@ -11,9 +11,9 @@
 #include <utility>
 #include <variant>
 
+#include "base/json/json.h"
 #include "base/status.h"
-#include "client/client.h"
-#include "json/json.h"
+#include "control/client/client.h"
 
 namespace caravan {
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "cli/flags.h"
-#include "scenario/table_reader.h"
+#include "hypervisor/simulated/scenario/table_reader.h"
 
 namespace caravan {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/strings/escaping.h>
 
 #include "base/ids.h"
+#include "base/json/json.h"
 #include "base/units.h"
-#include "json/json.h"
 
 namespace caravan {
 

@@ -9,10 +9,10 @@
 #include "cli/flags.h"
 #include "cli/fleet_views.h"
 #include "cli/migration_flags.h"
-#include "fleet/forecast.h"
-#include "fleet/hook.h"
-#include "fleet/roll_store.h"
-#include "fleet/runner.h"
+#include "control/fleet/forecast.h"
+#include "control/fleet/hook.h"
+#include "control/fleet/roll_store.h"
+#include "control/fleet/runner.h"
 
 namespace caravan {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
-#include "fleet/roll.h"
-#include "json/json.h"
+#include "control/fleet/roll.h"
 
 namespace caravan {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "fleet/drain.h"
+#include "control/fleet/drain.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {

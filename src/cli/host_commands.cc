@@ -3,7 +3,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/views.h"
-#include "client/hosts.h"
+#include "control/client/hosts.h"
 
 namespace caravan {
 namespace {

@@ -11,8 +11,8 @@
 #include "cli/migration_views.h"
 #include "cli/progress.h"
 #include "cli/table.h"
-#include "client/migrations.h"
-#include "fleet/drain.h"
+#include "control/client/migrations.h"
+#include "control/fleet/drain.h"
 
 namespace caravan {
 namespace {

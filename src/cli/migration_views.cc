@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
+#include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
-#include "client/unsettled.h"
-#include "json/json.h"
+#include "control/client/unsettled.h"
 
 namespace caravan {
 namespace {

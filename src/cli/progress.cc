@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
+#include "base/json/json.h"
 #include "cli/migration_views.h"
-#include "client/migrations.h"
-#include "json/json.h"
+#include "control/client/migrations.h"
 
 namespace caravan {
 namespace {

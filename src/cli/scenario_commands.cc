@@ -7,7 +7,7 @@
 #include "cli/flags.h"
 #include "cli/scenario_flags.h"
 #include "cli/table.h"
-#include "client/apply.h"
+#include "control/client/apply.h"
 
 namespace caravan {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
-#include "scenario/scenario.h"
+#include "hypervisor/simulated/scenario/scenario.h"
 
 namespace caravan {
 

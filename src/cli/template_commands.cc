@@ -5,8 +5,8 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/views.h"
-#include "client/apply.h"
-#include "client/hosts.h"
+#include "control/client/apply.h"
+#include "control/client/hosts.h"
 
 namespace caravan {
 namespace {

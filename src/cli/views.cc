@@ -4,10 +4,10 @@
 
 #include <map>
 
+#include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
-#include "client/hosts.h"
-#include "json/json.h"
+#include "control/client/hosts.h"
 
 namespace caravan {
 namespace {

@@ -10,9 +10,9 @@
 #include "cli/flags.h"
 #include "cli/table.h"
 #include "cli/views.h"
-#include "client/apply.h"
-#include "client/vms.h"
-#include "scenario/layout.h"
+#include "control/client/apply.h"
+#include "control/client/vms.h"
+#include "hypervisor/simulated/scenario/layout.h"
 
 namespace caravan {
 namespace {

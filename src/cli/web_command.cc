@@ -1,13 +1,13 @@
 // caravan web.
 
+#include "agent/web/page.h"
 #include "base/cached.h"
 #include "base/signals.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "client/hosts.h"
-#include "client/migrations.h"
-#include "fleet/roll_store.h"
-#include "web/page.h"
+#include "control/client/hosts.h"
+#include "control/client/migrations.h"
+#include "control/fleet/roll_store.h"
 
 namespace caravan {
 namespace {

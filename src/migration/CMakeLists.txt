@@ -1,1 +1,1 @@
-caravan_library(migration USES caravan::protocol caravan::transfer caravan::model_proto)
+caravan_library(migration USES caravan::policy)

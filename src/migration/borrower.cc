@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "migration/admission.h"
+#include "migration/policy/admission.h"
 
 namespace caravan {
 namespace {
@@ -15,7 +15,7 @@ constexpr size_t kWorthSendingAtOnce = 64;  // Pages.
 constexpr Duration kReadersInterval = 100ms;
 // The source hashes every page that was read, so a reply must not wait behind many of those.
 constexpr uint64_t kManyReads = 128;  // For one checkpoint.
-constexpr int kEnoughReads = 1024;    // For one parcel.
+constexpr int kEnoughReads = 1024;    // For one message.
 
 }  // namespace
 
@@ -91,18 +91,18 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   return dirtied >= control.dirty_limit || waited >= max_stall_ / 5;
 }
 
-bool Borrower::pack(Parcel& parcel) {
+bool Borrower::pack(Message& message) {
   constexpr size_t kWarmUpPages = 16;
   if (destination_.now() < warm_up_until_) {
-    parcel.fill_with_padding(kWarmUpPages);
+    message.fill_with_padding(kWarmUpPages);
     return true;
   }
-  // A parcel is acknowledged whole, so its first checkpoint waits for its last.
+  // A message is acknowledged whole, so its first checkpoint waits for its last.
   const auto enough_pages = static_cast<size_t>(std::clamp(credit_pages_ / 8, 16.0, 128.0));
-  // After a parcel the lane asks again, so until it is sent away empty, guests need not ring.
+  // After a message the lane asks again, so until it is sent away empty, guests need not ring.
   set_polled(false);
   for (const GuestIndex guest : lent_) queue_if_due(guest);
-  wire::Checkpoints& checkpoints = *parcel.message.mutable_checkpoints();
+  wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   Pins frames(host_.store());
   std::vector<std::unique_ptr<Vm::Stop>> stops;
   int reads = 0;
@@ -126,12 +126,12 @@ bool Borrower::pack(Parcel& parcel) {
   }
   if (stops.empty()) return false;
   set_polled(true);
-  parcel.can_gather =
+  message.can_gather =
       reads < kEnoughReads && frames.size() < std::min(enough_pages, kWorthSendingAtOnce);
 
   host_.environment().unlocked([&] {
-    parcel.payload.resize(frames.size() * kPageBytes);
-    copy_out(host_.store().arena(), frames.frames(), parcel.payload.bytes());
+    message.payload.resize(frames.size() * kPageBytes);
+    copy_out(host_.store().arena(), frames.frames(), message.payload.bytes());
   });
   return true;
 }

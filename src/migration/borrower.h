@@ -34,7 +34,7 @@ class Borrower {
   void review(GuestIndex guest);
   void review_all();
   // Takes the checkpoints that are due. It releases the lock for the copy.
-  bool pack(Parcel& parcel);
+  bool pack(Message& message);
   // The source has applied the guest's oldest checkpoint. Share the credit anew after a batch.
   void release(GuestIndex guest);
   void share_credit();

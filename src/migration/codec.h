@@ -10,8 +10,8 @@
 
 namespace caravan {
 
-void encode(const protocol::Message& message, wire::Message& encoded);
+void encode(const protocol::PeerMessage& header, wire::Header& encoded);
 // Empty if it is not one of the protocol's. What it names is checked against the size of the group.
-Result<std::optional<protocol::Event>> decode(const wire::Message& encoded, size_t guests);
+Result<std::optional<protocol::Event>> decode(const wire::Header& encoded, size_t guests);
 
 }  // namespace caravan

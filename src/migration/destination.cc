@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "migration/admission.h"
 #include "migration/codec.h"
+#include "migration/policy/admission.h"
 
 namespace caravan {
 namespace {
@@ -34,21 +34,21 @@ Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group
 
 // What happens.
 
-Status Destination::handle(Lane, const Parcel& parcel) {
-  const wire::Message& message = parcel.message;
+Status Destination::handle(Lane, const Message& message) {
+  const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
-  if (is<Waiting>(copy) && message.has_offer() && !importer_) return on_offer(message.offer());
-  if (is<Building>(copy) && message.has_map()) return importer_->install(message.map());
-  if (is<Building, Receiving>(copy) && message.has_frames())
-    return importer_->land(message.frames(), parcel.payload);
+  if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
+  if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
+  if (is<Building, Receiving>(copy) && header.has_frames())
+    return importer_->land(header.frames(), message.payload);
   if (!is<Receiving>(copy)) return ok();
-  if (message.has_stale()) return importer_->forget(message.stale());
-  if (message.has_handover()) return on_handover(message.handover());
-  for (const wire::Applied::Checkpoint& receipt : message.applied().checkpoints()) {
+  if (header.has_stale()) return importer_->forget(header.stale());
+  if (header.has_handover()) return on_handover(header.handover());
+  for (const wire::Applied::Checkpoint& receipt : header.applied().checkpoints()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(receipt.guest()));
     tell(Applied{guest, receipt.number()});
   }
-  if (message.has_applied()) borrower_->share_credit();
+  if (header.has_applied()) borrower_->share_credit();
   return ok();
 }
 
@@ -140,12 +140,12 @@ Status Destination::on_handover(const wire::Handover& handover) {
   return ok();
 }
 
-bool Destination::produce_more(Lane lane, Parcel& parcel) {
+bool Destination::produce_more(Lane lane, Message& message) {
   if (!is<Receiving>(protocol_.state().copy)) return false;
-  return lane == Lane::kControl ? importer_->pack_fetch(parcel) : borrower_->pack(parcel);
+  return lane == Lane::kControl ? importer_->pack_fetch(message) : borrower_->pack(message);
 }
 
-void Destination::on_tick(wire::Pulse& heartbeat) {
+void Destination::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : pinged_) group()[guest]->answer_if_frozen();
   watch_guests();
   tally(*heartbeat.mutable_tally());
@@ -201,10 +201,10 @@ void Destination::step(const Event& event) {
 }
 
 void Destination::carry_out(const Send& sent) {
-  wire::Message& message = send();
-  encode(sent.message, message);
-  if (!message.has_confirmed() || !borrower_) return;
-  wire::Confirmed& confirmed = *message.mutable_confirmed();
+  wire::Header& header = send();
+  encode(sent.message, header);
+  if (!header.has_confirmed() || !borrower_) return;
+  wire::Confirmed& confirmed = *header.mutable_confirmed();
   tally(*confirmed.mutable_tally());
   for (const uint32_t guest : confirmed.guests())
     confirmed.add_longest_hold_us(borrower_->longest_hold(GuestIndex{guest}) / 1us);

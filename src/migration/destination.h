@@ -55,9 +55,9 @@ class Destination final : public Participant, public Tenant {
 
  private:
   void step(const protocol::Event& event) override;
-  Status handle(Lane lane, const Parcel& parcel) override;
-  bool produce_more(Lane lane, Parcel& parcel) override;
-  void on_tick(wire::Pulse& heartbeat) override;
+  Status handle(Lane lane, const Message& message) override;
+  bool produce_more(Lane lane, Message& message) override;
+  void on_tick(wire::Heartbeat& heartbeat) override;
   void guest_rang(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "migration/admission.h"
+#include "migration/policy/admission.h"
 
 namespace caravan {
 namespace {
@@ -50,7 +50,7 @@ Status Exporter::accept(const wire::Accept& accept) {
   return sender_.accept(accept);
 }
 
-Status Exporter::hear(const wire::Pulse& heartbeat, uint64_t checkpoint_bytes) {
+Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   gauge_.hear_of_way_back(checkpoint_bytes, heartbeat.tally().guests_slowed(), now);
   const bool sending = in<SendingMaps, Copying>() && sender_.frames_left() > 0;
@@ -106,18 +106,18 @@ void Exporter::send_stale() {
   source_.wake(Duty::kSendBulk);
 }
 
-bool Exporter::produce(Lane lane, Parcel& parcel) {
-  if (lane == Lane::kControl) return in<Copying>() && pack_fetched(parcel);
-  if (in<SendingMaps>()) return pack_map_or_shares(parcel);
+bool Exporter::produce(Lane lane, Message& message) {
+  if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
+  if (in<SendingMaps>()) return pack_map_or_shares(message);
   if (in<Probing>()) {
-    parcel.fill_with_padding(batch_pages());
+    message.fill_with_padding(batch_pages());
     return true;
   }
   // With trouble only a round is left to settle, and that has all of its pages.
   if (!in<Copying>() || protocol_.state().facts.trouble) return false;
   Sender::Batch batch(sender_, batch_pages());
   planner_.fill(batch);
-  return batch.pack(parcel);
+  return batch.pack(message);
 }
 
 // About a millisecond's worth, so that a choice is never far from the wire.
@@ -126,15 +126,15 @@ size_t Exporter::batch_pages() const {
 }
 
 // The destination takes longer to install a Map than a fast link to carry it. Shares fill the gaps.
-bool Exporter::pack_map_or_shares(Parcel& parcel) {
+bool Exporter::pack_map_or_shares(Message& message) {
   constexpr uint32_t kMapsBetweenShares = 3;
   constexpr double kFastPagesPerS = 10'000;
-  if (gauge_.pages_per_s() < kFastPagesPerS) return sender_.pack_map(parcel);
-  const bool maps_turn = ++parcels_while_mapping_ % (kMapsBetweenShares + 1) != 0;
-  if ((maps_turn || sender_.shares_left() == 0) && sender_.pack_map(parcel)) return true;
+  if (gauge_.pages_per_s() < kFastPagesPerS) return sender_.pack_map(message);
+  const bool maps_turn = ++messages_while_mapping_ % (kMapsBetweenShares + 1) != 0;
+  if ((maps_turn || sender_.shares_left() == 0) && sender_.pack_map(message)) return true;
   Sender::Batch batch(sender_, batch_pages());
   batch.add_shares();
-  return batch.pack(parcel) || sender_.pack_map(parcel);
+  return batch.pack(message) || sender_.pack_map(message);
 }
 
 Status Exporter::fetch(const wire::Fetch& fetch) {
@@ -158,14 +158,14 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
   return ok();
 }
 
-bool Exporter::pack_fetched(Parcel& parcel) {
+bool Exporter::pack_fetched(Message& message) {
   // Heartbeats share this lane, so on a slow link it must take no more at a time than bulk would.
   constexpr size_t kMostPages = 24;
   Sender::Batch batch(sender_, std::min(kMostPages, batch_pages()));
   if (planner_.fill_head_start(batch)) source_.wake(Duty::kSendBulk);
   for (; !fetched_.empty() && !batch.full(); fetched_.pop_front())
     batch.add_page(fetched_.front().first, fetched_.front().second);
-  return batch.pack(parcel);
+  return batch.pack(message);
 }
 
 void Exporter::describe(api::Migration& status) const {

@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "base/meters.h"
-#include "migration/growth_watch.h"
-#include "migration/link_gauge.h"
 #include "migration/participant.h"
-#include "migration/planner.h"
-#include "migration/throttle.h"
+#include "migration/policy/growth_watch.h"
+#include "migration/policy/link_gauge.h"
+#include "migration/policy/planner.h"
+#include "migration/policy/throttle.h"
+#include "migration/transfer/sender.h"
 #include "proto/model.pb.h"
-#include "transfer/sender.h"
 
 namespace caravan {
 
@@ -26,11 +26,11 @@ class Exporter {
   // It releases the lock.
   Status accept(const wire::Accept& accept);
   bool admitted() const { return admitted_at_.has_value(); }
-  bool produce(Lane lane, Parcel& parcel);
+  bool produce(Lane lane, Message& message);
   Status fetch(const wire::Fetch& fetch);
   // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
   // the destination.
-  Status hear(const wire::Pulse& heartbeat, uint64_t checkpoint_bytes);
+  Status hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes);
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(bool can_lend);
@@ -55,8 +55,8 @@ class Exporter {
   void send_offer();
   void end_dry_run_if_due();
   size_t batch_pages() const;
-  bool pack_fetched(Parcel& parcel);
-  bool pack_map_or_shares(Parcel& parcel);
+  bool pack_fetched(Message& message);
+  bool pack_map_or_shares(Message& message);
 
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
@@ -78,7 +78,7 @@ class Exporter {
   wire::Stale stale_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;
   uint64_t shared_fetches_ = 0;
-  uint32_t parcels_while_mapping_ = 0;
+  uint32_t messages_while_mapping_ = 0;
   uint64_t harvests_ = 0;
 };
 

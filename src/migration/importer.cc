@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/units.h"
-#include "migration/admission.h"
+#include "migration/policy/admission.h"
 
 namespace caravan {
 
@@ -62,7 +62,7 @@ bool Importer::spare_frames() {
   return true;
 }
 
-void Importer::tick(wire::Pulse& heartbeat) {
+void Importer::tick(wire::Heartbeat& heartbeat) {
   constexpr Duration kRoomInterval = 500ms;
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
@@ -183,9 +183,9 @@ void Importer::serve_faults(GuestIndex guest) {
     destination_.give_up_unless(explain(error(Code::kResourceExhausted, "no frame")));
 }
 
-bool Importer::pack_fetch(Parcel& parcel) {
+bool Importer::pack_fetch(Message& message) {
   if (!fetcher_.has_requests()) return false;
-  *parcel.message.mutable_fetch() = fetcher_.take_requests();
+  *message.header.mutable_fetch() = fetcher_.take_requests();
   return true;
 }
 

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "base/meters.h"
-#include "memory/huge_pages.h"
-#include "migration/fetcher.h"
+#include "hypervisor/memory/huge_pages.h"
 #include "migration/participant.h"
-#include "transfer/audit.h"
-#include "transfer/receiver.h"
+#include "migration/transfer/audit.h"
+#include "migration/transfer/fetcher.h"
+#include "migration/transfer/receiver.h"
 
 namespace caravan {
 
@@ -34,10 +34,10 @@ class Importer {
   void finish(GuestIndex guest) { receiver_->finish(guest); }
 
   void guest_rang(GuestIndex guest);
-  bool pack_fetch(Parcel& parcel);
+  bool pack_fetch(Message& message);
   // Does a piece of whatever is next, and returns whether there may be more. It releases the lock.
   bool work();
-  void tick(wire::Pulse& heartbeat);
+  void tick(wire::Heartbeat& heartbeat);
   // Gives back part of the reservation, if any can be spared.
   bool spare_frames();
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "migration/participant.h"
-#include "transfer/audit.h"
-#include "transfer/mismatch.h"
+#include "migration/transfer/audit.h"
+#include "migration/transfer/mismatch.h"
 
 namespace caravan {
 

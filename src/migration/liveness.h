@@ -16,14 +16,14 @@ class Liveness {
   explicit Liveness(Instant now) : began_at_(now), all_streams_at_(now), heard_at_(now) {}
 
   // `silence` is how long the quietest incoming stream has brought nothing.
-  void fill(wire::Pulse& heartbeat, Duration silence, Instant now) const {
+  void fill(wire::Heartbeat& heartbeat, Duration silence, Instant now) const {
     heartbeat.set_sent_ns(now.time_since_epoch().count());
     heartbeat.set_echo_ns(peer_sent_ns_);
     heartbeat.set_held_ns((now - heard_at_).count());
     heartbeat.set_silence_ns(silence.count());
   }
 
-  void hear(const wire::Pulse& heartbeat, Instant now) {
+  void hear(const wire::Heartbeat& heartbeat, Instant now) {
     heard_at_ = now;
     peer_sent_ns_ = heartbeat.sent_ns();
     const Instant echoed{Duration(heartbeat.echo_ns())};

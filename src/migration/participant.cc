@@ -14,53 +14,53 @@ Participant::~Participant() {
   for (const auto& vm : group_) dismiss(*vm);
 }
 
-bool Participant::produce(Lane lane, Parcel& parcel) {
+bool Participant::produce(Lane lane, Message& message) {
   if (!link_up_) return false;
-  parcel.clear();
-  if (std::deque<wire::Message>& queued = outbox(lane); !queued.empty()) {
-    parcel.message = std::move(queued.front());
+  message.clear();
+  if (std::deque<wire::Header>& queued = outbox(lane); !queued.empty()) {
+    message.header = std::move(queued.front());
     queued.pop_front();
-  } else if (!produce_more(lane, parcel)) {
+  } else if (!produce_more(lane, message)) {
     return false;
   }
-  bytes_sent_ += parcel.wire_bytes();
+  bytes_sent_ += message.wire_bytes();
   return true;
 }
 
-void Participant::consume(Lane lane, const Parcel& parcel) {
-  if (parcel.message.has_pulse()) liveness_.hear(parcel.message.pulse(), now());
+void Participant::consume(Lane lane, const Message& message) {
+  if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_) return;
-  bytes_received_ += parcel.wire_bytes();
-  give_up_unless(receive(lane, parcel));
+  bytes_received_ += message.wire_bytes();
+  give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
   constexpr size_t kMostQueued = 50'000;
   if (control_.size() > kMostQueued) link_failed("it does not read what it is sent");
 }
 
-Status Participant::receive(Lane lane, const Parcel& parcel) {
-  const wire::Message& message = parcel.message;
-  if (message.has_padding()) return ok();
-  const bool bulk = message.has_map() || message.has_checkpoints() || message.has_digests();
-  if (bulk != (lane == Lane::kBulk) && !message.has_frames())
-    return protocol_error("message {} is on the wrong lane", static_cast<int>(message.kind_case()));
+Status Participant::receive(Lane lane, const Message& message) {
+  const wire::Header& header = message.header;
+  if (header.has_padding()) return ok();
+  const bool bulk = header.has_map() || header.has_checkpoints() || header.has_digests();
+  if (bulk != (lane == Lane::kBulk) && !header.has_frames())
+    return protocol_error("message {} is on the wrong lane", static_cast<int>(header.kind_case()));
 
-  RETURN_IF_ERROR(handle(lane, parcel));
-  ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(message, terms_.vms.size()));
+  RETURN_IF_ERROR(handle(lane, message));
+  ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(header, terms_.vms.size()));
   // No lease is granted once a stream has been silent for the limit, however long the verdict on
   // the link takes.
-  if (event && (!message.has_renew() || liveness_.all_streams_work(now()))) tell(*std::move(event));
+  if (event && (!header.has_renew() || liveness_.all_streams_work(now()))) tell(*std::move(event));
   return ok();
 }
 
 void Participant::tick(Duration longest_silence) {
   check_liveness();
-  wire::Pulse heartbeat;
+  wire::Heartbeat heartbeat;
   liveness_.fill(heartbeat, longest_silence, now());
   heartbeat.set_bytes_received(bytes_received_);
   tell(protocol::Tick{});
   on_tick(heartbeat);
-  *send().mutable_pulse() = std::move(heartbeat);
+  *send().mutable_heartbeat() = std::move(heartbeat);
 }
 
 void Participant::check_liveness() {
@@ -85,7 +85,7 @@ void Participant::give_up_unless(const Status& status) {
   if (!status.ok()) tell(protocol::GiveUp{tidy_text(message_of(status))});
 }
 
-wire::Message& Participant::send(Lane lane) {
+wire::Header& Participant::send(Lane lane) {
   if (!link_up_) outbox(lane).clear();
   wake(lane == Lane::kControl ? Duty::kSendControl : Duty::kSendBulk);
   return outbox(lane).emplace_back();

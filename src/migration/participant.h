@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "hypervisor/hypervisor.h"
 #include "migration/liveness.h"
 #include "migration/protocol/protocol.h"
-#include "transfer/group.h"
-#include "transfer/parcel.h"
-#include "vm/hypervisor.h"
+#include "migration/transfer/group.h"
+#include "migration/transfer/message.h"
 
 namespace caravan {
 
@@ -38,8 +38,8 @@ class Participant : public Supervisor {
 
   // The next thing to send on a lane, if there is one. It is asked for only when the lane has room,
   // so that choices are made as late as possible.
-  bool produce(Lane lane, Parcel& parcel);
-  void consume(Lane lane, const Parcel& parcel);
+  bool produce(Lane lane, Message& message);
+  void consume(Lane lane, const Message& message);
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
   // Every kTickInterval, with how long the quietest incoming stream has brought nothing.
@@ -63,7 +63,7 @@ class Participant : public Supervisor {
   // A failure ends the migration, with the message as its reason.
   void give_up_unless(const Status& status);
   // Queues a message, for the caller to fill in.
-  wire::Message& send(Lane lane = Lane::kControl);
+  wire::Header& send(Lane lane = Lane::kControl);
   void wake(Duty duty) const { wake_(duty); }
 
   Hypervisor& host() const { return host_; }
@@ -80,10 +80,10 @@ class Participant : public Supervisor {
 
   virtual void step(const protocol::Event& event) = 0;
   // Anything that is not a message of the protocol itself.
-  virtual Status handle(Lane lane, const Parcel& parcel) = 0;
+  virtual Status handle(Lane lane, const Message& message) = 0;
   // What to send when no message is queued.
-  virtual bool produce_more(Lane lane, Parcel& parcel) = 0;
-  virtual void on_tick(wire::Pulse& heartbeat) = 0;
+  virtual bool produce_more(Lane lane, Message& message) = 0;
+  virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
 
   // Steps a protocol, and wakes every duty if that has come to a new phase.
   template <typename Protocol>
@@ -109,9 +109,9 @@ class Participant : public Supervisor {
   bool link_up_ = true;
 
  private:
-  Status receive(Lane lane, const Parcel& parcel);
+  Status receive(Lane lane, const Message& message);
   void check_liveness();
-  std::deque<wire::Message>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
+  std::deque<wire::Header>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
 
   Hypervisor& host_;
   const protocol::Terms terms_;
@@ -119,8 +119,8 @@ class Participant : public Supervisor {
   Group group_;
   Liveness liveness_{now()};
   std::deque<protocol::Event> events_;  // The first is the one that is being stepped.
-  std::deque<wire::Message> control_;
-  std::deque<wire::Message> bulk_;
+  std::deque<wire::Header> control_;
+  std::deque<wire::Header> bulk_;
   uint64_t bytes_sent_ = 0;
   uint64_t bytes_received_ = 0;
 };

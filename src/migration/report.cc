@@ -50,16 +50,16 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
     heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
 }
 
-void Report::hear(const wire::Message& message) {
-  if (message.has_accept()) note(message.accept().capacity());
-  if (message.has_refuse()) note(message.refuse().capacity());
-  if (message.has_pulse()) note(message.pulse().tally());
-  for (const uint32_t guest : message.running().guests()) {
+void Report::hear(const wire::Header& header) {
+  if (header.has_accept()) note(header.accept().capacity());
+  if (header.has_refuse()) note(header.refuse().capacity());
+  if (header.has_heartbeat()) note(header.heartbeat().tally());
+  for (const uint32_t guest : header.running().guests()) {
     if (guest >= stalls_.size() || !lender_.can_lend()) continue;
     stalls_.at(guest).longest = source_.now() - stalls_.at(guest).paused_at;
   }
-  if (!message.has_confirmed()) return;
-  const wire::Confirmed& confirmed = message.confirmed();
+  if (!header.has_confirmed()) return;
+  const wire::Confirmed& confirmed = header.confirmed();
   note(confirmed.tally());
   for (int i = 0; i < std::min(confirmed.guests_size(), confirmed.longest_hold_us_size()); ++i) {
     if (confirmed.guests(i) >= stalls_.size()) continue;

@@ -15,7 +15,7 @@ class Report {
          const Exporter& exporter, const Lender& lender, api::Migration start);
 
   // Takes the figures that only the destination has from any of its messages.
-  void hear(const wire::Message& message);
+  void hear(const wire::Header& header);
   void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
   // While the guests' tables still show which pages they share.
   void note_mismatches();

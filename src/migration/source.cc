@@ -50,25 +50,25 @@ bool Source::work() {
   return is<source_copy::Copying>(protocol_.state().copy) && lender_.audit_some();
 }
 
-Status Source::handle(Lane, const Parcel& parcel) {
+Status Source::handle(Lane, const Message& message) {
   using namespace source_copy;
-  const wire::Message& message = parcel.message;
+  const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Freeing, Closing, Closed>(copy)) return ok();
-  report_.hear(message);
-  if (message.has_pulse()) return exporter_.hear(message.pulse(), lender_.checkpoint_bytes());
+  report_.hear(header);
+  if (header.has_heartbeat()) return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
 
-  if (is<Offering>(copy) && message.has_accept()) return on_accept(message.accept());
-  if (is<Offering>(copy) && message.has_refuse())
-    tell(GiveUp{tidy_text(message.refuse().reason()), Verdict::kRefused});
-  if (is<SendingMaps>(copy) && message.has_ready()) return on_ready(message.ready());
+  if (is<Offering>(copy) && header.has_accept()) return on_accept(header.accept());
+  if (is<Offering>(copy) && header.has_refuse())
+    tell(GiveUp{tidy_text(header.refuse().reason()), Verdict::kRefused});
+  if (is<SendingMaps>(copy) && header.has_ready()) return on_ready(header.ready());
   if (!is<Copying>(copy)) return ok();
-  if (message.has_fetch()) return exporter_.fetch(message.fetch());
-  if (message.has_checkpoints()) return lender_.receive(message.checkpoints(), parcel.payload);
-  if (message.has_digests()) {
-    ASSIGN_OR_RETURN(const GuestIndex guest, group().check(message.digests().guest()));
+  if (header.has_fetch()) return exporter_.fetch(header.fetch());
+  if (header.has_checkpoints()) return lender_.receive(header.checkpoints(), message.payload);
+  if (header.has_digests()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group().check(header.digests().guest()));
     if (exporter_.pages_left(guest) > 0) return protocol_error("digests that were not expected");
-    return lender_.receive(guest, message.digests());
+    return lender_.receive(guest, header.digests());
   }
   return ok();
 }
@@ -90,12 +90,12 @@ Status Source::on_ready(const wire::Ready& ready) {
   return ok();
 }
 
-bool Source::produce_more(Lane lane, Parcel& parcel) {
+bool Source::produce_more(Lane lane, Message& message) {
   if (lane == Lane::kBulk) hand_over_due();
-  return exporter_.produce(lane, parcel);
+  return exporter_.produce(lane, message);
 }
 
-void Source::on_tick(wire::Pulse&) {
+void Source::on_tick(wire::Heartbeat&) {
   exporter_.harvest(lender_.can_lend());
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);

@@ -46,9 +46,9 @@ class Source final : public Participant {
   protocol::SourceProtocol begin(const Order& order, const Group& group);
 
   void step(const protocol::Event& event) override;
-  Status handle(Lane lane, const Parcel& parcel) override;
-  bool produce_more(Lane lane, Parcel& parcel) override;
-  void on_tick(wire::Pulse& heartbeat) override;
+  Status handle(Lane lane, const Message& message) override;
+  bool produce_more(Lane lane, Message& message) override;
+  void on_tick(wire::Heartbeat& heartbeat) override;
   void guest_rang(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 

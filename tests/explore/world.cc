@@ -18,7 +18,7 @@ const Terms& terms_for(size_t guests, bool commit_each) {
   return all.try_emplace({guests, commit_each}, fresh).first->second;
 }
 
-Event as_event(const Message& message) {
+Event as_event(const PeerMessage& message) {
   return std::visit([](const auto& each) -> Event { return each; }, message);
 }
 

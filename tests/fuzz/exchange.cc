@@ -42,20 +42,20 @@ Group Exchange::make_group() {
 }
 
 bool Exchange::produce(Stream& stream) {
-  Parcel parcel;
-  if (!stream.from.produce(stream.lane, parcel)) return false;
-  for (size_t page = 0; page < parcel.payload.size() / kPageBytes; ++page) {
-    Victim::check_not_secret(parcel.payload.pages(page, 1));
+  Message message;
+  if (!stream.from.produce(stream.lane, message)) return false;
+  for (size_t page = 0; page < message.payload.size() / kPageBytes; ++page) {
+    Victim::check_not_secret(message.payload.pages(page, 1));
   }
-  stream.in_flight.push_back(std::move(parcel));
+  stream.in_flight.push_back(std::move(message));
   return true;
 }
 
 void Exchange::deliver(Stream& stream) {
   if (stream.in_flight.empty()) return;
-  const Parcel parcel = std::move(stream.in_flight.front());
+  const Message message = std::move(stream.in_flight.front());
   stream.in_flight.pop_front();
-  stream.to.consume(stream.lane, parcel);
+  stream.to.consume(stream.lane, message);
 }
 
 void Exchange::pass(Duration time) {
@@ -84,14 +84,14 @@ protocol::Event Exchange::answer(const protocol::TakeBack& take_back) {
 }
 
 void Exchange::round() {
-  constexpr int kMostParcels = 4;  // A dry run would produce them for ever.
+  constexpr int kMostMessages = 4;  // A dry run would produce them for ever.
   for (Stream& stream : streams_) {
     while (!stream.in_flight.empty()) deliver(stream);
   }
   while (source_->work() || destination_->work()) continue;
   pass(kTickInterval);
   for (Stream& stream : streams_) {
-    for (int count = 0; count < kMostParcels && produce(stream); ++count) continue;
+    for (int count = 0; count < kMostMessages && produce(stream); ++count) continue;
   }
 }
 

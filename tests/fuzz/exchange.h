@@ -11,7 +11,7 @@
 
 namespace caravan {
 
-// One migration of two guests between two victims, with every parcel held where a test can alter
+// One migration of two guests between two victims, with every message held where a test can alter
 // it. To each party, the other is then a hostile peer that holds a good certificate.
 class Exchange {
  public:
@@ -20,7 +20,7 @@ class Exchange {
     Participant& from;
     Participant& to;
     Lane lane;
-    std::deque<Parcel> in_flight;
+    std::deque<Message> in_flight;
   };
   enum StreamName { kControlForward, kControlBack, kBulkForward, kBulkBack, kStreams };
 
@@ -41,7 +41,7 @@ class Exchange {
   void deliver(Stream& stream);
   // Ticks both ends, and plays etcd for them.
   void pass(Duration time);
-  // What honest drivers do in a tick. It ends with new parcels in flight.
+  // What honest drivers do in a tick. It ends with new messages in flight.
   void round();
 
   // Cuts the link and lets time pass. Stops the process unless both ends then finish, having

@@ -5,8 +5,8 @@
 
 #include "base/check.h"
 #include "base/random.h"
-#include "guest/testing/rig.h"
-#include "scenario/layout.h"
+#include "hypervisor/simulated/guest/testing/rig.h"
+#include "hypervisor/simulated/scenario/layout.h"
 
 namespace caravan {
 namespace {

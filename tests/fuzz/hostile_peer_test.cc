@@ -20,20 +20,20 @@ class HostilePeer : public testing::Test {
   }
 
   // Runs until a message of this kind is in flight.
-  wire::Message& intercept(wire::Message::KindCase kind) {
+  wire::Header& intercept(wire::Header::KindCase kind) {
     for (int rounds = 0; rounds < kEnoughRounds; ++rounds) {
       exchange_->round();
       for (size_t name = 0; name < Exchange::kStreams; ++name) {
-        for (Parcel& parcel : exchange_->stream(name).in_flight) {
-          if (parcel.message.kind_case() == kind) return parcel.message;
+        for (Message& message : exchange_->stream(name).in_flight) {
+          if (message.header.kind_case() == kind) return message.header;
         }
       }
     }
     throw std::runtime_error("the message was never sent");
   }
 
-  void forge(Exchange::StreamName name, const wire::Message& message) {
-    exchange_->stream(name).to.consume(exchange_->stream(name).lane, {message});
+  void forge(Exchange::StreamName name, const wire::Header& header) {
+    exchange_->stream(name).to.consume(exchange_->stream(name).lane, {header});
   }
 
   api::Migration outcome() {
@@ -72,11 +72,11 @@ TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
 // With commits guest by guest, the source would go on to send those pages, from freed frames.
 TEST_F(HostilePeer, CannotPassTheAuditWithoutThePages) {
   begin();
-  const wire::Message remembered = intercept(wire::Message::kDigests);
+  const wire::Header remembered = intercept(wire::Header::kDigests);
   exchange_->end();
 
   begin();
-  intercept(wire::Message::kReady);
+  intercept(wire::Header::kReady);
   Exchange::Stream& back = exchange_->stream(Exchange::kControlBack);
   while (!back.in_flight.empty()) exchange_->deliver(back);
   while (exchange_->source().work()) continue;
@@ -86,12 +86,12 @@ TEST_F(HostilePeer, CannotPassTheAuditWithoutThePages) {
 
 TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
   begin();
-  intercept(wire::Message::kRunning);
+  intercept(wire::Header::kRunning);
   exchange_->source().tell(protocol::GiveUp{"cancelled"});
-  wire::Message pulse;
+  wire::Header heartbeat;
   for (Duration waited{}; waited < 2 * kSilenceLimit; waited += 100ms) {
-    pulse.mutable_pulse()->set_echo_ns(hosts_.world.now().time_since_epoch().count());
-    forge(Exchange::kControlBack, pulse);
+    heartbeat.mutable_heartbeat()->set_echo_ns(hosts_.world.now().time_since_epoch().count());
+    forge(Exchange::kControlBack, heartbeat);
     exchange_->pass(100ms);
   }
   EXPECT_TRUE(exchange_->source().finished());
@@ -99,8 +99,8 @@ TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
 
 TEST_F(HostilePeer, CannotPileUpAnswersThatItDoesNotRead) {
   begin();
-  intercept(wire::Message::kHandover);
-  wire::Message handover;
+  intercept(wire::Header::kHandover);
+  wire::Header handover;
   handover.mutable_handover();
   for (int i = 0; i < 1'000'000; ++i) forge(Exchange::kControlForward, handover);
   EXPECT_THAT(exchange_->destination().reason(), HasSubstr("does not read"));
@@ -108,8 +108,8 @@ TEST_F(HostilePeer, CannotPileUpAnswersThatItDoesNotRead) {
 
 TEST_F(HostilePeer, CannotPileUpFetches) {
   begin();
-  intercept(wire::Message::kRunning);
-  wire::Message fetch;
+  intercept(wire::Header::kRunning);
+  wire::Header fetch;
   fetch.mutable_fetch()->add_pages()->mutable_pages()->Resize(2'000'000, 0);
   forge(Exchange::kControlBack, fetch);
   EXPECT_THAT(outcome().reason(), HasSubstr("a fetch that no guest can be waiting for"));
@@ -117,7 +117,7 @@ TEST_F(HostilePeer, CannotPileUpFetches) {
 
 TEST_F(HostilePeer, CannotPutAnythingItLikesInLogsAndRecords) {
   begin();
-  wire::Message abort;
+  wire::Header abort;
   abort.mutable_abort()->set_reason("\x1b[2J\n" + std::string(2'000'000, 'x'));
   forge(Exchange::kControlBack, abort);
   forge(Exchange::kControlForward, abort);

@@ -10,9 +10,9 @@ namespace caravan {
 namespace {
 
 // To walk a huge page table would take the time of a thousand inputs, and show nothing new.
-void shrink_huge_guests(wire::Message& message) {
-  if (!message.has_offer()) return;
-  for (wire::Offer::Guest& guest : *message.mutable_offer()->mutable_guests()) {
+void shrink_huge_guests(wire::Header& header) {
+  if (!header.has_offer()) return;
+  for (wire::Offer::Guest& guest : *header.mutable_offer()->mutable_guests()) {
     if (guest.pages() <= kMaxGuestPages) guest.set_pages(guest.pages() % (4 * kSliceEntries));
   }
 }
@@ -91,38 +91,38 @@ class Script {
     interrupted_ = false;
   }
 
-  void alter(std::deque<Parcel>& parcels) {
-    if (parcels.empty()) return;
-    Parcel& parcel = parcels[input_.ConsumeIntegralInRange<size_t>(0, parcels.size() - 1)];
-    tamper(parcel.message, input_);
-    shrink_huge_guests(parcel.message);
-    if (input_.ConsumeBool()) pick_payload(parcel);
+  void alter(std::deque<Message>& messages) {
+    if (messages.empty()) return;
+    Message& message = messages[input_.ConsumeIntegralInRange<size_t>(0, messages.size() - 1)];
+    tamper(message.header, input_);
+    shrink_huge_guests(message.header);
+    if (input_.ConsumeBool()) pick_payload(message);
   }
 
-  // Drops, delays or repeats a parcel, on its own stream or another.
-  void misroute(std::deque<Parcel>& parcels) {
-    if (parcels.empty()) return;
+  // Drops, delays or repeats a message, on its own stream or another.
+  void misroute(std::deque<Message>& messages) {
+    if (messages.empty()) return;
     if (input_.ConsumeBool()) {
-      Parcel copy{parcels.front().message};
-      copy.payload.resize(parcels.front().payload.size());
-      std::ranges::copy(parcels.front().payload.bytes(), copy.payload.bytes().begin());
+      Message copy{messages.front().header};
+      copy.payload.resize(messages.front().payload.size());
+      std::ranges::copy(messages.front().payload.bytes(), copy.payload.bytes().begin());
       pick_stream().in_flight.push_back(std::move(copy));
     }
-    if (input_.ConsumeBool()) parcels.pop_front();
+    if (input_.ConsumeBool()) messages.pop_front();
   }
 
-  void forge(Parcel& parcel) {
-    if (!parcel.message.ParseFromString(input_.ConsumeRandomLengthString(64))) parcel.clear();
+  void forge(Message& message) {
+    if (!message.header.ParseFromString(input_.ConsumeRandomLengthString(64))) message.clear();
     for (int changes = input_.ConsumeIntegralInRange(0, 3); changes > 0; --changes) {
-      tamper(parcel.message, input_);
+      tamper(message.header, input_);
     }
-    shrink_huge_guests(parcel.message);
-    pick_payload(parcel);
+    shrink_huge_guests(message.header);
+    pick_payload(message);
   }
 
-  void pick_payload(Parcel& parcel) {
-    parcel.payload.resize(input_.ConsumeIntegralInRange<size_t>(0, 16) * kPageBytes / 2);
-    std::ranges::fill(parcel.payload.bytes(), std::byte{0x66});
+  void pick_payload(Message& message) {
+    message.payload.resize(input_.ConsumeIntegralInRange<size_t>(0, 16) * kPageBytes / 2);
+    std::ranges::fill(message.payload.bytes(), std::byte{0x66});
   }
 
   // Frees the frames of guests that have gone, while their migration goes on.

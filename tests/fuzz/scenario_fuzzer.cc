@@ -1,9 +1,9 @@
 // The scenario parser. Whatever it accepts must be something that a guest can boot from.
 
-#include "abi/control_block.h"
 #include "base/check.h"
-#include "scenario/layout.h"
-#include "scenario/scenario.h"
+#include "hypervisor/simulated/abi/control_block.h"
+#include "hypervisor/simulated/scenario/layout.h"
+#include "hypervisor/simulated/scenario/scenario.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace caravan;

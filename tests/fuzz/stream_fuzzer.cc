@@ -1,7 +1,7 @@
 // The data port's framing, decoder and decompression. The input is all that a caller sends, from
 // its Hello on.
 
-#include "link/stream.h"
+#include "migration/transport/stream.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -29,8 +29,8 @@ class Wire {
     CHECK(::write(caller_.get(), bytes.data(), bytes.size()) == std::ssize(bytes));
     const uint64_t before = stream_->bytes_read();
     if (wire::Hello hello; stream_->read(hello).ok()) {
-      while (stream_->read(parcel_.message, &parcel_.payload).ok()) {
-        CHECK(parcel_.payload.size() <= Parcel::kMaxPartBytes);
+      while (stream_->read(message_.header, &message_.payload).ok()) {
+        CHECK(message_.payload.size() <= Message::kMaxPartBytes);
         CHECK(stream_->bytes_read() - before <= bytes.size());
       }
     }
@@ -41,7 +41,7 @@ class Wire {
  private:
   Fd caller_;
   std::unique_ptr<Stream> stream_;
-  Parcel parcel_;
+  Message message_;
 };
 
 }  // namespace

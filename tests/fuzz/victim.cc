@@ -4,8 +4,8 @@
 #include <cstring>
 
 #include "base/random.h"
-#include "guest/mmu.h"
-#include "vm/recount.h"
+#include "hypervisor/recount.h"
+#include "hypervisor/simulated/guest/mmu.h"
 
 namespace caravan {
 namespace {

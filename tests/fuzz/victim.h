@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "vm/hypervisor.h"
+#include "hypervisor/hypervisor.h"
 
 namespace caravan {
 

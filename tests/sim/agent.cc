@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "host/roster.h"
+#include "agent/host/reconciler.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -99,9 +99,9 @@ void Agent::live() {
   host_.emplace(Host{*this, *this, *hypervisor_, registry_, *self});
   templates_.emplace(*host_, machine_.disk);
   migrations_.emplace(*host_);
-  Roster roster(*host_);
+  Reconciler reconciler(*host_);
   insist([&] { return migrations_->recover(); });
-  insist([&] { return roster.reconcile(); });
+  insist([&] { return reconciler.reconcile(); });
   insist([&] { return templates_->restore(); });
   spawn("templates", [this] {
     while (true) sleep(templates_->repair_files());
@@ -111,7 +111,7 @@ void Agent::live() {
   serving_ = true;
   while (true) {
     sleep(Registry::kAliveInterval);
-    if (expect(registry_.keep_alive(*self))) roster.attend();
+    if (expect(registry_.keep_alive(*self))) reconciler.attend();
   }
 }
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "host/host.h"
-#include "host/migrations.h"
-#include "host/templates.h"
+#include "agent/host/host.h"
+#include "agent/host/migrations.h"
+#include "agent/host/templates.h"
 #include "sim/copy.h"
 #include "sim/scheduler.h"
 

@@ -54,7 +54,7 @@ constexpr const char* kRarePaths[] = {
     "an agent adopted a guest in doubt",
     "an agent adopted a lent guest",
     "an agent adopted half of a checkpoint",
-    "checkpoints shared a parcel",
+    "checkpoints shared a message",
     "etcd answered a read from the past",
     "etcd applied a write after its caller gave up",
     "etcd applied a write, and its answer was lost",

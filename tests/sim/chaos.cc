@@ -5,7 +5,7 @@
 namespace caravan::sim {
 namespace {
 
-using Kind = wire::Message::KindCase;
+using Kind = wire::Header::KindCase;
 
 Machine& other_end(const Move& move, const Machine& one) {
   return &one == move.source ? *move.destination : *move.source;
@@ -45,12 +45,13 @@ Chaos::Chaos(World& world) : world_(world) {
 
 void Chaos::ambush(uint32_t most) {
   const google::protobuf::OneofDescriptor& kinds =
-      *wire::Message::descriptor()->FindOneofByName("kind");
+      *wire::Header::descriptor()->FindOneofByName("kind");
   for (uint32_t count = dice_.between(0, most); count > 0; --count) {
     const int any = kinds.field(dice_.between(0, kinds.field_count() - 1))->number();
-    const Kind kind = dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
-                                    dice_.one_of({Kind::kPulse, Kind::kHandover, Kind::kApplied})});
-    const bool frequent = kind == Kind::kPulse || kind == Kind::kFrames;
+    const Kind kind =
+        dice_.one_of({static_cast<Kind>(any), static_cast<Kind>(any), Kind::kLeave,
+                      dice_.one_of({Kind::kHeartbeat, Kind::kHandover, Kind::kApplied})});
+    const bool frequent = kind == Kind::kHeartbeat || kind == Kind::kFrames;
     ambushes_.push_back({kind, dice_.chance(0.5), frequent ? dice_.between(0, 40) : 0});
   }
   if (most == 0) return;
@@ -72,7 +73,7 @@ void Chaos::stop() {
 
 void Chaos::spring(const Crossing& crossing, bool delivered) {
   std::erase_if(ambushes_, [&](Ambush& ambush) {
-    if (ambush.kind != crossing.message.kind_case() || ambush.on_delivery != delivered ||
+    if (ambush.kind != crossing.header.kind_case() || ambush.on_delivery != delivered ||
         ambush.passes_left-- > 0) {
       return false;
     }

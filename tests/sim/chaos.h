@@ -29,7 +29,7 @@ class Chaos final : Tap {
   // A fault lasts until its function returns. `victim` is at one end of the move.
   using Fault = void (Chaos::*)(const Move& move, Machine& victim);
   struct Ambush {
-    wire::Message::KindCase kind;
+    wire::Header::KindCase kind;
     bool on_delivery;
     uint32_t passes_left;
   };

@@ -1,7 +1,7 @@
 #include "sim/commands.h"
 
-#include "host/vm_factory.h"
-#include "host/vms.h"
+#include "agent/host/vm_factory.h"
+#include "agent/host/vms.h"
 
 namespace caravan::sim {
 namespace {

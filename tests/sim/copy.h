@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "guest/guest.h"
+#include "hypervisor/simulated/guest/guest.h"
+#include "hypervisor/vm.h"
 #include "sim/scheduler.h"
-#include "vm/vm.h"
 
 namespace caravan::sim {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "hypervisor/recount.h"
 #include "sim/world.h"
-#include "vm/recount.h"
 
 namespace caravan::sim {
 namespace {
@@ -91,13 +91,13 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
 
 void Deadlines::sent(const Crossing& crossing) {
   const auto ban = bans_on_leave_.find(crossing.migration);
-  if (crossing.message.has_leave() && ban != bans_on_leave_.end())
+  if (crossing.header.has_leave() && ban != bans_on_leave_.end())
     world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);
 }
 
 void Deadlines::delivered(const Crossing& crossing) {
-  const wire::Message& message = crossing.message;
-  if (message.has_frames() || message.has_digests()) watches_.erase(crossing.migration + " stalls");
+  const wire::Header& header = crossing.header;
+  if (header.has_frames() || header.has_digests()) watches_.erase(crossing.migration + " stalls");
 }
 
 void Deadlines::watch_move(const Move& move) {

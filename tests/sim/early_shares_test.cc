@@ -11,7 +11,7 @@ class EarlyShares : public Stage {
   void SetUp() override {
     world.network.bulk_streams = 2;
     bandwidth_bits_per_s = 1'000'000'000;
-    held = [](const Crossing& crossing) { return crossing.message.map().guest() == 1; };
+    held = [](const Crossing& crossing) { return crossing.header.map().guest() == 1; };
     start(vms, Options::PRECOPY);
     AWAIT(count(share(image.pages - 1)) == 1);
     world.scheduler.sleep(50ms);

@@ -122,9 +122,7 @@ TEST_F(GivingWay, GuestsOutsideTheRoundInDoubtGoEvenIfThereIsNobodyToAsk) {
   const std::string later = make_guests(1, 0.5).front();
   Machine& full = add_destination(image.pages + image.pages / 2);
   options.set_commit_each(true);
-  held = [](const Crossing& crossing) {
-    return !crossing.message.frames().private_pages().empty();
-  };
+  held = [](const Crossing& crossing) { return !crossing.header.frames().private_pages().empty(); };
   start({vms[0], later}, Options::PRECOPY, &full);
   AWAIT(count(Kind::kReady) == 1);
   world.etcd.trouble(full.name()).cuts = 1;

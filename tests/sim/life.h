@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "guest/twin.h"
+#include "hypervisor/simulated/guest/twin.h"
+#include "hypervisor/simulated/scenario/layout.h"
 #include "proto/records.pb.h"
-#include "scenario/layout.h"
 #include "sim/copy.h"
 
 namespace caravan::sim {

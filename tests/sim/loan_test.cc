@@ -37,15 +37,15 @@ TEST_F(Loan, AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict) 
   --cuts;
 }
 
-TEST_F(Loan, PulsesThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
+TEST_F(Loan, HeartbeatsThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);
   Circuit& circuit = *world.network.circuit_of(move->id);
   ++circuit.cuts_of_stream(circuit.streams() - 1);
   world.scheduler.sleep(2600ms);
 
-  // The destination's last pulses arrive late, and its verdict never does.
-  held = every(Kind::kPulse);
+  // The destination's last heartbeats arrive late, and its verdict never does.
+  held = every(Kind::kHeartbeat);
   world.scheduler.sleep(100ms);
   ++destination.agent().process().freezes;
   world.scheduler.sleep(1100ms);
@@ -54,7 +54,7 @@ TEST_F(Loan, PulsesThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
   world.scheduler.thaw(destination.agent().process());
 }
 
-TEST_F(Loan, PulsesThatWereLongOnTheWayAreNoSignOfLife) {
+TEST_F(Loan, HeartbeatsThatWereLongOnTheWayAreNoSignOfLife) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);
   held = [](const Crossing& crossing) { return !crossing.forward; };
@@ -71,9 +71,7 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   const std::string busy = make_guests(1, 0.5).front();
   Machine& full = world.add_machine(image.pages + image.pages / 2);
   options.set_commit_each(true);
-  held = [](const Crossing& crossing) {
-    return !crossing.message.frames().private_pages().empty();
-  };
+  held = [](const Crossing& crossing) { return !crossing.header.frames().private_pages().empty(); };
   start({vms[0], busy}, Options::PRECOPY, &full);
   AWAIT(count(Kind::kReady) == 1);
   ++etcd_cuts(full);

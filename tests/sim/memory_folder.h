@@ -4,7 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "host/folder.h"
+#include "agent/host/folder.h"
 
 namespace caravan::sim {
 

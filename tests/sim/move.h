@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "host/outbound.h"
+#include "agent/host/outbound.h"
 #include "sim/life.h"
 #include "sim/network.h"
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kKeepAliveInterval = 500ms;
 constexpr Duration kRecheck = 5ms;  // For the end of a cut or a hold, which nothing announces.
-constexpr size_t kWindowParcels = 32;
+constexpr size_t kWindowMessages = 32;
 
 Status silence() { return error(Code::kUnavailable, "nothing moved for too long"); }
 Status closed() { return error(Code::kUnavailable, "the connection was closed"); }
@@ -106,22 +106,22 @@ void Circuit::shut_down(End& end) {
 Status Circuit::send(Pipe& pipe) {
   End& end = pipe.from;
   bool& wanted = end.wanted[raw(pipe.lane)];
-  auto parcel = std::make_unique<Parcel>();
+  auto message = std::make_unique<Message>();
   for (Time last_sent = scheduler_.now();;) {
     RETURN_IF_ERROR(wait_for_room(pipe));
-    if (end.ports.produce(pipe.lane, *parcel)) {
+    if (end.ports.produce(pipe.lane, *message)) {
       if (end.closed) return closed();
-      for (Tap* tap : taps_) tap->sent(crossing(pipe, *parcel));
+      for (Tap* tap : taps_) tap->sent(crossing(pipe, *message));
       if (pipe.lane == Lane::kBulk) end.wake(Lane::kBulk);
     } else {
       end.senders[raw(pipe.lane)].wait_until([&] { return wanted || end.closed; },
                                              kKeepAliveInterval);
       wanted = false;
       if (end.closed || scheduler_.now() - last_sent < kKeepAliveInterval) continue;
-      parcel->clear();
+      message->clear();
     }
     last_sent = scheduler_.now();
-    put(pipe, std::exchange(parcel, std::make_unique<Parcel>()));
+    put(pipe, std::exchange(message, std::make_unique<Message>()));
   }
 }
 
@@ -130,45 +130,45 @@ Status Circuit::wait_for_room(Pipe& pipe) {
   if (pipe.lane == Lane::kBulk) {
     pipe.changed.wait_until(ended, pipe.from.side.outgoing->busy_until - scheduler_.now());
     const auto room = [&] {
-      return ended() || (pipe.queue.size() < kWindowParcels && !held(pipe));
+      return ended() || (pipe.queue.size() < kWindowMessages && !held(pipe));
     };
     if (!pipe.changed.wait_until(room, kSilenceLimit)) return silence();
   }
   return ended() ? closed() : ok();
 }
 
-void Circuit::put(Pipe& pipe, std::unique_ptr<Parcel> parcel) {
+void Circuit::put(Pipe& pipe, std::unique_ptr<Message> message) {
   Wire& wire = *pipe.from.side.outgoing;
   const Time now = scheduler_.now();
   const auto limit = static_cast<double>(bandwidth_bits_per_s_);
   const double rate = limit > 0 ? std::min(limit, wire.bits_per_s) : wire.bits_per_s;
   const Duration sending =
-      from_seconds(parcel ? static_cast<double>(parcel->wire_bytes()) * 8 / rate : 0);
+      from_seconds(message ? static_cast<double>(message->wire_bytes()) * 8 / rate : 0);
   wire.busy_until = std::max(wire.busy_until, now) + sending;
 
   // What is urgent overtakes bulk.
   const Time left = pipe.lane == Lane::kBulk ? wire.busy_until : now + sending;
   const Duration jitter = from_seconds(scheduler_.dice().real(0, to_seconds(wire.jitter)));
-  pipe.queue.push_back({left + wire.latency + jitter, std::move(parcel)});
+  pipe.queue.push_back({left + wire.latency + jitter, std::move(message)});
   if (pipe.queue.size() == 1) pipe.changed.wake_all();
 }
 
 Status Circuit::receive(Pipe& pipe) {
   while (true) {
-    RETURN_IF_ERROR(wait_for_parcel(pipe));
-    const std::unique_ptr<Parcel> parcel = std::move(pipe.queue.front().parcel);
+    RETURN_IF_ERROR(wait_for_message(pipe));
+    const std::unique_ptr<Message> message = std::move(pipe.queue.front().message);
     pipe.queue.pop_front();
     pipe.heard_at = scheduler_.now();
     pipe.changed.wake_all();
-    if (!parcel) return closed();
-    if (parcel->message.kind_case() == wire::Message::KIND_NOT_SET) continue;
-    for (Tap* tap : taps_) tap->delivered(crossing(pipe, *parcel));
-    pipe.to.ports.consume(pipe.lane, *parcel);
-    for (Tap* tap : taps_) tap->consumed(crossing(pipe, *parcel));
+    if (!message) return closed();
+    if (message->header.kind_case() == wire::Header::KIND_NOT_SET) continue;
+    for (Tap* tap : taps_) tap->delivered(crossing(pipe, *message));
+    pipe.to.ports.consume(pipe.lane, *message);
+    for (Tap* tap : taps_) tap->consumed(crossing(pipe, *message));
   }
 }
 
-Status Circuit::wait_for_parcel(Pipe& pipe) {
+Status Circuit::wait_for_message(Pipe& pipe) {
   const DriftingClock& clock = pipe.to.side.agent->clock;
   const Instant deadline = clock.at(scheduler_.now()) + kSilenceLimit;
   while (!pipe.to.closed) {
@@ -188,13 +188,13 @@ Status Circuit::wait_for_parcel(Pipe& pipe) {
 }
 
 bool Circuit::held(const Pipe& pipe) const {
-  if (pipe.queue.empty() || !pipe.queue.front().parcel) return false;
-  const Crossing first = crossing(pipe, *pipe.queue.front().parcel);
+  if (pipe.queue.empty() || !pipe.queue.front().message) return false;
+  const Crossing first = crossing(pipe, *pipe.queue.front().message);
   return std::ranges::any_of(taps_, [&](Tap* tap) { return tap->holds(first); });
 }
 
-Crossing Circuit::crossing(const Pipe& pipe, const Parcel& parcel) const {
-  return {migration_, &pipe.from == &source_, pipe.lane, parcel.message};
+Crossing Circuit::crossing(const Pipe& pipe, const Message& message) const {
+  return {migration_, &pipe.from == &source_, pipe.lane, message.header};
 }
 
 Circuit* Network::circuit_of(const std::string& migration) {

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "link/carrier.h"
+#include "migration/transport/carrier.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -16,17 +16,17 @@ namespace caravan::sim {
 struct Wire {
   double bits_per_s = 100e6;
   Duration latency = 100us;
-  Duration jitter = 0us;  // Each parcel is late by up to this, and holds up only its own stream.
+  Duration jitter = 0us;  // Each message is late by up to this, and holds up only its own stream.
   int cuts = 0;
   Time busy_until{};
 };
 
-// A parcel on its way.
+// A message on its way.
 struct Crossing {
   const std::string& migration;
   bool forward;  // To the destination.
   Lane lane;
-  const wire::Message& message;
+  const wire::Header& header;
 };
 
 class Tap {
@@ -36,7 +36,7 @@ class Tap {
   virtual void sent(const Crossing&) {}
   virtual void delivered(const Crossing&) {}
   virtual void consumed(const Crossing&) {}
-  // While this says so, the parcel stays on the wire, and its stream takes no more.
+  // While this says so, the message stays on the wire, and its stream takes no more.
   virtual bool holds(const Crossing&) { return false; }
 };
 
@@ -71,7 +71,7 @@ class Circuit {
  private:
   struct InFlight {
     Time arrival;
-    std::unique_ptr<Parcel> parcel;  // Null for the end of the stream.
+    std::unique_ptr<Message> message;  // Null for the end of the stream.
   };
 
   struct End;
@@ -104,13 +104,13 @@ class Circuit {
 
   Status send(Pipe& pipe);
   Status wait_for_room(Pipe& pipe);
-  void put(Pipe& pipe, std::unique_ptr<Parcel> parcel);
+  void put(Pipe& pipe, std::unique_ptr<Message> message);
   Status receive(Pipe& pipe);
-  Status wait_for_parcel(Pipe& pipe);
+  Status wait_for_message(Pipe& pipe);
   void shut_down(End& end);
   static bool cut(const Pipe& pipe) { return pipe.cuts + pipe.from.side.outgoing->cuts > 0; }
   bool held(const Pipe& pipe) const;
-  Crossing crossing(const Pipe& pipe, const Parcel& parcel) const;
+  Crossing crossing(const Pipe& pipe, const Message& message) const;
 
   Scheduler& scheduler_;
   const std::list<Tap*>& taps_;

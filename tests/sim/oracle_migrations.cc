@@ -22,9 +22,9 @@ constexpr std::pair<std::string_view, std::string_view> kPathsByReason[] = {
     {"lost the link", "a lost link ended a migration"},
 };
 
-std::string describe(const wire::Message& message) {
+std::string describe(const wire::Header& header) {
   constexpr size_t kMostCharacters = 300;
-  return message.ShortDebugString().substr(0, kMostCharacters);
+  return header.ShortDebugString().substr(0, kMostCharacters);
 }
 
 Move::Fate fate_of(const Move::Member& member, Etcd& etcd, bool by_destination) {
@@ -72,52 +72,52 @@ Move& Oracle::move_started(const api::Migration& status, const api::MigrationOpt
 }
 
 void Oracle::sent(const Crossing& crossing) {
-  const wire::Message& message = crossing.message;
-  if (message.has_pulse()) return;
+  const wire::Header& header = crossing.header;
+  if (header.has_heartbeat()) return;
   Chronicle& chronicle = world_.chronicle;
   Move& move = this->move(crossing.migration);
   if (chronicle.tracing()) {
-    chronicle.trace("{} {} {}", move.id, crossing.forward ? "->" : "<-", describe(message));
+    chronicle.trace("{} {} {}", move.id, crossing.forward ? "->" : "<-", describe(header));
   }
 
-  if (message.has_accept()) {
+  if (header.has_accept()) {
     move.accepted = true;
-    if (message.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
+    if (header.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
   }
-  if (message.has_map() && message.map().first_page() > 0) chronicle.reach("a map came in slices");
-  if (message.has_handover() && message.handover().checkpoint_pages() == 0) {
+  if (header.has_map() && header.map().first_page() > 0) chronicle.reach("a map came in slices");
+  if (header.has_handover() && header.handover().checkpoint_pages() == 0) {
     chronicle.reach("a full source handed over without a loan");
   }
-  if (message.applied().checkpoints_size() > 1) chronicle.reach("checkpoints shared a parcel");
-  if (message.has_frames()) check_frames(move, message.frames());
-  if (message.has_fetch()) check_fetch(move, message.fetch());
-  if (message.has_refuse()) check_reason(move, message.refuse().reason());
-  if (message.has_abort()) check_reason(move, message.abort().reason());
-  if (!message.has_leave()) return;
-  for (const uint32_t guest : message.leave().guests())
-    move.members.at(guest).round = round_id(move.id, message.leave().round());
+  if (header.applied().checkpoints_size() > 1) chronicle.reach("checkpoints shared a message");
+  if (header.has_frames()) check_frames(move, header.frames());
+  if (header.has_fetch()) check_fetch(move, header.fetch());
+  if (header.has_refuse()) check_reason(move, header.refuse().reason());
+  if (header.has_abort()) check_reason(move, header.abort().reason());
+  if (!header.has_leave()) return;
+  for (const uint32_t guest : header.leave().guests())
+    move.members.at(guest).round = round_id(move.id, header.leave().round());
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
 
 void Oracle::delivered(const Crossing& crossing) {
-  const wire::Message& message = crossing.message;
-  if (message.has_pulse()) return;
+  const wire::Header& header = crossing.header;
+  if (header.has_heartbeat()) return;
   Move& move = this->move(crossing.migration);
-  for (const uint32_t guest : message.leave().guests()) move.members.at(guest).leave_heard = true;
-  if (message.has_map() && move.share_delivered)
+  for (const uint32_t guest : header.leave().guests()) move.members.at(guest).leave_heard = true;
+  if (header.has_map() && move.share_delivered)
     world_.chronicle.reach("a share arrived before a map");
-  move.share_delivered |= !message.frames().shares().empty();
+  move.share_delivered |= !header.frames().shares().empty();
 
-  const uint32_t stamp = std::max(message.frames().stamp(), message.stale().stamp());
+  const uint32_t stamp = std::max(header.frames().stamp(), header.stale().stamp());
   if (stamp > 0 && stamp < move.newest_stamp) {
-    world_.chronicle.reach(message.has_stale() ? "a stale list was overtaken"
-                                               : "frames were overtaken");
+    world_.chronicle.reach(header.has_stale() ? "a stale list was overtaken"
+                                              : "frames were overtaken");
   }
   move.newest_stamp = std::max(move.newest_stamp, stamp);
 }
 
 void Oracle::consumed(const Crossing& crossing) {
-  for (const uint32_t guest : crossing.message.leave().guests()) {
+  for (const uint32_t guest : crossing.header.leave().guests()) {
     Move& move = this->move(crossing.migration);
     Move::Member& member = move.members.at(guest);
     member.leave_accepted = member.life->latest_on(*move.destination).is(Standing::kInDoubt);

@@ -17,12 +17,12 @@
 namespace caravan::sim {
 
 // For scripted tests: two hosts, and guests that touch only what their clients ask for. A test
-// forces its interleaving by holding parcels on the wire and threads in their gaps. The oracle
+// forces its interleaving by holding messages on the wire and threads in their gaps. The oracle
 // watches as it does any seed, and has the last word.
 class Stage : public testing::Test, Tap {
  protected:
   using Options = api::MigrationOptions;
-  using Kind = wire::Message::KindCase;
+  using Kind = wire::Header::KindCase;
   using Filter = std::function<bool(const Crossing&)>;
 
   static constexpr uint32_t kRoomy = 1000;
@@ -44,7 +44,7 @@ class Stage : public testing::Test, Tap {
     return create_set(source, image, idle, count).value();
   }
 
-  // The bandwidth and the stall are low, so that a parcel is a few pages, and none are negligible.
+  // The bandwidth and the stall are low, so that a message is a few pages, and none are negligible.
   void start(const Names& group, Mode mode, Machine* to = nullptr) {
     options.set_mode(mode);
     options.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
@@ -88,28 +88,28 @@ class Stage : public testing::Test, Tap {
 
   static bool nothing(const Crossing&) { return false; }
   static Filter every(Kind kind) {
-    return [=](const Crossing& crossing) { return crossing.message.kind_case() == kind; };
+    return [=](const Crossing& crossing) { return crossing.header.kind_case() == kind; };
   }
   static bool bulk_frames(const Crossing& crossing) {
-    return crossing.lane == Lane::kBulk && crossing.message.has_frames();
+    return crossing.lane == Lane::kBulk && crossing.header.has_frames();
   }
   // The image is the group's only template, so a page's share has its number.
   static Filter share(uint32_t page) {
     return [=](const Crossing& crossing) {
-      return std::ranges::count(crossing.message.frames().shares(), page) > 0;
+      return std::ranges::count(crossing.header.frames().shares(), page) > 0;
     };
   }
   static Filter private_page(uint32_t page) {
     return [=](const Crossing& crossing) {
-      return std::ranges::any_of(crossing.message.frames().private_pages(), [&](const auto& list) {
+      return std::ranges::any_of(crossing.header.frames().private_pages(), [&](const auto& list) {
         return std::ranges::count(list.pages(), page) > 0;
       });
     };
   }
-  // How many parcels of the move that match have been sent.
+  // How many messages of the move that match have been sent.
   int count(const Filter& filter) const {
-    return static_cast<int>(std::ranges::count_if(sent_, [&](const Sent& parcel) {
-      return filter({move->id, parcel.forward, parcel.lane, parcel.message});
+    return static_cast<int>(std::ranges::count_if(sent_, [&](const Sent& message) {
+      return filter({move->id, message.forward, message.lane, message.header});
     }));
   }
   int count(Kind kind) const { return count(every(kind)); }
@@ -158,11 +158,11 @@ class Stage : public testing::Test, Tap {
   struct Sent {
     bool forward;
     Lane lane;
-    wire::Message message;
+    wire::Header header;
   };
 
   void sent(const Crossing& crossing) override {
-    sent_.push_back({crossing.forward, crossing.lane, crossing.message});
+    sent_.push_back({crossing.forward, crossing.lane, crossing.header});
   }
   bool holds(const Crossing& crossing) override { return held(crossing); }
 

@@ -5,7 +5,7 @@
 namespace caravan::sim {
 namespace {
 
-// The guests are on loan, and the background copy is stuck behind its first parcel.
+// The guests are on loan, and the background copy is stuck behind its first message.
 class Storm : public Stage {
  protected:
   static constexpr uint32_t kInFlight = 0;

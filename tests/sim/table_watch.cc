@@ -1,7 +1,7 @@
 #include "sim/table_watch.h"
 
 #include "base/check.h"
-#include "memory/frame_store.h"
+#include "hypervisor/memory/frame_store.h"
 
 namespace caravan::sim {
 namespace {

@@ -115,8 +115,8 @@ TEST_F(Trap, AnOldCopyOfAPageArrivesAfterANewerOne) {
   ASSERT_TRUE(write(vms[0], 0));
   uint32_t old_stamp = 0;
   held = [&](const Crossing& crossing) {
-    if (old_stamp == 0 && private_page(0)(crossing)) old_stamp = crossing.message.frames().stamp();
-    return old_stamp != 0 && crossing.message.frames().stamp() == old_stamp;
+    if (old_stamp == 0 && private_page(0)(crossing)) old_stamp = crossing.header.frames().stamp();
+    return old_stamp != 0 && crossing.header.frames().stamp() == old_stamp;
   };
   start(vms, Options::PRECOPY);
   AWAIT(count(private_page(0)) == 1);
@@ -129,7 +129,7 @@ TEST_F(Trap, AnOldCopyOfAPageArrivesAfterANewerOne) {
 TEST_F(Trap, APageArrivesBeforeTheWordThatItsLastCopyWasStale) {
   const Names vms = make_guests(1);
   held = [](const Crossing& crossing) {
-    return bulk_frames(crossing) || crossing.message.has_stale();
+    return bulk_frames(crossing) || crossing.header.has_stale();
   };
   start(vms, Options::PRECOPY);
   AWAIT(count(share(0)) == 1);

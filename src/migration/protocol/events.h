@@ -35,7 +35,7 @@ struct Leave { Round round; };            // The source gives up its right to ab
 struct Confirmed { Guests guests; };      // The round has committed, and these of it run.
 // No further commit can win. It says how many guests have moved, since the last of them may be news.
 struct Abort { std::string reason; uint32_t guests_moved = 0; };
-using Message = std::variant<Renew, Grant, Returned, Leave, Confirmed, Abort>;
+using PeerMessage = std::variant<Renew, Grant, Returned, Leave, Confirmed, Abort>;
 
 // Requests to the registry, each with its answer. A request stands until it is answered.
 struct Probe {};                           struct Reachable {};
@@ -83,7 +83,7 @@ using Event = std::variant<
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
 // guest before anything is done that depends on it.
-struct Send { Message message; };
+struct Send { PeerMessage message; };
 struct Pause { GuestIndex guest; };        // Answered by Paused.
 struct HandOver { GuestIndex guest; };     // Note that it is lent, send its state and its clients.
 struct Borrow { GuestIndex guest; bool on_loan; };  // Hold its output, and let its lease start it.

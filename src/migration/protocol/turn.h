@@ -45,7 +45,7 @@ struct Turn {
   std::vector<Event> raised;  // For the machines of this end, once they have all seen this event.
 
   void order(Effect effect) { effects.push_back(std::move(effect)); }
-  void send(Message message) { order(Send{std::move(message)}); }
+  void send(PeerMessage message) { order(Send{std::move(message)}); }
   void raise(Event event) { raised.push_back(std::move(event)); }
   template <typename... Args>
   void give_up(fmt::format_string<Args...> reason, Args&&... args) {

@@ -78,7 +78,7 @@ class EtcdTrio:
 
 
 class FaultPoints:
-    """One host's fault points (src/host/fault_points.h), from now on."""
+    """One host's fault points (src/agent/host/fault_points.h), from now on."""
 
     FOLDER = "."  # An agent runs in its host's directory.
 

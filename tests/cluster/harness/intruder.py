@@ -14,7 +14,7 @@ from .cli import ROOT
 from .daemon import PATIENCE_S
 
 WIRE_VERSION = int(
-    re.search(r"kWireVersion = (\d+)", (ROOT / "src/link/greeting.h").read_text())[1]
+    re.search(r"kWireVersion = (\d+)", (ROOT / "src/migration/transport/greeting.h").read_text())[1]
 )
 API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
 

@@ -1,0 +1,2 @@
+caravan_library(daemon USES caravan::host caravan::web ${GRPC_REFLECTION} PkgConfig::prometheus)
+target_compile_definitions(caravan_daemon PUBLIC CARAVAN_VERSION="${PROJECT_VERSION}")

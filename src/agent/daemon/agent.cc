@@ -1,0 +1,251 @@
+#include "agent/daemon/agent.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "agent/daemon/census.h"
+#include "agent/daemon/housekeeping.h"
+#include "agent/daemon/log.h"
+#include "agent/daemon/native_folder.h"
+#include "agent/daemon/native_platform.h"
+#include "agent/daemon/orphans.h"
+#include "agent/daemon/ports.h"
+#include "agent/daemon/token.h"
+#include "agent/host/reconciler.h"
+#include "base/process.h"
+#include "base/random.h"
+#include "base/signals.h"
+#include "base/units.h"
+#include "registry/etcd_store.h"
+
+namespace caravan {
+namespace {
+
+Status check(const AgentOptions& options) {
+  constexpr uint64_t kMostBytes = 4096 * kGiB;
+  RETURN_IF_ERROR(check_name("host", options.name));
+  if (options.memory_bytes < kPageBytes || options.memory_bytes > kMostBytes) {
+    return invalid("--memory must be from {} to {}", format_bytes(kPageBytes),
+                   format_bytes(kMostBytes));
+  }
+  if (const int least = 2 * GuestPorts::kBlockPorts;
+      options.guest_ports.last - options.guest_ports.first + 1 < least) {
+    return invalid("--guest-ports needs at least {} ports", least);
+  }
+  if (options.listen.is_wildcard())
+    return invalid("--listen needs an address that other hosts and clients can reach, not 0.0.0.0");
+  return ok();
+}
+
+// Once a process has threads, the kernel stops it for tens of milliseconds whenever its table of
+// descriptors has to grow. That would happen as a group arrives, under the host's lock.
+void make_room_for_descriptors() {
+  constexpr int kDescriptors = 8000;
+  const Fd high(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDescriptors));
+}
+
+// Returns the signals that end the agent, which from here on only sigwait takes.
+sigset_t set_up_process(const std::string& name) {
+  allow_all_descriptors();
+  make_room_for_descriptors();
+  const sigset_t endings = hold_endings();
+  start_logging(name);
+  return endings;
+}
+
+// Repeats `attempt` while etcd cannot be reached, unless the agent is told to end.
+Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>& attempt) {
+  while (true) {
+    Status status = attempt();
+    if (status.code() != Code::kUnavailable) return status;
+    spdlog::warn("waiting for etcd: {}", message_of(status));
+    constexpr timespec kPause{.tv_nsec = 500'000'000};
+    if (::sigtimedwait(&endings, nullptr, &kPause) > 0) return status;
+  }
+}
+
+// The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
+Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry,
+                                 const sigset_t& endings) {
+  if (const std::optional<std::string> remembered = remembered_token(options)) {
+    ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered));
+    if (orphans.arena) return orphans;
+  }
+  Result<std::string> token;
+  RETURN_IF_ERROR(once_etcd_answers(
+      endings, [&] { return (token = recorded_token(registry, options.name)).status(); }));
+  return find_orphans(*token);
+}
+
+Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
+  const auto capacity = static_cast<uint32_t>(options.memory_bytes / kPageBytes);
+  std::optional<Arena> left = std::move(orphans.arena);
+  if (!left) return FrameStore::create(capacity, options.store_file);
+  if (left->capacity() != capacity) {
+    spdlog::warn("the cap stays at {} while the host has guests", format_frames(left->capacity()));
+  }
+  return FrameStore::adopt(*std::move(left));
+}
+
+std::filesystem::path guest_log(const AgentOptions& options) {
+  return options.state_dir / "guests.log";
+}
+
+// Lent guests stay stopped until an agent runs, so a bad disk must not keep one from starting.
+Result<Fd> open_guest_log(const AgentOptions& options) {
+  Result<Fd> log = open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND);
+  if (log.ok()) return log;
+  spdlog::warn("{}; what new guests print is discarded", message_of(log.status()));
+  return open_file("/dev/null", O_WRONLY);
+}
+
+Result<Spawner> make_spawner(const AgentOptions& options, const std::string& token) {
+  if (const Status made = make_folder(options.state_dir); !made.ok())
+    spdlog::warn("{}", message_of(made));
+  remember_token(options, token);
+  ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
+  return Spawner{guest_program(), token, std::move(log)};
+}
+
+void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
+  for (Orphans::Guest& guest : guests) {
+    const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
+    if (vm) vm->attach(processes.adopt(vm, std::move(guest.handles)));
+  }
+  if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
+  hypervisor.finish_adoption();
+}
+
+records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
+                        const FrameStore& store) {
+  records::Host record;
+  record.set_name(options.name);
+  record.set_token(orphans.token);
+  record.set_api_address(ports.api_address().to_string());
+  record.set_data_address(ports.data_address().to_string());
+  record.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  record.mutable_labels()->insert(options.labels.begin(), options.labels.end());
+  return record;
+}
+
+// The name is taken while an agent at another address shows signs of life, which last a few seconds
+// longer than it does.
+Result<Incarnation> enrol(Registry& registry, const AgentOptions& options,
+                          const records::Host& record, const sigset_t& endings) {
+  RETURN_IF_ERROR(
+      once_etcd_answers(endings, [&] { return confirm_token(registry, options, record.token()); }));
+  const Instant deadline = Clock::now() + 7s;
+  Result<Incarnation> self;
+  RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
+    while ((self = registry.register_host(record)).status().code() == Code::kAlreadyExists &&
+           Clock::now() < deadline) {
+      std::this_thread::sleep_for(250ms);
+    }
+    return self.status();
+  }));
+  return self;
+}
+
+// However often it is asked for, it takes at most 2% of a processor.
+Cached<api::Census> census_of(Host& host) {
+  return {1s, 50, [&host, census = Census(host.hypervisor)]() mutable {
+            const Locked locked(host.lock);
+            return census.take();
+          }};
+}
+
+// Other threads are using everything, so the process ends without unwinding.
+[[noreturn]] void quit(const Status& why) {
+  if (!why.ok()) spdlog::error("{}", message_of(why));
+  spdlog::default_logger()->flush();
+  std::_Exit(why.ok() ? 0 : 1);
+}
+
+[[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
+                       const sigset_t& endings) {
+  constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
+                               .tv_nsec = (Registry::kAliveInterval % 1s).count()};
+  while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
+    const Status alive = host.registry.keep_alive(host.self);
+    if (alive.code() == Code::kAborted) quit(alive);
+    monitor.note_registry(alive.ok());
+    if (alive.ok()) reconciler.attend();
+  }
+  spdlog::info("stopping; the guests run on");
+  migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
+  host.registry.sign_off(host.self).IgnoreError();
+  host.lock.lock();
+  quit(ok());
+}
+
+// Settles what the last agent left, and only then takes commands and migrations.
+[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports, Orphans& orphans,
+                        const sigset_t& endings) {
+  NativeFolder folder(options.state_dir / "templates");
+  Templates templates(host, folder);
+  Migrations migrations(host);
+  Reconciler reconciler(host);
+
+  const auto catch_up = [&](const std::function<Status()>& step) {
+    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
+  };
+  catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return reconciler.reconcile(); });
+  orphans.dismiss_tethers();
+  catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
+
+  host.platform.spawn("templates", [&] {
+    while (true) host.platform.sleep(templates.repair_files());
+  });
+  std::thread([&] { keep_house(host, templates, migrations, options.history); }).detach();
+  Cached<api::Census> census = census_of(host);
+  ports.open(host, templates, migrations, census);
+  spdlog::info("listening on {} with {}", ports.api_address().to_string(),
+               format_frames(host.store().capacity()));
+  live(host, migrations, reconciler, ports.monitor(), endings);
+}
+
+}  // namespace
+
+Status run_agent(const AgentOptions& options) {
+  RETURN_IF_ERROR(check(options));
+  const sigset_t endings = set_up_process(options.name);
+  const absl::Cleanup flush_log = [] { spdlog::default_logger()->flush(); };
+  ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
+                   connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
+  Registry registry(etcd);
+  Ports ports(options, tls);
+  RETURN_IF_ERROR(ports.listen());
+
+  ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
+  ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
+  ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
+  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.token));
+  const records::Host record = record_of(options, ports, orphans, *store);
+  // With no guest waiting, a name that is taken is found out while it is still safe to return.
+  Result<Incarnation> self;
+  if (orphans.guests.empty()) {
+    ASSIGN_OR_RETURN(self, enrol(registry, options, record, endings));
+  }
+
+  RETURN_IF_ERROR(tether(spawner, orphans.guests));
+  NativePlatform platform(tls);
+  NativeLock lock;
+  GuestPorts guest_ports(options.listen, options.guest_ports,
+                         options.state_dir / (options.name + ".ports"));
+  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
+  Hypervisor hypervisor(lock, std::move(store), processes);
+  adopt(std::move(orphans.guests), hypervisor, processes);
+  std::thread([&] { processes.serve(hypervisor); }).detach();
+
+  // The residents are served from here on. All else waits for etcd.
+  if (!self.ok()) self = enrol(registry, options, record, endings);
+  if (!self.ok()) quit(self.status());
+  Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
+  serve(options, host, ports, orphans, endings);
+}
+
+}  // namespace caravan

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "agent/host/migrations.h"
+#include "migration/transport/link.h"
+#include "migration/transport/tls.h"
+
+namespace caravan {
+
+// Answers the sources that connect to this host, and gathers each one's streams into a link.
+class DataPort {
+ public:
+  DataPort(Migrations& migrations, TlsContext tls)
+      : migrations_(migrations), tls_(std::move(tls)) {}
+
+  [[noreturn]] void serve(const Fd& listener);
+
+ private:
+  Status admit_caller(Fd socket);
+  Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
+  std::shared_ptr<Allowance> allowance_of(const std::string& source);
+
+  Migrations& migrations_;
+  const TlsContext tls_;
+  std::mutex mutex_;
+  // By source and id, so that no host can put a stream into another's migration.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_;
+  std::map<std::string, std::weak_ptr<Allowance>> allowances_;  // By source.
+};
+
+}  // namespace caravan

@@ -1,0 +1,81 @@
+#include "agent/daemon/describe.h"
+
+#include <unistd.h>
+
+#include "agent/host/quarantine.h"
+
+namespace caravan {
+namespace {
+
+api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
+  api::Vm description;
+  description.set_name(vm.name());
+  description.set_host(host.name());
+  description.set_state(vm.paused() ? api::Vm::PAUSED : api::Vm::RUNNING);
+  description.set_address(vm.address().to_string());
+  description.set_pid(vm.pid());
+  description.set_steps(vm.control().steps);
+  description.set_pages(vm.memory().pages());
+  description.set_waiting_for_memory(vm.waiting_for_memory());
+  if (is_quarantined(vm)) {
+    description.set_state(api::Vm::UNKNOWN);
+    description.set_note(vm.busy);
+  }
+  if (vm.supervisor != nullptr) {
+    description.set_state(api::Vm::MIGRATING);
+    description.set_migration(vm.notes().migration.str());
+    if (const auto outbound = migrations.find(description.migration()); outbound.ok())
+      (*outbound)->locate(vm, description);
+  }
+  return description;
+}
+
+}  // namespace
+
+api::Host describe_host(const Host& host) {
+  const Locked locked(host.lock);
+  const FrameStore& store = host.store();
+  api::Host description;
+  description.set_name(host.name());
+  description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
+  description.set_memory_cap_bytes(store.capacity() * kPageBytes);
+  description.set_frames_used(store.used());
+  description.set_frames_reserved(store.reserved());
+  description.set_frames_peak(store.peak());
+  description.set_store_path(
+      fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
+  description.set_vms(host.hypervisor.vms().size());
+  description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
+  const auto count = [&](Standing standing) {
+    return host.hypervisor.select([&](const Vm& vm) { return vm.notes().standing == standing; })
+        .size();
+  };
+  description.set_vms_in_doubt(count(Standing::kInDoubt));
+  description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
+  for (const auto& vm : host.hypervisor.select(is_quarantined))
+    description.add_vms_set_aside(vm->name());
+  description.set_pid(::getpid());
+  return description;
+}
+
+api::Host describe_host(const Host& host, const Templates& templates) {
+  api::Host description = describe_host(host);
+  *description.mutable_templates() = templates.list().templates();
+  return description;
+}
+
+api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
+  const Locked locked(host.lock);
+  api::VmList list;
+  const auto add = [&](const std::string& name) {
+    if (const auto vm = host.owned(name); vm.ok())
+      *list.add_vms() = describe(host, migrations, **vm);
+  };
+  for (const std::string& name : names.names()) add(name);
+  if (names.names().empty()) {
+    for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
+  }
+  return list;
+}
+
+}  // namespace caravan

@@ -1,0 +1,61 @@
+#include "agent/daemon/housekeeping.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "agent/daemon/describe.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kLookInterval = 500ms;
+// Guests split pages all the time. With its signs of life, a host where nothing else happens stays
+// under one request a second.
+constexpr Duration kDriftInterval = 10s;
+
+// Whether the change could alter where a drain goes.
+bool is_news(const api::Host& before, const api::Host& now) {
+  const auto taken = [](const api::Host& host) {
+    return static_cast<int64_t>((host.frames_used() + host.frames_reserved()) * kPageBytes);
+  };
+  const auto step = static_cast<int64_t>(now.memory_cap_bytes() / 32);
+  return before.vms() != now.vms() || before.templates_size() != now.templates_size() ||
+         (before.frames_reserved() == 0) != (now.frames_reserved() == 0) ||
+         std::abs(taken(now) - taken(before)) > step;
+}
+
+void expire_migrations(Host& host, const Migrations& migrations, Duration history) {
+  const Status swept = host.registry.expire_migrations(
+      host.self, unix_ms() - history / 1ms,
+      [&](const std::string& id) { return migrations.attending(id); });
+  if (!swept.ok()) spdlog::warn("cannot expire old migrations: {}", message_of(swept));
+}
+
+}  // namespace
+
+void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
+                Duration history) {
+  ::pthread_setname_np(::pthread_self(), "housekeeping");
+  const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
+  std::optional<api::Host> published;
+  Instant published_at{};
+  for (Instant next_sweep = Clock::now();; std::this_thread::sleep_for(kLookInterval)) {
+    api::Host figures = describe_host(host, templates);
+    figures.clear_labels();  // They are in its record.
+    if (!published || is_news(*published, figures) ||
+        (Clock::now() - published_at > kDriftInterval &&
+         published->SerializeAsString() != figures.SerializeAsString())) {
+      published.reset();  // A write that fails may still have happened.
+      if (host.registry.publish_figures(host.self, figures).ok()) published = figures;
+      published_at = Clock::now();
+    }
+    if (Clock::now() >= next_sweep) {
+      expire_migrations(host, migrations, history);
+      next_sweep = Clock::now() + sweep_interval;
+    }
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,15 @@
+#pragma once
+
+// What an agent tells the registry, and clears out of it, without being asked.
+
+#include "agent/host/migrations.h"
+#include "agent/host/templates.h"
+
+namespace caravan {
+
+// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and
+// lets the records of migrations expire once they are older than `history`.
+[[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
+                             Duration history);
+
+}  // namespace caravan

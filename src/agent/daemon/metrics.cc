@@ -1,0 +1,152 @@
+#include "agent/daemon/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/json/json.h"
+
+namespace caravan {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+// The samples of one scrape. Every figure is kept elsewhere already, so nothing here has a memory.
+class Scrape {
+ public:
+  void gauge(const std::string& name, const std::string& help, double value, Labels labels = {}) {
+    sample(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+  }
+  void counter(const std::string& name, const std::string& help, double value, Labels labels = {}) {
+    sample(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
+  }
+  prometheus::ClientMetric::Histogram& histogram(const std::string& name, const std::string& help) {
+    return sample(name, help, MetricType::Histogram, {}).histogram;
+  }
+
+  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& sample(const std::string& name, const std::string& help,
+                                   MetricType type, Labels labels) {
+    prometheus::MetricFamily wanted{"caravan_" + name, help, type};
+    auto family = std::ranges::find(families_, wanted.name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, std::move(wanted));
+    return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census) {
+  const uint64_t cap = host.memory_cap_bytes() / kPageBytes;
+  const uint64_t shared = std::min(census.frames_shared(), host.frames_used());
+  for (const auto& [use, frames] : {std::pair{"shared", shared},
+                                    {"private", host.frames_used() - shared},
+                                    {"reserved", host.frames_reserved()},
+                                    {"free", cap - host.frames_used() - host.frames_reserved()}}) {
+    scrape.gauge("memory_bytes", "The cap, by what it is used for.", frames * kPageBytes,
+                 {{"use", use}});
+  }
+  scrape.gauge("memory_cap_bytes", "The hard cap on frames.", host.memory_cap_bytes());
+  scrape.gauge("frames_used", "Frames in use.", host.frames_used());
+  scrape.gauge("frames_reserved", "Frames reserved for inbound migrations.",
+               host.frames_reserved());
+  scrape.gauge("frames_peak", "The highest that used plus reserved has been.", host.frames_peak());
+  scrape.gauge("frames_leaked", "Frames in use that nothing maps.", census.frames_leaked());
+}
+
+void add_vms(Scrape& scrape, const api::Host& host, const api::VmList& list) {
+  for (const api::Vm::State state : {api::Vm::RUNNING, api::Vm::PAUSED, api::Vm::MIGRATING}) {
+    scrape.gauge("vms", "VMs on this host.", std::ranges::count(list.vms(), state, &api::Vm::state),
+                 {{"state", enum_name(state)}});
+  }
+  scrape.gauge("vms_waiting_for_memory", "VMs that cannot write because the host is full.",
+               host.vms_waiting_for_memory());
+}
+
+void add_direction(Scrape& scrape, const std::string& role, const MigrationTotals& totals) {
+  scrape.gauge("migrations_running", "Migrations under way.", totals.running, {{"role", role}});
+  for (const api::Migration::State outcome :
+       {api::Migration::COMMITTED, api::Migration::ABORTED, api::Migration::REFUSED}) {
+    scrape.counter("migrations_total", "Migrations that have ended.", totals.by_state[outcome],
+                   {{"role", role}, {"outcome", enum_name(outcome)}});
+  }
+  scrape.counter("migrated_vms_total", "VMs that the destination has confirmed.",
+                 totals.vms_committed, {{"role", role}});
+  for (const auto& [direction, bytes] :
+       {std::pair{"forward", totals.wire_bytes}, {"reverse", totals.reverse_wire_bytes}}) {
+    scrape.counter("wire_bytes_total", "Bytes that migrations have put on the wire.", bytes,
+                   {{"role", role}, {"direction", direction}});
+  }
+}
+
+// The source keeps the full account of a migration, so these are counted there alone.
+void add_guests_costs(Scrape& scrape, const MigrationTotals& totals) {
+  scrape.counter("faults_total", "Accesses by lent guests to pages not yet sent.", totals.faults);
+  scrape.counter("fault_requests_total", "Frames that were asked for because of those faults.",
+                 totals.fault_requests);
+  scrape.counter("shared_frames_resent_total", "Shared frames that arrived twice. Always 0.",
+                 totals.shared_frames_resent);
+
+  auto& stalls = scrape.histogram("worst_stall_seconds", "Each migration's longest handover.");
+  const auto& bounds = MigrationTotals::kStallBoundsSeconds;
+  stalls.sample_sum = totals.stall_seconds;
+  for (size_t i = 0; i < totals.stalls.size(); ++i) {
+    stalls.sample_count += totals.stalls[i];
+    stalls.bucket.push_back({stalls.sample_count, i < bounds.size()
+                                                      ? bounds[i]
+                                                      : std::numeric_limits<double>::infinity()});
+  }
+}
+
+void add_progress(Scrape& scrape, const api::Migration& status) {
+  const Labels labels = {{"migration", status.id()}, {"destination", status.destination()}};
+  const auto gauge = [&](const std::string& name, const std::string& help, double value) {
+    scrape.gauge("migration_" + name, help, value, labels);
+  };
+  gauge("elapsed_seconds", "How long it has been under way.", status.seconds());
+  gauge("left_seconds", "An estimate of the time to go.", status.seconds_left());
+  gauge("footprint_bytes", "What its group takes at the destination.", status.footprint_bytes());
+  gauge("remaining_bytes", "What the destination still lacks.", status.remaining_bytes());
+  gauge("send_bytes_per_second", "What the link carries.", status.rate_bytes_per_s());
+  gauge("dirty_bytes_per_second", "What guests add to the remainder.", status.dirty_bytes_per_s());
+  gauge("vms_lent", "Guests that run on the destination, on loan.", status.vms_lent());
+  gauge("vms_throttled", "Guests that are being slowed.", status.vms_throttled());
+}
+
+void add_migrations(Scrape& scrape, const std::string& host, const Migrations::History& history) {
+  add_direction(scrape, "source", history.outbound);
+  add_direction(scrape, "destination", history.inbound);
+  add_guests_costs(scrape, history.outbound);
+  uint64_t in_doubt = 0;
+  uint64_t kept = 0;
+  for (const api::Migration& status : history.latest) {
+    if (status.in_doubt()) ++in_doubt;
+    kept += std::ranges::count(status.guests(), api::Migration::Guest::KEPT,
+                               &api::Migration::Guest::phase);
+    if (status.source() == host && !is_final(status)) add_progress(scrape, status);
+  }
+  scrape.gauge("migrations_in_doubt", "Migrations that wait for etcd to say how they end.",
+               in_doubt);
+  scrape.gauge("kept_copies", "Stopped copies of VMs whose arrival is not confirmed.", kept);
+}
+
+}  // namespace
+
+std::string to_metrics(const Readings& readings) {
+  Scrape scrape;
+  scrape.gauge("agent_info", "Always 1.", 1,
+               {{"host", readings.host.name()}, {"version", CARAVAN_VERSION}});
+  scrape.gauge("etcd_up", "Whether etcd took the agent's last sign of life.",
+               readings.registry_answers ? 1 : 0);
+  add_memory(scrape, readings.host, readings.census);
+  add_vms(scrape, readings.host, readings.vms);
+  add_migrations(scrape, readings.host.name(), readings.migrations);
+  return scrape.text();
+}
+
+}  // namespace caravan

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "agent/host/migrations.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// All that a host's metrics are made from.
+struct Readings {
+  api::Host host;
+  api::VmList vms;
+  api::Census census;
+  Migrations::History migrations;
+  bool registry_answers = false;
+};
+
+// In Prometheus's text format. docs/monitoring.md lists them.
+std::string to_metrics(const Readings& readings);
+
+}  // namespace caravan

@@ -1,0 +1,78 @@
+#include "agent/daemon/monitor.h"
+
+#include "agent/daemon/describe.h"
+#include "agent/daemon/metrics.h"
+
+namespace caravan {
+
+void Monitor::add_routes(HttpServer& server) {
+  // Prometheus and probes call a host by whatever name they have for it.
+  server.get(
+      "/healthz", [this](auto&) { return health(); }, HttpServer::Names::kAny);
+  server.get(
+      "/readyz", [this](auto&) { return readiness(); }, HttpServer::Names::kAny);
+  server.get(
+      "/metrics", [this](auto&) { return metrics(); }, HttpServer::Names::kAny);
+  add_page(server, *this);
+}
+
+void Monitor::open(Host& host, Migrations& migrations, Cached<api::Census>& census) {
+  host_ = &host;
+  migrations_ = &migrations;
+  census_ = &census;
+  open_ = true;
+}
+
+Status Monitor::check_open() const {
+  if (open_) return ok();
+  return error(Code::kUnavailable, "the agent is starting, and has not caught up with etcd");
+}
+
+Result<HttpReply> Monitor::health() const {
+  // An agent that is stuck with the lock never answers, which is a prober's sign to restart it.
+  if (open_) const Locked locked(host_->lock);
+  return HttpReply{"ok\n"};
+}
+
+Result<HttpReply> Monitor::readiness() const {
+  RETURN_IF_ERROR(check_open());
+  if (registry_answers_) return health();
+  return error(Code::kUnavailable, "etcd does not answer: guests run on, but none can move");
+}
+
+Result<HttpReply> Monitor::metrics() const {
+  RETURN_IF_ERROR(check_open());
+  return HttpReply{to_metrics({.host = describe_host(*host_),
+                               .vms = describe_vms(*host_, *migrations_),
+                               .census = census_->get(),
+                               .migrations = migrations_->history(),
+                               .registry_answers = registry_answers_}),
+                   "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+Result<Overview> Monitor::overview() {
+  RETURN_IF_ERROR(check_open());
+  return Overview{.hosts = {describe_host(*host_)},
+                  .migrations = migrations_->history().latest,
+                  .only_host = host_->name()};
+}
+
+Result<HostDetail> Monitor::host(const std::string& name) {
+  RETURN_IF_ERROR(check_open());
+  if (name != host_->name()) {
+    return error(Code::kNotFound, "this is the agent of {}; for other hosts, run `caravan web`",
+                 host_->name());
+  }
+  const api::VmList list = describe_vms(*host_, *migrations_);
+  return HostDetail{describe_host(*host_), {list.vms().begin(), list.vms().end()}, census_->get()};
+}
+
+Result<api::Migration> Monitor::migration(const std::string& id) {
+  RETURN_IF_ERROR(check_open());
+  for (const api::Migration& status : migrations_->history().latest) {
+    if (status.id() == id) return status;
+  }
+  return error(Code::kNotFound, "host {} remembers no migration '{}'", host_->name(), id);
+}
+
+}  // namespace caravan

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "agent/host/folder.h"
+
+namespace caravan {
+
+// A folder of the file system. It is made when the first file is written, so an agent can start
+// where it cannot write.
+class NativeFolder final : public Folder {
+ public:
+  // Removes what a crash left half written.
+  explicit NativeFolder(const std::filesystem::path& path);
+
+  Result<std::vector<std::string>> list() override;
+  Status read(const std::string& file, uint64_t offset, std::span<std::byte> bytes) override;
+  Status write(const std::string& file, uint64_t size, std::span<const Extent> extents) override;
+  Status rename(const std::string& from, const std::string& to) override;
+  Status remove(const std::string& file) override;
+
+ private:
+  const std::filesystem::path path_;
+};
+
+}  // namespace caravan

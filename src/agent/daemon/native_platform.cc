@@ -1,0 +1,107 @@
+#include "agent/daemon/native_platform.h"
+
+#include <thread>
+
+#include "base/notifier.h"
+#include "base/random.h"
+#include "migration/protocol/timing.h"
+
+namespace caravan {
+namespace {
+
+class NativeWakeup final : public Platform::Wakeup {
+ public:
+  void signal() override { event_.signal(); }
+  void close() override { event_.close(); }
+  bool wait(Duration timeout) override { return event_.wait(timeout); }
+
+ private:
+  Notifier event_;
+};
+
+}  // namespace
+
+// The lock is held for less time than it takes to wake a thread. If waiters slept at once, each
+// would hold up the next by that long, and the lock would pass only some 20,000 times a second.
+void NativeLock::acquire(bool background) {
+  // With few processors, spinning would only keep the holder from running.
+  static const Duration kSpin = std::thread::hardware_concurrency() >= 8 ? 300us : 5us;
+  const auto try_lock = [&] {
+    return !held_ && !(background && urgent_waiters_ > 0) && mutex_.try_lock();
+  };
+  if (!try_lock()) {
+    ++waiters_;
+    if (!background) ++urgent_waiters_;
+    const Instant give_up = Clock::now() + kSpin;
+    while (!try_lock()) {
+      if (Clock::now() < give_up) continue;
+      mutex_.lock();
+      break;
+    }
+    if (!background) --urgent_waiters_;
+    --waiters_;
+  }
+  held_ = true;
+  held_in_background_ = background;
+  held_since_ = Clock::now();
+  ++turns_;
+}
+
+void NativeLock::lock_in_background() {
+  const std::lock_guard first_in_line(background_line_);
+  acquire(/*background=*/true);
+}
+
+void NativeLock::unlock() {
+  std::vector<Wake> wakes = std::exchange(wakes_, {});
+  held_ = false;
+  mutex_.unlock();
+  for (Wake& wake : wakes) wake();
+}
+
+void NativeLock::unlocked(absl::FunctionRef<void()> work) {
+  const bool background = held_in_background_;
+  unlock();
+  work();
+  acquire(background);  // It has waited its turn in the line once already.
+}
+
+// A mutex is not fair: unlocking and locking again would beat any thread that has to wake first.
+void NativeLock::yield() {
+  constexpr Duration kFairTurn = 50us;
+  if ((waiters_ == 0 && wakes_.empty()) || Clock::now() - held_since_ < kFairTurn) return;
+  const uint64_t turn = turns_;
+  unlocked([&] {
+    while (waiters_ > 0 && turns_ == turn) std::this_thread::yield();
+  });
+}
+
+void NativeLock::nap(Duration duration) {
+  unlocked([&] { std::this_thread::sleep_for(duration); });
+}
+
+void NativePlatform::spawn(const char* name, std::function<void()> body) {
+  std::thread([name, body = std::move(body)] {
+    ::pthread_setname_np(::pthread_self(), name);
+    body();
+  }).detach();
+}
+
+std::unique_ptr<Platform::Wakeup> NativePlatform::make_wakeup() {
+  return std::make_unique<NativeWakeup>();
+}
+
+void NativePlatform::sleep(Duration duration) { std::this_thread::sleep_for(duration); }
+
+unsigned NativePlatform::processors() const { return std::thread::hardware_concurrency(); }
+
+uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
+
+Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
+                                                      size_t bulk_streams) {
+  const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
+  RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
+  return link;
+}
+
+}  // namespace caravan

@@ -1,0 +1,43 @@
+#pragma once
+
+// Finding what an earlier agent of this host left running.
+//
+// It needs no help from the guests, which may be frozen. Their command lines carry the host's
+// token, and their shared memory is opened again through /proc.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/daemon/guest_processes.h"
+#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/simulated/abi/guest_region.h"
+
+namespace caravan {
+
+struct Orphans {
+  struct Guest {
+    GuestRegion region;
+    GuestHandles handles;
+  };
+
+  std::string token;  // That they were found by.
+  std::optional<Arena> arena;
+  std::vector<Guest> guests;
+  std::vector<ProcessHandle> tethers;
+
+  // Ends the tethers, once this agent has its own or needs none.
+  void dismiss_tethers();
+};
+
+Result<Orphans> find_orphans(const std::string& token);
+
+// A process cannot change to a group of another session. So guests that are adopted stay in their
+// first agent's group, and a tether passes on to them what happens to ours.
+Status tether(const Spawner& spawner, const std::vector<Orphans::Guest>& guests);
+
+// Only the holder of this may change an arena. It fails while an earlier agent exists, however
+// frozen that is.
+Result<Fd> lock_arena(const Arena& arena);
+
+}  // namespace caravan

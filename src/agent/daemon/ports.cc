@@ -1,0 +1,56 @@
+#include "agent/daemon/ports.h"
+
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/server_builder.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "agent/daemon/data_port.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+
+Ports::~Ports() {
+  if (api_) api_->Shutdown(std::chrono::system_clock::now());  // Without waiting for any call.
+}
+
+Status Ports::listen() {
+  RETURN_IF_ERROR(listen_for_api());
+  ASSIGN_OR_RETURN(data_listener_, listen_on(options_.listen.with_port(0)));
+  return options_.http ? listen_for_http(*options_.http) : ok();
+}
+
+Status Ports::listen_for_api() {
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::ServerBuilder builder;
+  configure_agent_server(builder);
+  int port = 0;
+  builder.AddListeningPort(options_.listen.to_string(), agent_server_credentials(options_.security),
+                           &port);
+  api_ = builder.RegisterService(&service_).BuildAndStart();
+  if (!api_) {
+    return error(Code::kInternal,
+                 "cannot listen on {}: the port is in use, or the address is not this machine's",
+                 options_.listen.to_string());
+  }
+  api_address_ = options_.listen.with_port(port);
+  return ok();
+}
+
+Status Ports::listen_for_http(Endpoint address) {
+  http_ = std::make_unique<HttpServer>(std::vector{options_.name});
+  monitor_.add_routes(*http_);
+  ASSIGN_OR_RETURN(const Endpoint bound, http_->start(address));
+  spdlog::info("metrics, health and the page are at {}", url_of(bound));
+  return ok();
+}
+
+void Ports::open(Host& host, Templates& templates, Migrations& migrations,
+                 Cached<api::Census>& census) {
+  std::thread([this, &migrations] { DataPort(migrations, tls_).serve(data_listener_); }).detach();
+  monitor_.open(host, migrations, census);
+  service_.open(host, templates, migrations, census);
+}
+
+}  // namespace caravan

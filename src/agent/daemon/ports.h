@@ -1,0 +1,47 @@
+#pragma once
+
+#include <grpcpp/server.h>
+
+#include <memory>
+
+#include "agent/daemon/agent.h"
+#include "agent/daemon/monitor.h"
+#include "agent/daemon/service.h"
+#include "migration/transport/tls.h"
+
+namespace caravan {
+
+// Where an agent listens: for the API, for other agents' data, and for HTTP if that was asked for.
+//
+// They are bound before anything else, so that a port in use is found out while it is still safe to
+// return. Until `open`, callers are told that the agent is starting, or are left to wait.
+class Ports {
+ public:
+  // Both must outlive it.
+  Ports(const AgentOptions& options, const TlsContext& tls)
+      : options_(options), tls_(tls), service_(options.security) {}
+  ~Ports();
+
+  Status listen();
+  // From here on, it and these must last as long as the process.
+  void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
+
+  Endpoint api_address() const { return api_address_; }
+  Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
+  Monitor& monitor() { return monitor_; }
+
+ private:
+  Status listen_for_api();
+  Status listen_for_http(Endpoint address);
+
+  const AgentOptions& options_;
+  const TlsContext& tls_;
+  Service service_;
+  std::unique_ptr<grpc::Server> api_;
+  Endpoint api_address_;
+  Fd data_listener_;
+  Monitor monitor_;
+  std::unique_ptr<HttpServer> http_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,230 @@
+#include "agent/daemon/service.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "agent/daemon/census.h"
+#include "agent/daemon/describe.h"
+#include "agent/host/quarantine.h"
+#include "agent/host/vm_factory.h"
+#include "agent/host/vms.h"
+#include "hypervisor/recount.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
+  return "VMs " + absl::StrJoin(vms, ",");
+}
+
+std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
+  return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
+                     request.options().dry_run() ? ", as a dry run" : "");
+}
+
+}  // namespace
+
+void Service::open(Host& host, Templates& templates, Migrations& migrations,
+                   Cached<api::Census>& census) {
+  host_ = &host;
+  templates_ = &templates;
+  migrations_ = &migrations;
+  census_ = &census;
+  open_ = true;
+}
+
+grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
+  while (!open_) {
+    if (context->IsCancelled()) return grpc::Status::CANCELLED;
+    std::this_thread::sleep_for(2ms);
+  }
+  return to_grpc(call());
+}
+
+template <typename Reply, typename Call>
+grpc::Status Service::serve(const Context* context, Reply* reply, Call call) const {
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(*reply, Result<Reply>(call()));
+    return ok();
+  });
+}
+
+std::string Service::caller(const Context* context) const {
+  return calling_operator(security_, *context);
+}
+
+grpc::Status Service::record(const Context* context, const Deed& deed, grpc::Status outcome) const {
+  const bool named = check_name("migration", deed.migration).ok();
+  spdlog::info("operator={} action={} result={} {}{}{}{}", caller(context), deed.action,
+               outcome.ok() ? "ok" : "failed", named ? "migration=" + deed.migration + " " : "",
+               deed.object, outcome.ok() ? "" : ": ", outcome.error_message());
+  return outcome;
+}
+
+grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* reply) {
+  return serve(context, reply, [&] {
+    {
+      // An operator who has just seen a drain end expects its frames to be gone.
+      const Locked locked(host_->lock);
+      host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
+    }
+    return describe_host(*host_, *templates_);
+  });
+}
+
+grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census* reply) {
+  return serve(context, reply, [&] { return census_->get(); });
+}
+
+grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
+  return serve(context, reply, [&] {
+    const std::lock_guard one_at_a_time(recounting_);
+    Recount walk(host_->hypervisor);
+    host_->lock.lock_in_background();
+    const Locked locked(host_->lock, std::adopt_lock);
+    while (walk.count_some()) host_->lock.yield();
+    const Recount::Findings& recount = walk.findings();
+    api::HostCheck check;
+    check.set_frames_used(host_->store().used());
+    check.set_frames_reserved(host_->store().reserved());
+    check.set_frames_mapped(recount.mapped);
+    check.set_frames_leaked(recount.leaked);
+    check.set_wrong_counts(recount.wrong);
+    if (recount.leaked > 0)
+      check.add_problems(fmt::format("{} frames are in use but nothing maps them", recount.leaked));
+    if (recount.wrong > 0)
+      check.add_problems(fmt::format("{} frames have the wrong reference count", recount.wrong));
+    return check;
+  });
+}
+
+grpc::Status Service::CreateTemplate(Context* context,
+                                     grpc::ServerReader<api::TemplatePiece>* reader,
+                                     api::Template* reply) {
+  const grpc::Status outcome = serve(context, reply, [&] {
+    return templates_->create([&](api::TemplatePiece& piece) { return reader->Read(&piece); });
+  });
+  return record(context, {"create-template", "template " + reply->name()}, outcome);
+}
+
+grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
+                                     api::Empty*) {
+  const grpc::Status outcome =
+      serve(context, [&] { return templates_->remove(request->name(), request->force()); });
+  return record(context, {"delete-template", "template " + request->name()}, outcome);
+}
+
+grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* request,
+                                api::VmList* reply) {
+  api::Names names;
+  for (const auto& guest : request->guests()) names.add_names(guest.name());
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(create_vms(*host_, *request));
+    return describe_vms(*host_, *migrations_, names);
+  });
+  return record(context, {"create", listed(names.names())}, outcome);
+}
+
+grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
+  return serve(context, reply, [&] { return describe_vms(*host_, *migrations_, *request); });
+}
+
+grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
+                                  api::Workload* reply) {
+  return serve(context, [&]() -> Status {
+    const Locked locked(host_->lock);
+    ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_->owned(request->name()));
+    reply->set_boot(std::string(vm->region().boot()));
+    return ok();
+  });
+}
+
+grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(set_paused(*host_, *request, true));
+    return describe_vms(*host_, *migrations_, *request);
+  });
+  return record(context, {"pause", listed(request->names())}, outcome);
+}
+
+grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(set_paused(*host_, *request, false));
+    return describe_vms(*host_, *migrations_, *request);
+  });
+  return record(context, {"resume", listed(request->names())}, outcome);
+}
+
+grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] { return delete_vms(*host_, *request); });
+  return record(context, {"delete", listed(request->names())}, outcome);
+}
+
+grpc::Status Service::DumpVm(Context* context, const api::Name* request,
+                             Writer<api::Chunk>* writer) {
+  const grpc::Status outcome = serve(context, [&] {
+    return dump_vm(*host_, request->name(),
+                   [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+  });
+  return record(context, {"dump", "VM " + request->name()}, outcome);
+}
+
+grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
+                                 Writer<api::Chunk>* writer) {
+  return serve(context, [&] {
+    return dump_page_map(*host_, request->name(),
+                         [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+  });
+}
+
+grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
+  return serve(context, reply, [&]() -> Result<api::Census> {
+    const Locked locked(host_->lock);
+    for (const std::string& name : request->names()) RETURN_IF_ERROR(host_->owned(name).status());
+    return survey(host_->hypervisor, host_->hypervisor.select([&](const Vm& vm) {
+      return host_->owned(vm.name()).ok() && std::ranges::count(request->names(), vm.name()) == 0;
+    }));
+  });
+}
+
+grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
+                                     api::Migration* reply) {
+  const grpc::Status outcome =
+      serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
+  return record(context,
+                {request->drain() ? "drain" : "migrate", summary(*request, *reply), reply->id()},
+                outcome);
+}
+
+grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
+                                     Writer<api::Migration>* writer) {
+  return serve(context, [&]() -> Status {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    api::Migration status = outbound->status();
+    while (writer->Write(status) && !is_final(status)) status = outbound->next_status(status);
+    return ok();
+  });
+}
+
+grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
+                                      api::Migration* reply) {
+  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Migration> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
+    outbound->cancel(fmt::format("cancelled by {}", caller(context)));
+    return outbound->status();
+  });
+  return record(context, {"cancel", "the migration", request->name()}, outcome);
+}
+
+grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
+  return record(context, {"revive", "VM " + request->name()}, outcome);
+}
+
+grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] { return discard_vm(*host_, request->name()); });
+  return record(context, {"discard", "the copy of VM " + request->name()}, outcome);
+}
+
+}  // namespace caravan

@@ -1,0 +1,133 @@
+#include "agent/host/driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/host/requests.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+Participant::Wake Driver::wake() {
+  return [this](Duty duty) {
+    switch (duty) {
+      case Duty::kSendControl:
+      case Duty::kSendBulk:
+        if (!link_) return;
+        return host_.lock.on_release([link = link_, duty] {
+          link->wake(duty == Duty::kSendBulk ? Lane::kBulk : Lane::kControl);
+        });
+      case Duty::kWork:
+        return host_.lock.on_release([wanted = work_wanted_] { wanted->signal(); });
+      case Duty::kAttend:
+        return host_.lock.on_release([wanted = attention_wanted_] { wanted->signal(); });
+    }
+  };
+}
+
+void Driver::start(Participant& participant, std::function<void()> on_tick) {
+  participant_ = &participant;
+  threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
+    for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
+      const Duration silence = link ? link->longest_silence() : Duration();
+      std::unique_lock locked(host_.lock);
+      if (!link_) participant_->await_link();
+      participant_->tick(silence);
+      on_tick();
+      link = link_;
+      const bool failed = link && !participant_->link_up();
+      locked.unlock();
+      // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
+      if (failed) link->close();
+    }
+  });
+  const unsigned workers = std::clamp(host_.platform.processors() / 4, 1U, 8U);
+  for (unsigned i = 0; i < workers; ++i) {
+    threads_.emplace_back(host_.platform, "work", [this] { work(); });
+  }
+  work_wanted_->signal();
+}
+
+Locked Driver::lock_for(bool background) const {
+  background ? host_.lock.lock_in_background() : host_.lock.lock();
+  return {host_.lock, std::adopt_lock};
+}
+
+void Driver::work() {
+  while (work_wanted_->wait(1s)) {
+    const auto locked = lock_for(/*background=*/true);
+    while (participant_->work()) host_.lock.yield();
+  }
+}
+
+void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>& on_message) {
+  {
+    const Locked locked(host_.lock);
+    link_ = std::move(link);
+  }
+  link_->start({
+      .produce =
+          [this, on_message](Lane lane, Message& message) {
+            const auto locked = lock_for(lane == Lane::kBulk && participant_->sends_memory());
+            on_message();
+            return participant_->produce(lane, message);
+          },
+      .consume =
+          [this, on_message](Lane lane, const Message& message) {
+            const auto locked = lock_for(lane == Lane::kBulk && !participant_->sends_memory());
+            participant_->consume(lane, message);
+            on_message();
+          },
+      .failed =
+          [this](const Status& why) {
+            const Locked locked(host_.lock);
+            participant_->link_failed(message_of(why));
+          },
+  });
+}
+
+void Driver::run_to_end(const records::Migration& record, const std::function<void()>& attend) {
+  const auto finished = [&] {
+    const Locked locked(host_.lock);
+    return participant_->finished();
+  };
+  for (bool last = false; !last;) {
+    last = finished();
+    attend();
+    ask_registry(record);
+    if (!last) attention_wanted_->wait(kRetryInterval);
+  }
+  if (link_) link_->close();
+  ending_->close();
+  work_wanted_->close();
+  threads_.clear();
+}
+
+void Driver::ask_registry(const records::Migration& record) {
+  std::unique_lock locked(host_.lock);
+  const std::optional<protocol::Request> request = participant_->registry_request();
+  if (!request) return;
+  locked.unlock();
+  if (const auto* opening = std::get_if<protocol::Record>(&*request))
+    rounds_opened_ = opening->round.number;
+  Result<protocol::Event> event = answer(*request, host_, record, participant_->terms());
+  if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
+  locked.lock();
+  participant_->tell(*std::move(event));
+}
+
+Status Driver::insist(const std::function<Status()>& attempt) const {
+  while (true) {
+    Status status = attempt();
+    if (!status.ok()) spdlog::warn("migration={} {}", id_, message_of(status));
+    if (status.code() != Code::kUnavailable) return status;
+    host_.platform.sleep(kRetryInterval);
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "agent/host/host.h"
+#include "migration/participant.h"
+#include "migration/transport/carrier.h"
+
+namespace caravan {
+
+// Gives a Participant what it lacks: a link, a clock, threads to work in, and etcd.
+class Driver {
+ public:
+  Driver(Host& host, std::string id) : host_(host), id_(std::move(id)) {}
+
+  Participant::Wake wake();
+
+  // Starts the clock and the workers. `on_tick` is called with the lock, after the participant's
+  // tick.
+  void start(
+      Participant& participant, std::function<void()> on_tick = [] {});
+  // Connects the participant to the link. `on_message` is called with the lock, between any two
+  // messages.
+  void plug_in(
+      std::shared_ptr<Carrier> link, const std::function<void()>& on_message = [] {});
+  // Puts the participant's requests to etcd until it has finished, and before each calls `attend`
+  // without the lock. When this returns, no thread is left in the participant.
+  void run_to_end(
+      const records::Migration& record, const std::function<void()>& attend = [] {});
+  // How many rounds of `--commit each` may have a record. For the thread that runs it to its end.
+  uint32_t rounds_opened() const { return rounds_opened_; }
+
+  // With the lock.
+  std::optional<Carrier::Traffic> traffic() const {
+    return link_ ? link_->traffic() : std::nullopt;
+  }
+
+  // Calls `attempt` until etcd gives an answer of any kind.
+  Status insist(const std::function<Status()>& attempt) const;
+
+ private:
+  Locked lock_for(bool background) const;
+  void work();
+  void ask_registry(const records::Migration& record);
+
+  Host& host_;
+  const std::string id_;
+  Participant* participant_ = nullptr;
+  std::shared_ptr<Carrier> link_;  // Set under the host's lock. Null until then.
+  const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
+  const std::shared_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
+  const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();
+  std::vector<Thread> threads_;
+  uint32_t rounds_opened_ = 0;
+};
+
+}  // namespace caravan

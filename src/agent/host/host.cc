@@ -1,0 +1,59 @@
+#include "agent/host/host.h"
+
+#include "base/units.h"
+
+namespace caravan {
+
+Status Host::check_open() const {
+  ASSIGN_OR_RETURN(const HostEntry entry, registry.host(name()));
+  if (entry.cordoned) {
+    return error(Code::kFailedPrecondition,
+                 "host {0} is cordoned and takes no VMs; see `caravan host uncordon {0}`", name());
+  }
+  const Locked locked(lock);
+  if (drain.empty()) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {} is being drained by migration {} and takes no VMs", name(), drain);
+}
+
+Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
+  const std::shared_ptr<Vm> found = hypervisor.find(vm);
+  if (found && found->notes().standing != Standing::kCreating &&
+      (found->alive() || !found->busy.empty()))
+    return found;
+  return error(Code::kNotFound, "no VM named '{}' is alive on host {}; see `caravan vm list`", vm,
+               name());
+}
+
+Result<std::shared_ptr<Vm>> Host::idle(const std::string& vm) const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> found, owned(vm));
+  if (found->busy.empty()) return found;
+  return error(Code::kFailedPrecondition, "VM {} is {}; try again when that is over", vm,
+               found->busy);
+}
+
+records::Vm Host::record_of(const Vm& vm) const {
+  records::Vm record;
+  record.set_name(vm.name());
+  record.set_host(name());
+  record.set_uid(raw(vm.notes().id));
+  record.set_epoch(raw(vm.notes().epoch));
+  record.set_pages(vm.memory().pages());
+  return record;
+}
+
+Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
+  if (store().short_of_disk()) {
+    return error(Code::kResourceExhausted,
+                 "host {} is too full for {}: make room on the file system of its --store-file",
+                 name(), what);
+  }
+  return error(
+      Code::kResourceExhausted,
+      "host {} is too full for {}{}: {} of its {} are in use or reserved; delete something, or "
+      "choose another host",
+      name(), what, frames > 0 ? fmt::format(", which needs {}", format_frames(frames)) : "",
+      format_frames(store().capacity() - store().available()), format_frames(store().capacity()));
+}
+
+}  // namespace caravan

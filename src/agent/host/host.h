@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "agent/host/host_lock.h"
+#include "agent/host/platform.h"
+#include "hypervisor/hypervisor.h"
+#include "proto/model.pb.h"
+#include "registry/registry.h"
+
+namespace caravan {
+
+// What every part of a running agent works with. It lasts as long as the process.
+struct Host {
+  Platform& platform;
+  HostLock& lock;
+  Hypervisor& hypervisor;  // Guarded by `lock`.
+  Registry& registry;      // It blocks, so never call it with the lock.
+  const Incarnation self;
+  const std::map<std::string, std::string> labels;
+  const std::filesystem::path guest_log;
+  // The drain that is emptying this host, which takes no VMs meanwhile. Guarded by `lock`.
+  std::string drain;
+
+  const std::string& name() const { return self.host; }
+  FrameStore& store() const { return hypervisor.store(); }
+
+  // OK if the host takes new VMs. Call it without the lock.
+  Status check_open() const;
+
+  // These need the lock.
+
+  // One that this host owns and that has not died, whether or not it is busy.
+  Result<std::shared_ptr<Vm>> owned(const std::string& vm) const;
+  // The same, but FAILED_PRECONDITION if it is busy.
+  Result<std::shared_ptr<Vm>> idle(const std::string& vm) const;
+  records::Vm record_of(const Vm& vm) const;
+  Status out_of_memory(const std::string& what, uint64_t frames) const;
+};
+
+}  // namespace caravan

@@ -1,0 +1,171 @@
+#include "agent/host/inbound.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/json/json.h"
+
+namespace caravan {
+
+Inbound::Inbound(Host& host, std::string id, std::string source)
+    : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
+
+void Inbound::run(std::shared_ptr<Carrier> link) {
+  Destination::Ticket ticket = fetch_ticket();
+  spdlog::info("migration={} source={} is offered {} guests", id_, source_, ticket.guests.size());
+  {
+    const Locked locked(host_.lock);
+    destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());
+  }
+  driver_.start(*destination_, [this] { publish(); });
+  driver_.plug_in(std::move(link));
+  finish();
+}
+
+void Inbound::recover(const Group& adopted) {
+  recovered_ = true;
+  read_record();
+  if (adopted.empty()) return close_record(fmt::format("the agent on {} restarted", host_.name()));
+  {
+    const Locked locked(host_.lock);
+    destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
+                         driver_.wake(), adopted);
+  }
+  driver_.start(*destination_, [this] { publish(); });
+  finish();
+}
+
+void Inbound::read_record() {
+  driver_
+      .insist([&]() -> Status {
+        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
+        record_ = entry.record;
+        return ok();
+      })
+      .IgnoreError();
+}
+
+Destination::Ticket Inbound::fetch_ticket() {
+  Destination::Ticket ticket{id_, source_, host_.name()};
+  // A refusal must reach the source before it takes this host's silence for a broken link.
+  const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
+  const BackgroundCall<Status> checking(host_.platform,
+                                        [&host = host_] { return host.check_open(); });
+  const BackgroundCall<Result<MigrationEntry>> reading(
+      host_.platform, [&host = host_, id = id_] { return host.registry.migration(id); });
+  const Status late =
+      error(Code::kUnavailable, "host {} cannot reach etcd; check the network between them",
+            host_.name());
+  ticket.refusal = message_of(checking.result(deadline - host_.lock.now()).value_or(late));
+  const Result<MigrationEntry> entry = reading.result(deadline - host_.lock.now()).value_or(late);
+  if (entry.status().code() == Code::kUnavailable) ticket.refusal = message_of(entry.status());
+  if (entry.ok() && entry->outcome) {
+    ticket.refusal = fmt::format(
+        "the migration has been ended, as a restart of {} does; start it again", host_.name());
+  }
+
+  // Anybody else gets no further than a dry run would.
+  if (!entry.ok() || entry->outcome || entry->record.status().source() != source_ ||
+      entry->record.status().destination() != host_.name()) {
+    return ticket;
+  }
+  record_ = entry->record;
+  for (const records::Vm& vm : record_->vms())
+    ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}});
+  return ticket;
+}
+
+void Inbound::finish() {
+  driver_.run_to_end(record_.value_or(records::Migration()));
+  std::unique_lock locked(host_.lock);
+  publish();
+  spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
+  const std::string reason = destination_->reason();
+  destination_->free_tables();
+  destination_.reset();
+  locked.unlock();
+  // If the source is still there, its own account is the fuller one.
+  constexpr Duration kSourcesTurn = 2s;
+  if (record_) host_.platform.sleep(kSourcesTurn);
+  close_record(reason);
+}
+
+api::Migration::State Inbound::state() const {
+  if (destination_->finished())
+    return destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED;
+  return destination_->in_doubt() ? api::Migration::COMMITTING : api::Migration::COPYING;
+}
+
+void Inbound::publish() {
+  // A new agent knows only the guests that it found, so it is etcd that says how this has ended.
+  if (!record_ || (recovered_ && destination_->finished())) return;
+  const std::lock_guard lock(mutex_);
+  if (!status_) status_ = record_->status();
+  status_->set_state(state());
+  status_->set_reason(destination_->reason());
+  status_->set_in_doubt(destination_->in_doubt());
+  if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
+    status_->set_wire_bytes(traffic->received);
+    status_->set_reverse_wire_bytes(traffic->sent);
+  }
+  const std::vector<std::string> moved = destination_->moved();
+  status_->mutable_committed_vms()->Assign(moved.begin(), moved.end());
+}
+
+std::optional<api::Migration> Inbound::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+Result<MigrationEntry> Inbound::settle_record() {
+  // After a restart, each round that has guests here is taken up on its own.
+  const auto check_no_guests = [&](const std::string& round) {
+    return has_guests_of(round) ? error(Code::kUnavailable, "{} is still to be settled", round)
+                                : ok();
+  };
+  ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.migration(id_));
+  if (!entry.open) return entry;
+  RETURN_IF_ERROR(host_.registry.decide(host_.self, id_, Outcome::kAbort).status());
+  ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
+  if (const std::optional<std::string> round = entry.account.undecided_round) {
+    RETURN_IF_ERROR(check_no_guests(*round));
+    RETURN_IF_ERROR(host_.registry.decide(host_.self, *round, Outcome::kAbort).status());
+    ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
+  }
+  if (entry.account.unconfirmed_commits.empty()) return entry;
+  for (const records::Migration& commit : entry.account.unconfirmed_commits) {
+    RETURN_IF_ERROR(check_no_guests(commit.status().id()));
+    RETURN_IF_ERROR(host_.registry.confirm_arrivals(host_.self, commit, {}).status());
+  }
+  return host_.registry.migration(id_);
+}
+
+bool Inbound::has_guests_of(const std::string& id) const {
+  const Locked locked(host_.lock);
+  return !host_.hypervisor
+              .select([&](const Vm& vm) {
+                return !vm.busy.empty() && vm.notes().migration.str() == id;
+              })
+              .empty();
+}
+
+void Inbound::close_record(const std::string& reason) {
+  Result<MigrationEntry> entry;
+  if (!record_ || !driver_.insist([&] { return (entry = settle_record()).status(); }).ok()) return;
+  api::Migration last = status().value_or(record_->status());
+  last.set_reason(reason);
+  entry->account.apply_to(last);
+  if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
+  if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = last;
+  }
+  // An open record is how everybody knows that the source may hold the only copy of a guest.
+  if (!entry->open || !entry->account.left_out.empty()) return;
+  driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
+      .IgnoreError();
+}
+
+}  // namespace caravan

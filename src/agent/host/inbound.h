@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "agent/host/driver.h"
+#include "migration/destination.h"
+
+namespace caravan {
+
+// A migration to this host, from the source's first connection to its record in the registry.
+class Inbound {
+ public:
+  Inbound(Host& host, std::string id, std::string source);
+
+  const std::string& id() const { return id_; }
+
+  // Each of these takes the migration to its end, in the calling thread.
+  void run(std::shared_ptr<Carrier> link);
+  // With the guests that an earlier agent left, which may be none.
+  void recover(const Group& adopted);
+
+  // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
+  std::optional<api::Migration> status() const;
+
+ private:
+  Destination::Ticket fetch_ticket();
+  void read_record();
+  void finish();
+  // For when this end has no more guests to decide on, in case the source is gone. The record gives
+  // `reason` unless every VM has arrived.
+  void close_record(const std::string& reason);
+  // Aborts what is undecided, and says that no guest has arrived by a commit that has none here.
+  Result<MigrationEntry> settle_record();
+  bool has_guests_of(const std::string& id) const;
+  // With the lock.
+  api::Migration::State state() const;
+  void publish();
+
+  Host& host_;
+  const std::string id_;
+  const std::string source_;
+  std::optional<records::Migration> record_;
+  bool recovered_ = false;
+  Driver driver_;
+  std::optional<Destination> destination_;  // Guarded by the host's lock.
+
+  mutable std::mutex mutex_;  // Taken after the host's lock.
+  std::optional<api::Migration> status_;
+};
+
+}  // namespace caravan

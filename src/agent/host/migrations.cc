@@ -1,0 +1,179 @@
+#include "agent/host/migrations.h"
+
+#include <algorithm>
+#include <set>
+
+namespace caravan {
+namespace {
+
+constexpr size_t kRemembered = 64;
+
+Status check_options(const api::MigrationOptions& options) {
+  constexpr uint64_t kLeastBandwidth = 1'000'000;
+  constexpr Duration kYear = 365 * 24h;
+  if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
+  if (options.bandwidth_bits_per_s() > 0 && options.bandwidth_bits_per_s() < kLeastBandwidth) {
+    return invalid("the bandwidth must be at least 1mbit");
+  }
+  if (options.max_stall_us() > uint64_t{1h / 1us} || options.timeout_ms() > uint64_t{kYear / 1ms}) {
+    return invalid("the stall can be at most an hour, and the timeout at most a year");
+  }
+  return ok();
+}
+
+api::Migration describe_new(const Host& host, const api::StartMigrationRequest& request,
+                            const std::string& operator_name) {
+  api::Migration status;
+  status.set_id(migration_id(host.platform.fresh_seed()));
+  status.set_source(host.name());
+  status.set_destination(request.destination());
+  status.set_mode(request.options().mode());
+  status.set_started_by(operator_name);
+  status.set_started_unix_ms(unix_ms());
+  return status;
+}
+
+}  // namespace
+
+Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
+                                         const std::string& operator_name) {
+  RETURN_IF_ERROR(check_options(request.options()));
+  if (request.destination() == host_.name())
+    return invalid("the VMs are on {} already; choose another host", host_.name());
+  HostEntry destination;
+  if (!request.destination().empty()) {
+    ASSIGN_OR_RETURN(destination, host_.registry.host(request.destination()));
+  }
+  api::Migration status = describe_new(host_, request, operator_name);
+
+  std::unique_lock locked(host_.lock);
+  ASSIGN_OR_RETURN(Group group, choose_group(request));
+  if (group.empty()) {
+    locked.unlock();
+    return drain_nothing(std::move(status), request.options().dry_run());
+  }
+  if (request.destination().empty())
+    return invalid("{} has VMs to move, so name a destination", host_.name());
+  for (const auto& vm : group) status.add_vms(vm->name());
+  const auto outbound = std::make_shared<Outbound>(
+      host_, Source::Order{status, request.options(), host_.platform.fresh_seed()}, group,
+      request.drain());
+  launch(outbound, [outbound, destination] { outbound->run(destination); });
+  return outbound->status();
+}
+
+Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {
+  std::set<std::string> names(request.vms().begin(), request.vms().end());
+  if (request.drain()) {
+    const std::set<std::string> staying = std::exchange(names, {});
+    for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
+    for (const auto& [name, vm] : host_.hypervisor.vms()) {
+      if (!staying.contains(name) && (vm->alive() || !vm->busy.empty())) names.insert(name);
+    }
+  } else if (names.empty()) {
+    return invalid("name at least one VM to migrate");
+  }
+  if (names.size() > Group::kMaxGuests) {
+    return invalid(
+        "a group holds at most {} VMs, and this one has {}; move some with `caravan migrate` first",
+        Group::kMaxGuests, names.size());
+  }
+  Group group;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(group.emplace_back(), host_.idle(name));
+  }
+  return group;
+}
+
+Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry_run) {
+  status.set_state(dry_run ? api::Migration::FITS : api::Migration::COMMITTED);
+  status.set_reason("there was nothing to move");
+  if (dry_run) return status;
+  RETURN_IF_ERROR(host_.registry.cordon(host_.name(), status.started_by()));
+  RETURN_IF_ERROR(host_.registry.close_migration(status, /*overwrite=*/true));
+  return status;
+}
+
+void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run) {
+  const std::string id = outbound->status().id();
+  const std::lock_guard lock(mutex_);
+  outbound_[id] = outbound;
+  host_.platform.spawn("outbound", [this, id, outbound, run = std::move(run)] {
+    run();
+    const std::lock_guard ending(mutex_);
+    if (!outbound->dry_run()) remember(outbound->status());
+    ended_.push_back(id);
+    for (; ended_.size() > kRemembered; ended_.pop_front()) outbound_.erase(ended_.front());
+  });
+}
+
+void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run) {
+  const std::lock_guard lock(mutex_);
+  inbound_.insert(inbound);
+  host_.platform.spawn("inbound", [this, inbound, run = std::move(run)] {
+    run();
+    const std::lock_guard ending(mutex_);
+    if (const std::optional<api::Migration> status = inbound->status()) remember(*status);
+    inbound_.erase(inbound);
+  });
+}
+
+void Migrations::History::add(const api::Migration& status, const std::string& host) {
+  (status.source() == host ? outbound : inbound).add(status);
+  latest.push_back(status);
+}
+
+void Migrations::remember(const api::Migration& status) {
+  past_.add(status, host_.name());
+  if (past_.latest.size() > kRemembered) past_.latest.erase(past_.latest.begin());
+}
+
+Migrations::History Migrations::history() const {
+  const std::lock_guard lock(mutex_);
+  History history = past_;
+  for (const auto& [id, outbound] : outbound_) {
+    if (!outbound->dry_run() && std::ranges::count(ended_, id) == 0)
+      history.add(outbound->status(), host_.name());
+  }
+  for (const auto& inbound : inbound_) {
+    if (const auto status = inbound->status()) history.add(*status, host_.name());
+  }
+  return history;
+}
+
+// The ids of its rounds begin with its own.
+bool Migrations::attending(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(inbound_,
+                             [&](const auto& each) { return each->id().starts_with(id); }) ||
+         std::ranges::any_of(outbound_, [&](const auto& each) {
+           return each.first.starts_with(id) && std::ranges::count(ended_, each.first) == 0;
+         });
+}
+
+Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = outbound_.find(id); found != outbound_.end()) return found->second;
+  return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
+}
+
+void Migrations::cancel_all(const std::string& reason) {
+  std::unique_lock lock(mutex_);
+  const auto all = outbound_;
+  lock.unlock();
+  for (const auto& [id, outbound] : all) outbound->cancel(reason);
+  const Locked locked(host_.lock);
+  host_.lock.wait_until(
+      [&] {
+        return std::ranges::all_of(
+            all, [](const auto& entry) { return is_final(entry.second->status()); });
+      },
+      kSilenceLimit + kLeaseWait);
+}
+
+void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
+  const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
+  launch(inbound, [inbound, link = std::move(link)] { inbound->run(link); });
+}
+
+}  // namespace caravan

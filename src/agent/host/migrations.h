@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "agent/host/inbound.h"
+#include "agent/host/migration_totals.h"
+#include "agent/host/outbound.h"
+
+namespace caravan {
+
+// Every migration that this host is party to, each with a thread of its own. Thread-safe; unless
+// they say otherwise, call its methods without the lock.
+class Migrations {
+ public:
+  // Since the agent started. Dry runs are left out.
+  struct History {
+    MigrationTotals outbound;
+    MigrationTotals inbound;
+    std::vector<api::Migration> latest;  // Those that ended lately, then those under way.
+
+    void add(const api::Migration& status, const std::string& host);
+  };
+
+  explicit Migrations(Host& host) : host_(host) {}
+
+  Result<api::Migration> start(const api::StartMigrationRequest& request,
+                               const std::string& operator_name);
+  // One from this host that is under way, or that ended lately. The host's lock may be held.
+  Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
+  History history() const;
+  // Whether this host has anything of a migration, or of one of its rounds, left to settle.
+  bool attending(const std::string& id) const;
+
+  // Takes on a migration whose source has called.
+  void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
+  // Takes up the migrations of the host's previous agent, and ends the VMs that it left half made.
+  Status recover();
+  // Returns once those from this host have ended, or after a few seconds.
+  void cancel_all(const std::string& reason);
+
+ private:
+  Result<Group> choose_group(const api::StartMigrationRequest& request) const;
+  Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
+  void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
+  void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
+  void remember(const api::Migration& status);  // With `mutex_`.
+  void take_up(const MigrationEntry& entry);    // With the lock.
+
+  Host& host_;
+  mutable std::mutex mutex_;  // Taken after the host's lock.
+  std::map<std::string, std::shared_ptr<Outbound>> outbound_;
+  std::deque<std::string> ended_;  // Those of `outbound_` that are over.
+  std::set<std::shared_ptr<Inbound>> inbound_;
+  History past_;
+};
+
+}  // namespace caravan

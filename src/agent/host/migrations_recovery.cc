@@ -1,0 +1,86 @@
+// How a new agent settles what the last one left. Each guest's notes say where it stood, and the
+// registry says what has been decided since.
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "agent/host/migrations.h"
+#include "agent/host/quarantine.h"
+
+namespace caravan {
+namespace {
+
+bool awaits_outcome(const Vm& vm) {
+  return vm.notes().standing == Standing::kLent || vm.notes().standing == Standing::kInDoubt;
+}
+
+// Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
+bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
+  return entry.record.vms().empty() ||
+         (member.notes().committed && entry.outcome != Outcome::kCommit);
+}
+
+}  // namespace
+
+// Everything that can fail comes first, because a failure is followed by another attempt, and no
+// migration may be taken up twice.
+Status Migrations::recover() {
+  ASSIGN_OR_RETURN(const std::vector<MigrationEntry> open,
+                   host_.registry.open_migrations_of(host_.name()));
+  std::set<std::string> ids;
+  for (const MigrationEntry& entry : open) ids.insert(entry.record.status().id());
+  std::vector<records::Vm> unborn;
+  {
+    const Locked locked(host_.lock);
+    for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
+      const Standing standing = vm->notes().standing;
+      if (awaits_outcome(*vm)) ids.insert(vm->notes().migration.str());
+      if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
+    }
+  }
+  for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
+  std::vector<MigrationEntry> unsettled;
+  for (const std::string& id : ids) {
+    Result<MigrationEntry> entry = host_.registry.migration(id);
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
+    ASSIGN_OR_RETURN(unsettled.emplace_back(), std::move(entry));
+  }
+
+  const Locked locked(host_.lock);
+  for (const MigrationEntry& entry : unsettled) take_up(entry);
+  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
+    if (vm->notes().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
+    if (awaits_outcome(*vm)) quarantine(*vm);
+  }
+  return ok();
+}
+
+void Migrations::take_up(const MigrationEntry& entry) {
+  const api::Migration& status = entry.record.status();
+  const std::string& id = status.id();
+  spdlog::info("migration={} was under way when the last agent ended", id);
+  const std::vector<std::shared_ptr<Vm>> members =
+      host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
+  const auto forgotten = [&](const auto& vm) { return has_forgotten(entry, *vm); };
+  if (std::ranges::any_of(members, forgotten)) return;
+  Group group(members.begin(), members.end());
+  for (const auto& vm : group) vm->busy = fmt::format("in migration {}", id);
+
+  if (status.source() == host_.name()) {
+    api::Migration fresh = status;
+    fresh.clear_unshared_bytes();
+    fresh.clear_committed_vms();
+    const bool has_copies = std::ranges::any_of(status.vms(), [&](const std::string& name) {
+      return host_.hypervisor.find(name) != nullptr;
+    });
+    const auto outbound = std::make_shared<Outbound>(
+        host_, Source::Order{.status = fresh, .recovered = true}, group, /*drain=*/false);
+    launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
+  } else {
+    const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
+    launch(inbound, [inbound, group] { inbound->recover(group); });
+  }
+}
+
+}  // namespace caravan

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "agent/host/driver.h"
+#include "migration/source.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// A migration away from this host, from the command to its record in the registry. Thread-safe;
+// unless they say otherwise, call its methods without the lock.
+class Outbound {
+ public:
+  // Call this with the lock. From here on the group is busy.
+  Outbound(Host& host, const Source::Order& order, const Group& group, bool drain);
+
+  // Each of these takes the migration to its end, in the calling thread.
+  void run(const HostEntry& destination);
+  void recover(bool has_copies);
+
+  bool dry_run() const { return options_.dry_run(); }
+  api::Migration status() const;
+  // Waits until the status has changed from `seen`, or for a tenth of a second.
+  api::Migration next_status(const api::Migration& seen) const;
+
+  void cancel(const std::string& reason);
+  // With the lock.
+  void locate(const Vm& vm, api::Vm& description) const;
+
+ private:
+  Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
+  void defer_to_destination();
+  void finish();
+  void await_account(const api::Migration& own_ending);
+  void attend();
+  Status close_rounds(uint32_t last);
+  // With the lock.
+  void publish();
+  void pass_fault_point();
+
+  Host& host_;
+  const std::string id_;
+  const api::MigrationOptions options_;
+  const bool drain_;
+  const bool recovered_;
+  records::Migration record_;
+  Driver driver_;
+  std::optional<Source> source_;  // Guarded by the host's lock, as are the next four.
+  bool cordon_settled_;
+  std::optional<api::Migration::State> last_fault_point_;
+  Instant published_at_{};
+  bool published_end_ = false;
+  uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
+
+  mutable std::mutex mutex_;  // Taken after the host's lock.
+  mutable std::condition_variable changed_;
+  api::Migration status_;
+};
+
+}  // namespace caravan

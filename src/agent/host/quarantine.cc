@@ -1,0 +1,63 @@
+#include "agent/host/quarantine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/host/vms.h"
+#include "migration/protocol/timing.h"
+
+namespace caravan {
+namespace {
+
+constexpr const char* kQuarantined =
+    "set aside from a migration that etcd has forgotten (see `caravan vm revive`)";
+
+Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name) {
+  const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
+  if (vm && is_quarantined(*vm)) return vm;
+  return error(Code::kFailedPrecondition,
+               "host {0} has no copy of {1} that is set aside; see `caravan host show {0}`",
+               host.name(), name);
+}
+
+}  // namespace
+
+void quarantine(Vm& vm) {
+  vm.busy = kQuarantined;
+  spdlog::warn("migration={} guest {} is kept, stopped, because it is {}",
+               vm.notes().migration.str(), vm.name(), vm.busy);
+}
+
+bool is_quarantined(const Vm& vm) { return vm.busy == kQuarantined; }
+
+Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
+  const Locked locked(host.lock);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, find_quarantined(host, request.name()));
+  if (!vm->alive()) {
+    return error(Code::kFailedPrecondition,
+                 "the process of that copy of {} has died; see `caravan vm discard`", vm->name());
+  }
+  vm->busy = "being revived";
+  records::Vm record = host.record_of(*vm);
+  record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 1);
+  Status recorded;
+  host.lock.unlocked([&] {
+    host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
+    recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()});
+  });
+  vm->busy = recorded.ok() ? "" : kQuarantined;
+  RETURN_IF_ERROR(recorded);
+  vm->notes().epoch = Epoch{record.epoch()};
+  vm->take_residence();
+  vm->notes().migration = "";
+  return ok();
+}
+
+Status discard_vm(Host& host, const std::string& name) {
+  const Locked locked(host.lock);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, find_quarantined(host, name));
+  host.hypervisor.destroy(*vm);
+  wait_for_frames(host);
+  return ok();
+}
+
+}  // namespace caravan

@@ -1,0 +1,22 @@
+#pragma once
+
+// Copies whose migration etcd has forgotten, as after it was restored from a snapshot. The other
+// end may be running such a guest, or this may be its only copy. The registry cannot say any more,
+// so it stays stopped until an operator has asked every host.
+
+#include <string>
+
+#include "agent/host/host.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// With the lock.
+void quarantine(Vm& vm);
+bool is_quarantined(const Vm& vm);
+
+// Without the lock.
+Status revive_vm(Host& host, const api::ReviveVmRequest& request);
+Status discard_vm(Host& host, const std::string& name);
+
+}  // namespace caravan

@@ -1,0 +1,109 @@
+#include "agent/host/reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "agent/host/quarantine.h"
+
+namespace caravan {
+namespace {
+
+// A host can be out of an operator's reach without a gap in its signs of life.
+constexpr Duration kLookInterval = 30s;
+
+bool at_rest(const Vm& vm) {
+  return vm.notes().standing == Standing::kResident && vm.alive() && vm.busy.empty();
+}
+
+}  // namespace
+
+void Reconciler::attend() {
+  const Instant now = host_.lock.now();
+  if (now - std::exchange(last_call_, now) > 2 * Registry::kAliveInterval) next_look_ = now;
+  if (now >= next_look_ && !reconcile().ok()) next_look_ = now;
+}
+
+Status Reconciler::reconcile() {
+  next_look_ = host_.lock.now() + kLookInterval;
+  RETURN_IF_ERROR(end_struck());
+  return reinstate_forgotten();
+}
+
+Status Reconciler::end_struck() {
+  ASSIGN_OR_RETURN(std::vector<VmId> struck, host_.registry.vms_struck_from(host_.name()));
+  {
+    const Locked locked(host_.lock);
+    const auto is_struck = [&](const Vm& vm) {
+      return std::ranges::count(struck, vm.notes().id) > 0;
+    };
+    for (const auto& vm : host_.hypervisor.select(is_struck)) {
+      if (vm->busy.empty() || is_quarantined(*vm)) {
+        spdlog::warn("guest {} is ended, because it has been deleted", vm->name());
+        host_.hypervisor.destroy(*vm);
+      } else {
+        std::erase(struck, vm->notes().id);  // Its migration, or whatever has it, ends first.
+        next_look_ = host_.lock.now();
+      }
+    }
+  }
+  return host_.registry.forget_struck_vms(host_.name(), struck);
+}
+
+// Only a guest that is at rest both before and after the list is read, with one epoch, should be on
+// it. It is then kept from being moved or deleted until its record is back.
+Status Reconciler::reinstate_forgotten() {
+  std::unique_lock locked(host_.lock);
+  std::vector<records::Vm> records;
+  for (const auto& vm : host_.hypervisor.select(at_rest)) records.push_back(host_.record_of(*vm));
+  locked.unlock();
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> missing, unlisted(std::move(records)));
+
+  locked.lock();
+  std::vector<std::shared_ptr<Vm>> held;
+  std::vector<records::Vm> forgotten;
+  for (const records::Vm& record : missing) {
+    const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
+    if (!vm || !at_rest(*vm) || raw(vm->notes().id) != record.uid() ||
+        raw(vm->notes().epoch) != record.epoch())
+      continue;
+    vm->busy = "being recorded in etcd again";
+    held.push_back(vm);
+    forgotten.push_back(record);
+  }
+  Status status;
+  host_.lock.unlocked([&] { status = reinstate(forgotten); });
+  for (const auto& vm : held) vm->busy.clear();
+  locked.unlock();
+  // One may be missing because it has been deleted since the look for those.
+  return status.ok() && !held.empty() ? end_struck() : status;
+}
+
+Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> records) const {
+  if (records.empty()) return records;
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> listed, host_.registry.vms_on(host_.name()));
+  std::map<uint64_t, uint64_t> epochs;
+  for (const records::Vm& vm : listed) epochs[vm.uid()] = vm.epoch();
+  std::erase_if(records, [&](const records::Vm& vm) { return epochs[vm.uid()] >= vm.epoch(); });
+  return records;
+}
+
+Status Reconciler::reinstate(const std::vector<records::Vm>& records) {
+  RETURN_IF_ERROR(host_.registry.reinstate_vms(host_.self, records));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> refused, unlisted(records));
+  for (const records::Vm& vm : records) {
+    if (std::ranges::count(refused, vm.uid(), &records::Vm::uid) == 0) {
+      spdlog::warn("guest {} is recorded again, because etcd had forgotten that it is here",
+                   vm.name());
+    } else {
+      spdlog::warn(
+          "guest {0} runs on, but etcd gives its name to another, so no command can reach it; see "
+          "`caravan vm show {0}`, and delete that VM or kill this guest's process",
+          vm.name());
+    }
+  }
+  return ok();
+}
+
+}  // namespace caravan

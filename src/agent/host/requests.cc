@@ -1,0 +1,124 @@
+#include "agent/host/requests.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/host/fault_points.h"
+
+namespace caravan {
+namespace {
+
+using namespace protocol;
+
+class Answerer {
+ public:
+  Answerer(Host& host, const records::Migration& whole, const Terms& terms)
+      : host_(host), whole_(whole), terms_(terms) {}
+
+  Result<Event> operator()(Probe) const {
+    return unless_refused(host_.registry.migration(whole_.status().id()).status(), Reachable{});
+  }
+
+  // The whole group's record is there already, so it is enough to see that it still is.
+  Result<Event> operator()(const Record& record) const {
+    return unless_refused(record.round.number == 0
+                              ? host_.registry.migration(id_of(record.round)).status()
+                              : host_.registry.open_migration(host_.self, record_of(record.round)),
+                          Recorded{});
+  }
+
+  Result<Event> operator()(const Decide& decide) const {
+    const bool committing = decide.proposal == Outcome::kCommit;
+    if (committing) fault_point("proposing");
+    const Instant asked_at = host_.lock.now();
+    ASSIGN_OR_RETURN(const Outcome outcome,
+                     host_.registry.settle_doubt(host_.self, id_of(decide.round), decide.proposal));
+    spdlog::info("migration={} etcd says {} after {:.1f} ms", id_of(decide.round),
+                 outcome == Outcome::kCommit ? "commit" : "abort",
+                 to_milliseconds(host_.lock.now() - asked_at));
+    if (committing && outcome == Outcome::kCommit) fault_point("won");
+    return Decided{outcome};
+  }
+
+  Result<Event> operator()(const Confirm& confirm) const {
+    fault_point("confirming");
+    ASSIGN_OR_RETURN(const Arrivals arrivals,
+                     host_.registry.confirm_arrivals(host_.self, record_of(confirm.round),
+                                                     names_of(confirm.alive)));
+    fault_point("confirmed");
+    return Arrived{among(confirm.round, arrivals.listed), among(confirm.round, arrivals.deleted)};
+  }
+
+  Result<Event> operator()(const ReadArrivals& read) const {
+    ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(read.round)));
+    if (!entry.arrivals) return Reachable{};
+    return Arrived{among(read.round, *entry.arrivals)};
+  }
+
+  Result<Event> operator()(const TakeBack& take_back) const {
+    const Round& round = take_back.round;
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> returned,
+                     host_.registry.reclaim(host_.self, id_of(round), names_of(round.guests)));
+    ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(round)));
+    if (!entry.arrivals) return error(Code::kDataLoss, "etcd has forgotten {}", id_of(round));
+    TakenBack back{among(round, *entry.arrivals)};
+    for (const records::Vm& vm : returned) {
+      for (const GuestIndex guest : among(round, {vm.name()}))
+        back.epochs[guest] = Epoch{vm.epoch()};
+    }
+    return back;
+  }
+
+ private:
+  // Before leave is given, any answer but silence settles the matter.
+  static Result<Event> unless_refused(const Status& status, Event done) {
+    if (status.code() == Code::kUnavailable) return status;
+    return status.ok() ? std::move(done) : GiveUp{message_of(status)};
+  }
+
+  std::string id_of(const Round& round) const {
+    return round_id(whole_.status().id(), round.number);
+  }
+
+  std::vector<std::string> names_of(const Guests& guests) const {
+    std::vector<std::string> names;
+    for (const GuestIndex guest : guests) names.push_back(terms_.name(guest));
+    return names;
+  }
+
+  Guests among(const Round& round, const std::vector<std::string>& names) const {
+    Guests guests = round.guests;
+    std::erase_if(guests, [&](GuestIndex guest) {
+      return std::ranges::find(names, terms_.name(guest)) == names.end();
+    });
+    return guests;
+  }
+
+  records::Migration record_of(const Round& round) const {
+    if (round.number == 0) return whole_;
+    records::Migration part;
+    api::Migration& status = *part.mutable_status() = whole_.status();
+    status.set_id(id_of(round));
+    status.set_round_of(whole_.status().id());
+    status.clear_vms();
+    for (const GuestIndex guest : round.guests) {
+      *part.add_vms() = whole_.vms(static_cast<int>(raw(guest)));
+      status.add_vms(terms_.name(guest));
+    }
+    return part;
+  }
+
+  Host& host_;
+  const records::Migration& whole_;
+  const Terms& terms_;
+};
+
+}  // namespace
+
+Result<Event> answer(const Request& request, Host& host, const records::Migration& whole,
+                     const Terms& terms) {
+  return std::visit(Answerer(host, whole, terms), request);
+}
+
+}  // namespace caravan

@@ -1,0 +1,57 @@
+#include "agent/host/template_file.h"
+
+#include <algorithm>
+#include <array>
+
+namespace caravan {
+namespace {
+
+struct FirstPage {
+  uint16_t length;
+  std::array<char, kPageBytes - sizeof(length)> label;
+};
+
+uint64_t offset_of(uint64_t page) { return sizeof(FirstPage) + page * kPageBytes; }
+
+}  // namespace
+
+Status write_template_file(Folder& folder, const api::TemplateFile& label, const Arena& arena,
+                           std::span<const FrameId> frames) {
+  FirstPage first{.length = static_cast<uint16_t>(label.ByteSizeLong())};
+  CHECK(label.SerializeToArray(first.label.data(), first.label.size()));
+  if (label.header().has_generated()) frames = {};
+
+  std::vector<Folder::Extent> extents = {{0, std::as_bytes(std::span(&first, 1))}};
+  for (size_t page = 0, end = 1; page < frames.size(); page = end++) {
+    if (frames[page] == kZeroFrame) continue;
+    while (end < frames.size() && raw(frames[end]) == raw(frames[end - 1]) + 1) ++end;
+    extents.push_back(
+        {offset_of(page), {arena.read(frames[page]).data(), (end - page) * kPageBytes}});
+  }
+  return folder.write(label.header().name(), offset_of(frames.size()), extents);
+}
+
+Result<api::TemplateFile> read_template_label(Folder& folder, const std::string& file) {
+  FirstPage first{};
+  RETURN_IF_ERROR(folder.read(file, 0, std::as_writable_bytes(std::span(&first, 1))));
+  api::TemplateFile label;
+  if (first.length > first.label.size() ||
+      !label.ParseFromArray(first.label.data(), first.length) ||
+      !check_header(label.header()).ok() || label.digest().size() != TemplateIdentity::kDigestBytes)
+    return error(Code::kDataLoss, "its first page does not describe a template");
+  return label;
+}
+
+TemplateImage template_image_in(Folder& folder, const api::TemplateFile& label) {
+  return {label.header(),
+          [&folder, file = label.header().name()](uint32_t page, std::string& slice) {
+            return folder.read(file, offset_of(page), std::as_writable_bytes(std::span(slice)));
+          }};
+}
+
+Status check_digest(TemplateImage& image, const std::string& digest) {
+  ASSIGN_OR_RETURN(const std::string found, image.digest());
+  return found == digest ? ok() : error(Code::kDataLoss, "its bytes do not match its digest");
+}
+
+}  // namespace caravan

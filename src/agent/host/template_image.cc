@@ -1,0 +1,140 @@
+#include "agent/host/template_image.h"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "migration/transfer/message.h"
+
+namespace caravan {
+namespace {
+
+bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
+  return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
+}
+
+void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {
+  const auto bytes = std::as_writable_bytes(std::span(slice));
+  for (uint32_t i = 0; i < bytes.size() / kPageBytes; ++i) {
+    generate_template_page(recipe.seed(), recipe.zero_fraction(), first + i,
+                           bytes.subspan(i * kPageBytes, kPageBytes));
+  }
+}
+
+}  // namespace
+
+Status check_header(const TemplateHeader& header) {
+  RETURN_IF_ERROR(check_name("template", header.name()));
+  if (header.pages() == 0 || header.pages() > kMaxGuestPages) {
+    return invalid("a template has 1 to {} pages, not {}", kMaxGuestPages, header.pages());
+  }
+  if (const double zeros = header.generated().zero_fraction(); !(zeros >= 0 && zeros <= 1)) {
+    return invalid("the zero fraction must be between 0 and 1, not {}", zeros);
+  }
+  return ok();
+}
+
+class TemplateImage::Sha256 {
+ public:
+  Sha256() { CHECK(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr) == 1); }
+  void add(std::span<const std::byte> bytes) {
+    EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size());
+  }
+  std::string finish() {
+    std::array<unsigned char, TemplateIdentity::kDigestBytes / 2> digest{};
+    EVP_DigestFinal_ex(context_.get(), digest.data(), nullptr);
+    return fmt::format("{:02x}", fmt::join(digest, ""));
+  }
+
+ private:
+  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_{EVP_MD_CTX_new(),
+                                                                   EVP_MD_CTX_free};
+};
+
+TemplateImage::TemplateImage(TemplateHeader header, Reader read)
+    : header_(std::move(header)), read_(std::move(read)), digest_(std::make_unique<Sha256>()) {}
+
+TemplateImage::~TemplateImage() = default;
+
+Result<std::span<const std::byte>> TemplateImage::next() {
+  slice_.resize(std::min<uint64_t>(kSlicePages, header_.pages() - page_) * kPageBytes);
+  if (header_.has_generated()) {
+    generate(header_.generated(), page_, slice_);
+  } else {
+    RETURN_IF_ERROR(read_(page_, slice_));
+  }
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(slice_));
+  if (bytes.empty() || bytes.size() % kPageBytes != 0 ||
+      page_ + bytes.size() / kPageBytes > header_.pages()) {
+    return invalid("a template's bytes must come in whole pages, {} in all", header_.pages());
+  }
+  digest_->add(bytes);
+  page_ += bytes.size() / kPageBytes;
+  return bytes;
+}
+
+Result<std::string> TemplateImage::digest() {
+  while (page_ < header_.pages()) RETURN_IF_ERROR(next().status());
+  return digest_->finish();
+}
+
+Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
+                       Pins& frames) {
+  Reservation unreserved(host.store());
+  while (frames.size() < known.pages) {
+    const auto first = static_cast<uint32_t>(frames.size());
+    Result<std::span<const std::byte>> bytes;
+    host.lock.unlocked([&] { bytes = image.next(); });
+    RETURN_IF_ERROR(bytes.status());
+
+    const TemplateIndex::Entry* const here = host.store().templates().find(known);
+    std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
+    for (size_t i = 0; i < to_fill.size(); ++i) {
+      const FrameId existing = here != nullptr ? here->frames.slots()[first + i] : kZeroFrame;
+      const std::span<const std::byte> page = bytes->subspan(i * kPageBytes, kPageBytes);
+      if (holds(host, kZeroFrame, page)) {
+        frames.add(kZeroFrame);
+      } else if (holds(host, existing, page)) {
+        frames.add(existing);
+      } else if (const std::optional<FrameId> fresh = frames.add_new(unreserved)) {
+        to_fill[i] = *fresh;
+      } else {
+        frames.drop(frames.size());
+        return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
+      }
+    }
+    host.lock.unlocked([&] { copy_in(host.store().arena(), to_fill, *bytes); });
+  }
+  return ok();
+}
+
+Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames) {
+  TemplateIndex& index = host.store().templates();
+  const std::optional<TemplateSlot> slot = index.open(identity);
+  if (!slot) {
+    return error(Code::kResourceExhausted,
+                 "host {} has {} templates, which is the most; delete one", host.name(),
+                 TemplateIndex::kMaxTemplates);
+  }
+  if (index.held(*slot)) return ok();
+  const TemplateIndex::Entry& entry = index.entries().at(*slot);
+  for (uint32_t page = 0; page < identity.pages; ++page) {
+    const FrameId indexed = entry.frames[PageNumber{page}];
+    if (indexed != frames[page] && !holds(host, indexed, host.store().arena().read(frames[page])))
+      index.erase(indexed);
+    if (frames[page] != kZeroFrame) index.insert({*slot, PageNumber{page}}, frames[page]);
+  }
+  for (const FrameId frame : entry.frames.slots()) host.store().retain(frame);
+  index.set_held(*slot, true);
+  return ok();
+}
+
+void release_template(Host& host, TemplateSlot slot) {
+  TemplateIndex& index = host.store().templates();
+  index.set_held(slot, false);
+  for (const FrameId frame : index.entries().at(slot).frames.slots()) host.store().release(frame);
+}
+
+}  // namespace caravan

@@ -1,0 +1,55 @@
+#pragma once
+
+// A template's bytes on their way from a client, a recipe or a file into a host's frames.
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "agent/host/host.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+using TemplateHeader = api::TemplatePiece::Header;
+
+Status check_header(const TemplateHeader& header);
+
+// Gives the bytes a slice at a time, and takes their digest as it goes. Use it without the lock.
+class TemplateImage {
+ public:
+  static constexpr uint32_t kSlicePages = 256;
+  // Fills `slice`, which has room for the next slice, from `page` on. It may resize it.
+  using Reader = std::function<Status(uint32_t page, std::string& slice)>;
+
+  // `read` is not called for a template that is generated.
+  TemplateImage(TemplateHeader header, Reader read);
+  ~TemplateImage();
+
+  Result<std::span<const std::byte>> next();
+  // Reads whatever is left first. Call it once.
+  Result<std::string> digest();
+
+ private:
+  class Sha256;
+
+  const TemplateHeader header_;
+  const Reader read_;
+  const std::unique_ptr<Sha256> digest_;
+  std::string slice_;
+  uint32_t page_ = 0;
+};
+
+// These need the lock.
+
+// Pins a frame for each page, in order, and releases the lock for each slice. Frames of `known`
+// that are here already are used again if their bytes are right: for those that came with a
+// migration, there is only a peer's word.
+Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
+                       Pins& frames);
+// Makes those frames a held template, unless it is one already.
+Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames);
+void release_template(Host& host, TemplateSlot slot);
+
+}  // namespace caravan

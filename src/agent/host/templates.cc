@@ -1,0 +1,412 @@
+#include "agent/host/templates.h"
+
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/host/template_file.h"
+
+namespace caravan {
+namespace {
+
+// Ends the name of a file that is kept but never loaded. No template's name can end so.
+constexpr const char* kRefused = "~refused";
+
+template <typename Work>
+auto unlocked(Host& host, Work work) {
+  std::invoke_result_t<Work> result;
+  host.lock.unlocked([&] { result = work(); });
+  return result;
+}
+
+void warn(Host& host, const std::string& name, const std::string& what) {
+  host.lock.unlocked([&] { spdlog::warn("template {}: {}", name, what); });
+}
+
+TemplateIdentity identity_of(const api::TemplateFile& label) {
+  return {label.header().name(), label.digest(), static_cast<uint32_t>(label.header().pages())};
+}
+
+records::Template record_of(const TemplateIdentity& identity) {
+  records::Template record;
+  record.set_name(identity.name);
+  record.set_digest(identity.digest);
+  record.set_pages(identity.pages);
+  return record;
+}
+
+Status record(Host& host, const TemplateIdentity& identity) {
+  return unlocked(host,
+                  [&] { return host.registry.hold_template(host.self, record_of(identity)); });
+}
+
+Status unrecord(Host& host, const std::string& name) {
+  return unlocked(host, [&] { return host.registry.drop_template(host.self, name); });
+}
+
+TemplateImage uploaded_image(api::TemplatePiece& piece,
+                             const std::function<bool(api::TemplatePiece&)>& read) {
+  return {piece.header(), [&, pages = piece.header().pages()](uint32_t page, std::string& slice) {
+            if ((page > 0 || piece.data().empty()) && !read(piece))
+              return invalid("the template's bytes end after {} of its {} pages", page, pages);
+            slice.swap(*piece.mutable_data());
+            return ok();
+          }};
+}
+
+}  // namespace
+
+// Waits its turn at a name. It is made and destroyed under the lock.
+class Templates::Claim {
+ public:
+  Claim(Templates& templates, std::string name)
+      : claimed_(templates.claimed_), name_(std::move(name)) {
+    templates.host_.lock.wait_until([&] { return claimed_.insert(name_).second; }, Duration::max());
+  }
+  Claim(const Claim&) = delete;
+  Claim& operator=(const Claim&) = delete;
+  ~Claim() { claimed_.erase(name_); }
+
+ private:
+  std::set<std::string>& claimed_;
+  const std::string name_;
+};
+
+Result<api::Template> Templates::create(const std::function<bool(api::TemplatePiece&)>& read) {
+  api::TemplatePiece piece;
+  if (!read(piece)) return invalid("a template needs a header");
+  api::TemplateFile label;
+  const TemplateHeader& header = *label.mutable_header() = piece.header();
+  RETURN_IF_ERROR(check_header(header));
+  const Result<records::Template> known = host_.registry.find_template(header.name());
+  if (known.status().code() != Code::kNotFound) RETURN_IF_ERROR(known.status());
+  if (known.ok()) label.set_digest(known->digest());
+  const auto conflict = [&] {
+    return error(Code::kAlreadyExists,
+                 "the fleet already has a template named '{}' with other bytes; choose another "
+                 "name, or delete that one from every host",
+                 header.name());
+  };
+  if (known.ok() && known->pages() != header.pages()) return conflict();
+
+  const Locked locked(host_.lock);
+  TemplateImage image = uploaded_image(piece, read);
+  Pins frames(host_.store());
+  RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
+  ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
+  if (known.ok() && known->digest() != label.digest()) return conflict();
+
+  const Claim claim(*this, header.name());
+  if (const auto own = copy_named(header.name()); own && own != identity_of(label))
+    return conflict();
+  RETURN_IF_ERROR(keep(label, frames));
+  return describe(identity_of(label));
+}
+
+Status Templates::keep(const api::TemplateFile& label, const Pins& frames) {
+  const TemplateIdentity identity = identity_of(label);
+  const bool is_new = !copy_named(identity.name);
+  if (const Status written = write_file(label, frames.frames()); !written.ok()) {
+    return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
+                 identity.name, message_of(written));
+  }
+  Status kept = record(host_, identity);
+  if (kept.ok()) kept = install_template(host_, identity, frames);
+  if (!kept.ok() && is_new) undo_keep(identity, kept);
+  return kept;
+}
+
+// A write to etcd that failed may have been made, so the file stays unless the record is gone.
+void Templates::undo_keep(const TemplateIdentity& identity, const Status& why) {
+  if (unrecord(host_, identity.name).ok() && remove_file(identity.name).ok()) return;
+  note_problem(
+      identity.name, File::State::kSound,
+      fmt::format("it is on disk only, so create it again or delete it: {}", message_of(why)));
+}
+
+Status Templates::write_file(const api::TemplateFile& label, std::span<const FrameId> frames) {
+  api::TemplateFile full = label;
+  RETURN_IF_ERROR(unlocked(host_, [&] {
+    full.set_frames(frames.size() - std::ranges::count(frames, kZeroFrame));
+    return write_template_file(folder_, full, host_.store().arena(), frames);
+  }));
+  files_[label.header().name()] = {full, File::State::kSound};
+  return ok();
+}
+
+Status Templates::remove_file(const std::string& file) {
+  RETURN_IF_ERROR(unlocked(host_, [&] { return folder_.remove(file); }));
+  files_.erase(file);
+  return ok();
+}
+
+Status Templates::remove(const std::string& name, bool force) {
+  const Locked locked(host_.lock);
+  const Claim claim(*this, name);
+  const std::optional<TemplateIdentity> own = copy_named(name);
+  const std::string file = own || files_.contains(name) ? name : name + kRefused;
+  if (!check_name("template", name).ok() || (!own && !files_.contains(file))) {
+    return error(Code::kNotFound,
+                 "host {} does not hold a template named '{}'; frames that arrived with a "
+                 "migration go when nothing maps them",
+                 host_.name(), name);
+  }
+  if (force || (!own && files_.at(file).state == File::State::kDamaged)) {
+    RETURN_IF_ERROR(unrecord(host_, name));
+  } else {
+    const records::Template copy = record_of(own ? *own : identity_of(files_.at(file).label));
+    RETURN_IF_ERROR(unlocked(
+        host_, [&] { return host_.registry.drop_template_unless_last(host_.self, copy); }));
+  }
+  if (const Status removed = remove_file(file); !removed.ok()) {
+    if (own) record(host_, *own).IgnoreError();
+    return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
+                 host_.name(), name, message_of(removed));
+  }
+  if (const auto slot = host_.store().templates().held_as(name)) release_template(host_, *slot);
+  return ok();
+}
+
+Status Templates::restore() {
+  ASSIGN_OR_RETURN(const std::vector<std::string> recorded,
+                   host_.registry.templates_held_by(host_.name()));
+  const Locked locked(host_.lock);
+  read_labels();
+  std::set<std::string> names(recorded.begin(), recorded.end());
+  for (const auto& [name, file] : files_) {
+    if (file.usable()) names.insert(name);
+  }
+  for (const auto& [slot, entry] : host_.store().templates().entries()) {
+    if (host_.store().templates().held(slot)) names.insert(entry.identity.name);
+  }
+
+  for (const std::string& name : names) {
+    const bool name_recorded = std::ranges::count(recorded, name) > 0;
+    if (const TemplateIndex::Entry* const entry = held(name)) {
+      RETURN_IF_ERROR(record_held(entry->identity, name_recorded));
+    } else if (copy_named(name)) {
+      RETURN_IF_ERROR(load(name));
+    }
+    if (name_recorded && !copy_named(name)) {
+      RETURN_IF_ERROR(unrecord(host_, name));
+      warn(host_, name, "this host has lost its copy");
+    }
+  }
+  return ok();
+}
+
+void Templates::read_labels() {
+  const auto listed = unlocked(host_, [&] { return folder_.list(); });
+  if (!listed.ok()) return warn(host_, "files", message_of(listed.status()));
+  for (const std::string& file : *listed) {
+    const std::string name(absl::StripSuffix(file, kRefused));
+    if (files_.contains(file) || !check_name("template", name).ok()) continue;
+    const auto label = unlocked(host_, [&] { return read_template_label(folder_, file); });
+    if (label.ok() && label->header().name() == name) {
+      files_[file].label = *label;
+      if (file != name) refuse(file);
+    } else {
+      files_[file].label.mutable_header()->set_name(name);
+      note_problem(file, File::State::kDamaged,
+                   label.ok() ? "it is another template's" : message_of(label.status()));
+    }
+  }
+}
+
+// What is in memory is newer than a record of this host's own that differs from it.
+Status Templates::record_held(const TemplateIdentity& identity, bool name_recorded) {
+  Status recorded = record(host_, identity);
+  if (name_recorded && recorded.code() == Code::kAlreadyExists) {
+    RETURN_IF_ERROR(unrecord(host_, identity.name));
+    recorded = record(host_, identity);
+  }
+  if (recorded.code() == Code::kAlreadyExists) {
+    host_.lock.unlocked([&] {
+      spdlog::warn(
+          "template {} is kept, but etcd gives its name to other bytes; delete one or the other",
+          identity.name);
+    });
+    return ok();
+  }
+  if (recorded.ok() && !name_recorded)
+    warn(host_, identity.name, "it is recorded again, because etcd had forgotten it");
+  return recorded;
+}
+
+// A file that etcd has no record of is loaded too, since etcd may have lost its data.
+Status Templates::load(const std::string& name) {
+  const api::TemplateFile label = files_.at(name).label;
+  const TemplateIdentity identity = identity_of(label);
+  Pins frames(host_.store());
+  Status loaded = read_in(label, frames);
+  if (!loaded.ok() && loaded.code() != Code::kResourceExhausted) {
+    note_problem(name, File::State::kDamaged, message_of(loaded));
+    return ok();
+  }
+  const Status recorded = record(host_, identity);
+  if (recorded.code() == Code::kAlreadyExists) {
+    refuse(name);
+    return ok();
+  }
+  RETURN_IF_ERROR(recorded);
+  if (loaded.ok()) loaded = install_template(host_, identity, frames);
+  if (loaded.ok()) {
+    files_[name] = {label, File::State::kSound};
+  } else {
+    note_problem(name, File::State::kUnchecked,
+                 "it is on disk only, until the agent starts with room for it");
+  }
+  return ok();
+}
+
+Status Templates::read_in(const api::TemplateFile& label, Pins& frames) {
+  // An attempt that must fail would take the guests' last free frames first.
+  const TemplateIndex::Entry* const part = host_.store().templates().find(identity_of(label));
+  const uint64_t room = host_.store().available() + (part != nullptr ? part->present : 0);
+  if (label.frames() > room && !host_.hypervisor.vms().empty())
+    return host_.out_of_memory("a template", label.frames());
+  TemplateImage image = template_image_in(folder_, label);
+  RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
+  return check_digest(image, label.digest());
+}
+
+// Either the folder or etcd is out of date. The file may be the only copy of its bytes, so it is
+// kept; and it is renamed, so that it does not take the name back once that is free.
+void Templates::refuse(const std::string& name) {
+  std::string file = name;
+  if (!name.ends_with(kRefused) &&
+      unlocked(host_, [&] { return folder_.rename(name, name + kRefused); }).ok()) {
+    file += kRefused;
+    files_[file] = files_.extract(name).mapped();
+  }
+  note_problem(file, File::State::kRefused,
+               fmt::format("its name was given to other bytes, so the file {} is not used", file));
+}
+
+void Templates::note_problem(const std::string& file, File::State state,
+                             const std::string& problem) {
+  File& noted = files_.at(file);
+  noted.state = state;
+  noted.problem = state == File::State::kDamaged ? "its file is damaged: " + problem : problem;
+  warn(host_, std::string(noted.label.header().name()), std::string(noted.problem));
+}
+
+Duration Templates::repair_files() {
+  constexpr Duration kInterval = 2s;
+  constexpr Duration kAfterFailure = 1min;  // Each attempt may fill the disk.
+  const Locked locked(host_.lock);
+  const auto listed = unlocked(host_, [&] { return folder_.list(); });
+  std::set<std::string> suspect;
+  for (const auto& [name, file] : files_) {
+    const bool missing = listed.ok() && std::ranges::count(*listed, name) == 0;
+    if (file.state == File::State::kUnchecked || (file.usable() && missing)) suspect.insert(name);
+  }
+  const TemplateIndex& index = host_.store().templates();
+  for (const auto& [slot, entry] : index.entries()) {
+    if (index.held(slot) && !on_disk(entry.identity)) suspect.insert(entry.identity.name);
+  }
+
+  Duration pause = kInterval;
+  for (const std::string& name : suspect) {
+    if (const Status repaired = repair_file(name); !repaired.ok()) {
+      warn(host_, name, "a reboot would lose it: " + message_of(repaired));
+      pause = kAfterFailure;
+    }
+  }
+  return pause;
+}
+
+Status Templates::repair_file(const std::string& name) {
+  const Claim claim(*this, name);
+  const TemplateIndex::Entry* const entry = held(name);
+  if (const auto own = copy_named(name); own && on_disk(*own)) {
+    const api::TemplateFile label = files_.at(name).label;
+    const Status checked = unlocked(host_, [&] {
+      TemplateImage image = template_image_in(folder_, label);
+      return check_digest(image, label.digest());
+    });
+    if (checked.ok()) {
+      files_.at(name).state = File::State::kSound;
+      return ok();
+    }
+    if (entry == nullptr) RETURN_IF_ERROR(unrecord(host_, name));
+    note_problem(name, File::State::kDamaged, message_of(checked));
+  }
+  return entry != nullptr ? write_from_memory(*entry) : ok();
+}
+
+// The claim on its name keeps the template held, and so its entry and its frames as they are.
+Status Templates::write_from_memory(const TemplateIndex::Entry& entry) {
+  api::TemplateFile label;
+  label.mutable_header()->set_name(entry.identity.name);
+  label.mutable_header()->set_pages(entry.identity.pages);
+  label.set_digest(entry.identity.digest);
+  const std::span<const FrameId> frames = entry.frames.slots();
+  TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
+    for (size_t at = 0; at < slice.size(); at += kPageBytes)
+      std::memcpy(&slice[at], host_.store().arena().read(frames[page++]).data(), kPageBytes);
+    return ok();
+  });
+  RETURN_IF_ERROR(unlocked(host_, [&] { return check_digest(image, label.digest()); }));
+  RETURN_IF_ERROR(write_file(label, frames));
+  warn(host_, entry.identity.name, "its file is written again, from memory");
+  return ok();
+}
+
+const TemplateIndex::Entry* Templates::held(const std::string& name) const {
+  const TemplateIndex& index = host_.store().templates();
+  const std::optional<TemplateSlot> slot = index.held_as(name);
+  return slot ? &index.entries().at(*slot) : nullptr;
+}
+
+std::optional<TemplateIdentity> Templates::copy_named(const std::string& name) const {
+  if (const TemplateIndex::Entry* const entry = held(name)) return entry->identity;
+  const auto file = files_.find(name);
+  if (file == files_.end() || !file->second.usable()) return std::nullopt;
+  return identity_of(file->second.label);
+}
+
+bool Templates::on_disk(const TemplateIdentity& identity) const {
+  const auto file = files_.find(identity.name);
+  return file != files_.end() && file->second.usable() &&
+         identity_of(file->second.label) == identity;
+}
+
+api::Template Templates::describe(const TemplateIdentity& identity) const {
+  api::Template description;
+  description.set_name(identity.name);
+  description.set_host(host_.name());
+  description.set_digest(identity.digest);
+  description.set_pages(identity.pages);
+  description.set_on_disk(on_disk(identity));
+  const TemplateIndex& index = host_.store().templates();
+  if (const std::optional<TemplateSlot> slot = index.slot_of(identity)) {
+    description.set_frames(index.entries().at(*slot).present);
+    description.set_held(index.held(*slot));
+  }
+  if (description.held() && !description.on_disk())
+    description.set_problem("it is not on disk, so a reboot would lose it; see the agent's log");
+  return description;
+}
+
+api::TemplateList Templates::list() const {
+  const Locked locked(host_.lock);
+  api::TemplateList list;
+  std::set<std::pair<std::string, std::string>> listed;
+  for (const auto& [name, file] : files_) {
+    if (file.problem.empty() || held(name) != nullptr) continue;
+    api::Template& description = *list.add_templates() = describe(identity_of(file.label));
+    description.set_problem(file.problem);
+    listed.emplace(description.name(), description.digest());
+  }
+  const TemplateIndex& index = host_.store().templates();
+  for (const auto& [slot, entry] : index.entries()) {
+    if ((entry.present > 0 || index.held(slot)) &&
+        !listed.contains({entry.identity.name, entry.identity.digest}))
+      *list.add_templates() = describe(entry.identity);
+  }
+  return list;
+}
+
+}  // namespace caravan

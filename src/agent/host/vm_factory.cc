@@ -1,0 +1,180 @@
+#include "agent/host/vm_factory.h"
+
+#include <algorithm>
+
+#include "agent/host/vms.h"
+#include "base/random.h"
+
+namespace caravan {
+namespace {
+
+// The VMs of one request, until they are delivered. Everything here needs the lock.
+class Litter {
+ public:
+  Litter(Host& host, const api::CreateVmsRequest& request) : host_(host), request_(request) {}
+  Litter(const Litter&) = delete;
+  Litter& operator=(const Litter&) = delete;
+  ~Litter() {
+    for (const auto& vm : vms_) host_.hypervisor.destroy(*vm);
+    if (!vms_.empty()) wait_for_frames(host_);
+  }
+
+  Status make() {
+    RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
+    const AddressSpace& first = vms_.front()->memory();
+    while (std::cmp_less(vms_.size(), request_.guests_size())) {
+      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.at(page).frame; }));
+    }
+    RETURN_IF_ERROR(merge_pages());
+    RETURN_IF_ERROR(prepare());
+    RETURN_IF_ERROR(enrol());
+    for (const auto& vm : vms_) {
+      vm->notes().standing = Standing::kResident;
+      vm->set_paused(request_.paused());
+      vm->control().started = true;
+      vm->ring();
+      vm->busy.clear();
+    }
+    vms_.clear();
+    return ok();
+  }
+
+ private:
+  // Adds the next VM, with each page sharing the frame that `origin` gives. Empty means that the
+  // origin went away during a yield.
+  Status add(uint32_t pages, absl::FunctionRef<std::optional<FrameId>(PageNumber)> origin) {
+    const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
+    ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
+                     host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
+                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
+    vm->busy = "being created";
+    vms_.push_back(vm);
+    for (uint32_t page = 0; page < pages; ++page) {
+      if (page % kSliceEntries == 0) host_.lock.yield();
+      const std::optional<FrameId> frame = origin(PageNumber{page});
+      if (!frame) return no_template();
+      vm->memory().map(PageNumber{page}, {*frame});
+    }
+    return ok();
+  }
+
+  Status map_template() {
+    const TemplateIndex& index = host_.store().templates();
+    const std::optional<TemplateSlot> slot = index.held_as(request_.template_name());
+    if (!slot) return no_template();
+    const TemplateIndex::Entry& entry = index.entries().at(*slot);
+    const TemplateIdentity identity = entry.identity;
+    return add(identity.pages, [&](PageNumber page) -> std::optional<FrameId> {
+      if (raw(page) % kSliceEntries == 0 && (!index.held(*slot) || entry.identity != identity))
+        return std::nullopt;
+      return entry.frames[page];
+    });
+  }
+
+  Status no_template() const {
+    return error(Code::kNotFound,
+                 "host {0} does not hold a template named '{1}'; see `caravan template create {1} "
+                 "--host {0}`",
+                 host_.name(), request_.template_name());
+  }
+
+  Status fork_parent() {
+    return with_vm_stopped(host_, request_.clone_of(), "being cloned", [&](Vm& parent) {
+      return add(parent.memory().pages(),
+                 [&](PageNumber page) { return parent.memory().write_protect(page); });
+    });
+  }
+
+  Status merge_pages() {
+    const api::CreateVmsRequest::Pool& wanted = request_.pool();
+    const AddressSpace& origin = vms_.front()->memory();
+    const Arena& arena = host_.store().arena();
+    Reservation reservation(host_.store());
+    if (!reservation.grow_to(wanted.frames()))
+      return host_.out_of_memory("the merged pages", wanted.frames());
+    Pins pool(host_.store());
+    while (pool.size() < wanted.frames()) {
+      const uint64_t seed = mix(wanted.seed(), pool.size());
+      const std::optional<FrameId> fresh = pool.add_new(reservation);
+      if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
+      const MutablePageView frame = arena.write(*fresh);
+      const FrameId model =
+          origin.at(static_cast<PageNumber>(to_range(seed, origin.pages()))).frame;
+      host_.lock.unlocked([&] {
+        if (wanted.from_origin()) {
+          std::ranges::copy(arena.read(model), frame.begin());
+        } else {
+          fill_with_noise(frame, seed);
+        }
+      });
+    }
+
+    for (size_t i = 0; const api::CreateVmsRequest::Guest& guest : request_.guests()) {
+      AddressSpace& memory = vms_[i++]->memory();
+      for (int n = 0; n < guest.merged_pages_size(); ++n) {
+        if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.pages() ||
+            guest.merged_frames(n) >= pool.size()) {
+          return invalid("a merged page of {} is outside its memory or the pool", guest.name());
+        }
+        memory.map(PageNumber{guest.merged_pages(n)}, {pool[guest.merged_frames(n)]});
+        if (n % kSliceEntries == 0) host_.lock.yield();
+      }
+    }
+    return ok();
+  }
+
+  Status prepare() {
+    for (const auto& vm : vms_) {
+      RETURN_IF_ERROR(host_.hypervisor.launch(vm));
+      vm->start();
+    }
+    const auto failed = [](const auto& vm) { return !vm->alive() || vm->waiting_for_memory(); };
+    const auto prepared = [](const auto& vm) { return vm->control().prepared.load(); };
+    if (!host_.lock.wait_until(
+            [&] {
+              return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);
+            },
+            1h)) {
+      return error(Code::kDeadlineExceeded, "the guests have not finished preparing after an hour");
+    }
+    const auto failure = std::ranges::find_if(vms_, failed);
+    if (failure == vms_.end()) return ok();
+    if ((*failure)->alive())
+      return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
+    return error(Code::kInternal, "guest {} exited as it started; see {}", (*failure)->name(),
+                 host_.guest_log.string());
+  }
+
+  Status enrol() {
+    std::vector<records::Vm> records;
+    for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
+    Status added;
+    host_.lock.unlocked([&] {
+      // A drain that ended before these VMs were there to be seen has left the host cordoned.
+      added = host_.check_open();
+      if (!added.ok()) return;
+      added = host_.registry.add_vms(host_.self, records);
+      // It may have been written all the same.
+      if (added.code() == Code::kUnavailable) host_.registry.remove_vms(records).IgnoreError();
+    });
+    return added;
+  }
+
+  Host& host_;
+  const api::CreateVmsRequest& request_;
+  std::vector<std::shared_ptr<Vm>> vms_;
+};
+
+}  // namespace
+
+Status create_vms(Host& host, const api::CreateVmsRequest& request) {
+  if (request.guests().empty() || std::cmp_greater(request.guests_size(), Registry::kMaxGroup)) {
+    return invalid("1 to {} VMs can be made at a time, not {}", Registry::kMaxGroup,
+                   request.guests_size());
+  }
+  RETURN_IF_ERROR(host.check_open());
+  const Locked locked(host.lock);
+  return Litter(host, request).make();
+}
+
+}  // namespace caravan

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "agent/host/host.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+// Makes all of the VMs that are asked for, or none. Call it without the lock.
+Status create_vms(Host& host, const api::CreateVmsRequest& request);
+
+}  // namespace caravan

@@ -1,0 +1,159 @@
+#include "agent/host/vms.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <endian.h>
+
+#include <algorithm>
+#include <cstring>
+#include <future>
+#include <set>
+#include <vector>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+// A guest leaves its gate within microseconds, unless its process has been frozen there.
+constexpr Duration kStopLimit = 5s;
+// How long a running guest stays stopped for a reader that takes nothing, such as a pager.
+constexpr Duration kReaderPatience = 3s;
+
+Status wait_until_stopped(Host& host, const Vm& vm) {
+  if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
+  return error(Code::kDeadlineExceeded, "VM {} does not stop: its process has died or is frozen",
+               vm.name());
+}
+
+Status check_written(bool written) {
+  return written ? ok() : error(Code::kCancelled, "the reader went away");
+}
+
+// Writes `bytes_per_page` for each page, from the frames that it maps.
+Status stream_pages(Host& host, const Vm& vm, size_t bytes_per_page,
+                    absl::FunctionRef<Status(api::Chunk)> write,
+                    absl::FunctionRef<void(FrameId, char*)> fill) {
+  constexpr size_t kChunkBytes = 1 << 20;
+  Status written;
+  // Entries are atomic, and a caller that reads the frames has stopped the VM.
+  host.lock.unlocked([&] {
+    for (uint32_t page = 0; page < vm.memory().pages() && written.ok();) {
+      api::Chunk chunk;
+      const size_t count =
+          std::min<size_t>(kChunkBytes / bytes_per_page, vm.memory().pages() - page);
+      chunk.mutable_data()->resize(count * bytes_per_page);
+      for (size_t i = 0; i < count; ++i) {
+        fill(vm.memory().at(PageNumber{page++}).frame,
+             chunk.mutable_data()->data() + i * bytes_per_page);
+      }
+      written = write(std::move(chunk));
+    }
+  });
+  return written;
+}
+
+}  // namespace
+
+Status with_vm_stopped(Host& host, const std::string& name, const std::string& busy,
+                       const std::function<Status(Vm&)>& work) {
+  // Those that only stop it for a while can simply take turns.
+  host.lock.wait_until(
+      [&] {
+        const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
+        return !vm || vm->busy.empty() || vm->supervisor != nullptr;
+      },
+      1min);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
+  vm->busy = busy;
+  const absl::Cleanup done = [&] { vm->busy.clear(); };
+  const Vm::Stop stop(*vm);
+  RETURN_IF_ERROR(wait_until_stopped(host, *vm));
+  return work(*vm);
+}
+
+void wait_for_frames(Host& host) {
+  host.lock.wait_until(
+      [&] {
+        while (host.hypervisor.dismantling() && host.hypervisor.tidy_some()) host.lock.yield();
+        return !host.hypervisor.dismantling();
+      },
+      kStopLimit);
+}
+
+Status set_paused(Host& host, const api::Names& names, bool paused) {
+  const Locked locked(host.lock);
+  std::vector<std::shared_ptr<Vm>> vms;
+  for (const std::string& name : names.names()) {
+    ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+  }
+  for (const auto& vm : vms) vm->set_paused(paused);
+  host.lock.wait_until(
+      [&] {
+        return std::ranges::all_of(vms,
+                                   [](const auto& vm) { return !vm->paused() || vm->inert(); });
+      },
+      kStopLimit);
+  return ok();
+}
+
+Status delete_vms(Host& host, const api::Names& names) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  const Locked locked(host.lock);
+  std::vector<records::Vm> records;
+  std::vector<std::shared_ptr<Vm>> vms;
+  for (const std::string& name : std::set(names.names().begin(), names.names().end())) {
+    const auto record = std::ranges::find(owned, name, &records::Vm::name);
+    // One that is lost has only its record left.
+    if (record == owned.end() || host.owned(name).ok()) {
+      ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+    }
+    records.push_back(host.owned(name).ok() ? host.record_of(*vms.back()) : *record);
+  }
+
+  for (const auto& vm : vms) vm->busy = "being deleted";
+  Status removed;
+  // Should this agent end before the guests do, the next one must not take them for forgotten.
+  host.lock.unlocked([&] { removed = host.registry.strike_vms(records); });
+  for (const auto& vm : vms) {
+    vm->busy.clear();
+    if (removed.ok()) host.hypervisor.destroy(*vm);
+  }
+  wait_for_frames(host);
+  return removed;
+}
+
+Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
+  // A write cannot be timed out. One that is given up is waited for here, after the guest has gone
+  // on.
+  std::future<bool> writing;
+  const Locked locked(host.lock);
+  const Arena& arena = host.store().arena();
+  return with_vm_stopped(host, name, "being dumped", [&](const Vm& vm) {
+    const auto send = [&](api::Chunk chunk) {
+      writing = std::async(std::launch::async, write, std::move(chunk));
+      if (vm.paused() || writing.wait_for(kReaderPatience) == std::future_status::ready)
+        return check_written(writing.get());
+      return error(Code::kAborted,
+                   "the dump is incomplete: its reader took nothing for {0}, so VM {1} runs again; "
+                   "dump it to a file, or run `caravan vm pause {1}` first",
+                   format_duration(kReaderPatience), name);
+    };
+    return stream_pages(host, vm, kPageBytes, send, [&](FrameId frame, char* to) {
+      std::memcpy(to, arena.read(frame).data(), kPageBytes);
+    });
+  });
+}
+
+Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write) {
+  // The guest runs on, so each entry is only as of the moment when it was read.
+  const Locked locked(host.lock);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
+  if (vm->supervisor != nullptr) return host.idle(name).status();
+  const auto send = [&](const api::Chunk& chunk) { return check_written(write(chunk)); };
+  return stream_pages(host, *vm, sizeof(uint64_t), send, [](FrameId frame, char* to) {
+    const uint64_t number = htole64(raw(frame));
+    std::memcpy(to, &number, sizeof number);
+  });
+}
+
+}  // namespace caravan

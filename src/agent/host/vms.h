@@ -1,0 +1,31 @@
+#pragma once
+
+// An operator's commands on a host's VMs. Unless they say otherwise, call them without the lock.
+
+#include <functional>
+#include <span>
+#include <string>
+
+#include "agent/host/host.h"
+#include "proto/agent.pb.h"
+
+namespace caravan {
+
+Status set_paused(Host& host, const api::Names& names, bool paused);
+Status delete_vms(Host& host, const api::Names& names);
+
+// `write` returns false if the reader has gone.
+using ChunkWriter = std::function<bool(const api::Chunk&)>;
+// Stops the guest meanwhile, so it gives up on a reader that dawdles, unless the guest is paused.
+Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
+Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
+
+// These need the lock, and release it meanwhile.
+
+// Runs `work` with the VM stopped, and marked `busy` so that nobody else changes it.
+Status with_vm_stopped(Host& host, const std::string& name, const std::string& busy,
+                       const std::function<Status(Vm&)>& work);
+// Returns once the frames of the VMs that were destroyed are free.
+void wait_for_frames(Host& host);
+
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(http USES caravan::base PkgConfig::httplib)

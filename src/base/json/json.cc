@@ -1,0 +1,84 @@
+#include "base/json/json.h"
+
+#include <absl/strings/ascii.h>
+
+#include <map>
+
+namespace caravan {
+namespace {
+
+using Field = google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using google::protobuf::Reflection;
+
+// The field's value or, if it is repeated, its element at `index`.
+Json value_of(const Message& message, const Field& field, int index = 0) {
+  const Reflection& reflection = *message.GetReflection();
+  const auto get = [&](auto singular, auto repeated) {
+    return field.is_repeated() ? (reflection.*repeated)(message, &field, index)
+                               : (reflection.*singular)(message, &field);
+  };
+  switch (field.cpp_type()) {
+    case Field::CPPTYPE_INT32:
+      return get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32);
+    case Field::CPPTYPE_INT64:
+      return get(&Reflection::GetInt64, &Reflection::GetRepeatedInt64);
+    case Field::CPPTYPE_UINT32:
+      return get(&Reflection::GetUInt32, &Reflection::GetRepeatedUInt32);
+    case Field::CPPTYPE_UINT64:
+      return get(&Reflection::GetUInt64, &Reflection::GetRepeatedUInt64);
+    case Field::CPPTYPE_DOUBLE:
+      return get(&Reflection::GetDouble, &Reflection::GetRepeatedDouble);
+    case Field::CPPTYPE_FLOAT:
+      return get(&Reflection::GetFloat, &Reflection::GetRepeatedFloat);
+    case Field::CPPTYPE_BOOL:
+      return get(&Reflection::GetBool, &Reflection::GetRepeatedBool);
+    case Field::CPPTYPE_STRING:
+      return get(&Reflection::GetString, &Reflection::GetRepeatedString);
+    case Field::CPPTYPE_ENUM:
+      return enum_name(*field.enum_type(),
+                       get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue));
+    case Field::CPPTYPE_MESSAGE:
+      return as_json(field.is_repeated() ? reflection.GetRepeatedMessage(message, &field, index)
+                                         : reflection.GetMessage(message, &field));
+  }
+  return nullptr;
+}
+
+Json field_of(const Message& message, const Field& field) {
+  if (!field.is_repeated()) return value_of(message, field);
+  Json elements = Json::array();
+  for (int i = 0; i < message.GetReflection()->FieldSize(message, &field); ++i) {
+    elements.push_back(value_of(message, field, i));
+  }
+  if (!field.is_map()) return elements;
+  std::map<std::string, Json> sorted;
+  for (const Json& entry : elements) sorted.emplace(entry.at("key"), entry.at("value"));
+  return sorted;
+}
+
+}  // namespace
+
+Json as_json(const Message& message) {
+  Json object = Json::object();
+  const google::protobuf::Descriptor& type = *message.GetDescriptor();
+  for (int i = 0; i < type.field_count(); ++i) {
+    object[type.field(i)->name()] = field_of(message, *type.field(i));
+  }
+  return object;
+}
+
+std::string to_text(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string to_line(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string enum_name(const google::protobuf::EnumDescriptor& type, int number) {
+  const google::protobuf::EnumValueDescriptor* const value = type.FindValueByNumber(number);
+  return value != nullptr ? absl::AsciiStrToLower(value->name()) : std::to_string(number);
+}
+
+}  // namespace caravan

@@ -1,0 +1,213 @@
+#include "control/client/agent_client.h"
+
+#include "control/client/unsettled.h"
+#include "registry/validation.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+namespace {
+
+// A host's words reach the operator's terminal directly, as well as through etcd. An enum's value
+// that we lack is let through, since the agent may be newer than we are.
+template <typename Reply>
+Reply sanitized(Reply reply) {
+  sanitize(reply).IgnoreError();
+  return reply;
+}
+
+api::Name to_request(const std::string& name) {
+  api::Name request;
+  request.set_name(name);
+  return request;
+}
+
+api::Names to_request(const AgentClient::Names& names) {
+  api::Names request;
+  request.mutable_names()->Assign(names.begin(), names.end());
+  return request;
+}
+
+Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
+  if (!list.ok()) return list.status();
+  return AgentClient::Vms(list->vms().begin(), list->vms().end());
+}
+
+// Stops quietly when the agent hangs up, because the call's status will say why.
+Status upload(const AgentClient::PageSource& pages, grpc::ClientWriter<api::TemplatePiece>& to) {
+  while (true) {
+    api::TemplatePiece piece;
+    ASSIGN_OR_RETURN(*piece.mutable_data(), pages());
+    if (piece.data().empty() || !to.Write(piece)) return ok();
+  }
+}
+
+}  // namespace
+
+AgentClient::AgentClient(std::string host, std::string address,
+                         std::shared_ptr<grpc::Channel> channel)
+    : host_(std::move(host)),
+      address_(std::move(address)),
+      channel_(std::move(channel)),
+      stub_(api::Agent::NewStub(channel_)) {}
+
+bool AgentClient::is_silence(const grpc::Status& status) const {
+  return status.error_code() == grpc::DEADLINE_EXCEEDED || status.error_code() == grpc::CANCELLED ||
+         (status.error_code() == grpc::UNAVAILABLE &&
+          channel_->GetState(false) != GRPC_CHANNEL_READY);
+}
+
+// The agent's own errors are written for the operator already. The connection's are not.
+Status AgentClient::explain(const grpc::Status& status) const {
+  if (!is_silence(status))
+    return from_grpc({status.error_code(), printable(status.error_message())});
+  const bool late = status.error_code() == grpc::DEADLINE_EXCEEDED;
+  return error(Code::kUnavailable, "host {} does not answer at {} ({}): check that its agent runs",
+               host_, address_, late ? "timed out" : printable(status.error_message()));
+}
+
+Status AgentClient::ask(const Call& call) const {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + kAnswerTimeout);
+  return explain(call(context));
+}
+
+// The channel's own pings end the call if the agent falls silent.
+Status AgentClient::work(const Call& call) const {
+  grpc::ClientContext context;
+  return explain(call(context));
+}
+
+template <typename Request, typename Reply>
+Result<Reply> AgentClient::ask(Method<Request, Reply> method, const Request& request) const {
+  Reply reply;
+  RETURN_IF_ERROR(ask([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
+  return sanitized(std::move(reply));
+}
+
+template <typename Request, typename Reply>
+Result<Reply> AgentClient::work(Method<Request, Reply> method, const Request& request) const {
+  Reply reply;
+  RETURN_IF_ERROR(work([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
+  return sanitized(std::move(reply));
+}
+
+Status AgentClient::download(Download method, const std::string& name, const Sink& sink) const {
+  Status taken;
+  const Status sent = work([&](grpc::ClientContext& context) {
+    const auto reader = (*stub_.*method)(&context, to_request(name));
+    for (api::Chunk chunk; taken.ok() && reader->Read(&chunk);) taken = sink(chunk.data());
+    if (!taken.ok()) context.TryCancel();
+    return reader->Finish();
+  });
+  return taken.ok() ? sent : taken;
+}
+
+Result<api::Host> AgentClient::get_host() const { return ask(&Stub::GetHost, {}); }
+
+Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
+  return to_vms(ask(&Stub::ListVms, to_request(names)));
+}
+
+Status AgentClient::sample_migration(
+    const std::string& id, const std::function<bool(const api::Migration&)>& on_status) const {
+  bool heard = false;
+  const Status ending = ask([&](grpc::ClientContext& context) {
+    const auto reader = stub_->WatchMigration(&context, to_request(id));
+    bool wanted = true;
+    for (api::Migration status; wanted && reader->Read(&status); heard = true) {
+      wanted = on_status(sanitized(status));
+    }
+    if (!wanted) context.TryCancel();
+    return reader->Finish();
+  });
+  return heard ? ok() : ending;
+}
+
+Result<api::Census> AgentClient::get_census() const { return work(&Stub::GetCensus, {}); }
+
+Result<api::HostCheck> AgentClient::check_host() const { return work(&Stub::CheckHost, {}); }
+
+Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
+                                                   const PageSource& pages) const {
+  api::Template reply;
+  Status read;
+  const Status sent = work([&](grpc::ClientContext& context) {
+    const auto writer = stub_->CreateTemplate(&context, &reply);
+    api::TemplatePiece first;
+    *first.mutable_header() = header;
+    if (writer->Write(first) && pages) read = upload(pages, *writer);
+    if (!read.ok()) context.TryCancel();
+    writer->WritesDone();
+    return writer->Finish();
+  });
+  RETURN_IF_ERROR(read);
+  RETURN_IF_ERROR(sent);
+  return sanitized(std::move(reply));
+}
+
+Status AgentClient::delete_template(const std::string& name, bool force) const {
+  api::DeleteTemplateRequest request;
+  request.set_name(name);
+  request.set_force(force);
+  return work(&Stub::DeleteTemplate, request).status();
+}
+
+Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {
+  return to_vms(work(&Stub::CreateVms, request));
+}
+
+Result<AgentClient::Vms> AgentClient::pause_vms(const Names& names) const {
+  return to_vms(work(&Stub::PauseVms, to_request(names)));
+}
+
+Result<AgentClient::Vms> AgentClient::resume_vms(const Names& names) const {
+  return to_vms(work(&Stub::ResumeVms, to_request(names)));
+}
+
+Status AgentClient::delete_vms(const Names& names) const {
+  return work(&Stub::DeleteVms, to_request(names)).status();
+}
+
+Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {
+  return work(&Stub::ReviveVm, request).status();
+}
+
+Status AgentClient::discard_vm(const std::string& name) const {
+  return work(&Stub::DiscardVm, to_request(name)).status();
+}
+
+Result<api::Workload> AgentClient::get_workload(const std::string& name) const {
+  return ask(&Stub::GetWorkload, to_request(name));
+}
+
+Status AgentClient::dump_vm(const std::string& name, const Sink& sink) const {
+  return download(&Stub::DumpVm, name, sink);
+}
+
+Status AgentClient::get_page_map(const std::string& name, const Sink& sink) const {
+  return download(&Stub::GetPageMap, name, sink);
+}
+
+Result<api::Census> AgentClient::survey(const Names& staying) const {
+  return work(&Stub::Survey, to_request(staying));
+}
+
+Result<api::Migration> AgentClient::start_migration(
+    const api::StartMigrationRequest& request) const {
+  // A call that fails does not say whether it was sent, so the way is tried with a harmless one.
+  if (channel_->GetState(false) != GRPC_CHANNEL_READY) RETURN_IF_ERROR(get_host().status());
+  grpc::ClientContext context;
+  api::Migration started;
+  const grpc::Status status = stub_->StartMigration(&context, request, &started);
+  if (status.ok()) return sanitized(std::move(started));
+  if (!is_silence(status) || request.options().dry_run()) return explain(status);
+  return unsettled(host_, fmt::format("{0} fell silent as it was asked to start a migration, and "
+                                      "may have done so; see `caravan migration list --host {0}`",
+                                      host_));
+}
+
+Result<api::Migration> AgentClient::cancel_migration(const std::string& id) const {
+  return work(&Stub::CancelMigration, to_request(id));
+}
+
+}  // namespace caravan

@@ -1,0 +1,226 @@
+#include "control/client/apply.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "control/client/parallel.h"
+#include "hypervisor/simulated/scenario/layout.h"
+
+namespace caravan {
+namespace {
+
+using Vms = AgentClient::Vms;
+
+// One of the scenario's two hosts, and what has been made there so far.
+struct Side {
+  AgentClient agent;
+  std::set<std::string> templates_held_before;
+  std::vector<std::string> new_templates;
+  AgentClient::Names new_vms;
+};
+
+Result<Side> side_of(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
+  ASSIGN_OR_RETURN(const api::Host figures, agent.get_host());
+  Side side{std::move(agent)};
+  for (const api::Template& image : figures.templates()) {
+    if (image.held() || image.on_disk()) side.templates_held_before.insert(image.name());
+  }
+  return side;
+}
+
+std::vector<WorkloadSpec> guests_of(const GuestSet& set) {
+  std::vector<WorkloadSpec> guests;
+  for (uint32_t i = 0; i < set.count; ++i) guests.push_back(set.guest(i));
+  return guests;
+}
+
+AgentClient::Names guest_names(const Scenario& scenario) {
+  AgentClient::Names names;
+  for (const GuestSet& set : scenario.sets) {
+    for (uint32_t i = 0; i < set.count; ++i) names.push_back(set.guest_name(i));
+  }
+  return names;
+}
+
+// One run of apply_scenario. Each step does all that it can at once, records what it made even if
+// some of it failed, and gives the first failure.
+class Builder {
+ public:
+  Builder(const Scenario& scenario, Side source, Side destination)
+      : scenario_(scenario), sides_{std::move(source), std::move(destination)} {}
+
+  Status make_templates(const PageFile* content);
+  Status make_guests();
+  Status resume_guests();
+  // Gives `failure`, with a word on anything that could not be removed.
+  Status undo(const Status& failure);
+
+  const api::Vm& vm(const std::string& name) const { return vms_.at(name); }
+
+ private:
+  Side& side(bool destination) { return sides_[destination ? 1 : 0]; }
+  Status make_sets(const std::vector<const GuestSet*>& sets);
+
+  const Scenario& scenario_;
+  std::vector<Side> sides_;
+  std::map<std::string, api::Vm> vms_;
+};
+
+Status Builder::make_templates(const PageFile* content) {
+  std::vector<std::pair<Side*, const TemplateSpec*>> jobs;
+  for (const TemplateSpec& spec : scenario_.templates) {
+    jobs.emplace_back(&side(false), &spec);
+    if (spec.on_destination) jobs.emplace_back(&side(true), &spec);
+  }
+  const auto results = map_in_parallel(jobs, [&](const auto& job) {
+    const auto& [where, spec] = job;
+    return make_template(where->agent, *spec, spec->file_content ? content : nullptr).status();
+  });
+  Status first_failure;
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    const auto& [where, spec] = jobs[i];
+    first_failure.Update(results[i]);
+    if (results[i].ok() && !where->templates_held_before.contains(spec->name)) {
+      where->new_templates.push_back(spec->name);
+    }
+  }
+  return first_failure;
+}
+
+// A generation at a time: clones wait for their parents.
+Status Builder::make_guests() {
+  std::vector<const GuestSet*> waiting;
+  for (const GuestSet& set : scenario_.sets) waiting.push_back(&set);
+  while (!waiting.empty()) {
+    const auto ready = std::ranges::stable_partition(waiting, [&](const GuestSet* set) {
+      return !set->clone_of.empty() && !vms_.contains(set->clone_of);
+    });
+    if (ready.empty()) return invalid("there is no guest {} to clone", waiting[0]->clone_of);
+    RETURN_IF_ERROR(make_sets({ready.begin(), ready.end()}));
+    waiting.erase(ready.begin(), ready.end());
+  }
+  return ok();
+}
+
+Status Builder::make_sets(const std::vector<const GuestSet*>& sets) {
+  const auto results = map_in_parallel(sets, [&](const GuestSet* set) {
+    api::CreateVmsRequest request = request_for(*set, guests_of(*set));
+    request.set_paused(true);
+    return side(set->on_destination).agent.create_vms(request);
+  });
+  Status first_failure;
+  for (size_t i = 0; i < sets.size(); ++i) {
+    first_failure.Update(results[i].status());
+    for (const api::Vm& vm : results[i].value_or(Vms())) {
+      side(sets[i]->on_destination).new_vms.push_back(vm.name());
+      vms_[vm.name()] = vm;
+    }
+  }
+  return first_failure;
+}
+
+Status Builder::resume_guests() {
+  const auto results = map_in_parallel(sides_, [](const Side& side) -> Result<Vms> {
+    return side.new_vms.empty() ? Vms() : side.agent.resume_vms(side.new_vms);
+  });
+  for (const Result<Vms>& running : results) {
+    RETURN_IF_ERROR(running.status());
+    for (const api::Vm& vm : *running) vms_[vm.name()] = vm;
+  }
+  return ok();
+}
+
+Status Builder::undo(const Status& failure) {
+  Status removed;
+  for (const Side& side : sides_) {
+    if (!side.new_vms.empty()) removed.Update(side.agent.delete_vms(side.new_vms));
+    for (const std::string& name : side.new_templates) {
+      removed.Update(side.agent.delete_template(name, /*force=*/true));
+    }
+  }
+  if (removed.ok()) return failure;
+  return error(failure.code(), "{}; and some of what was made is still there: {}",
+               message_of(failure), message_of(removed));
+}
+
+// The agents would notice too, but only after gigabytes had been filled.
+Status check_names_are_free(const Client& client, const AgentClient::Names& names) {
+  const std::set<std::string> wanted(names.begin(), names.end());
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> existing, client.registry().vms());
+  for (const records::Vm& vm : existing) {
+    if (!wanted.contains(vm.name())) continue;
+    return error(Code::kAlreadyExists,
+                 "there is a VM {} already, on {}: delete it, or rename the scenario's guests",
+                 vm.name(), vm.host());
+  }
+  return ok();
+}
+
+}  // namespace
+
+Result<api::Template> make_template(const AgentClient& agent, const TemplateSpec& spec,
+                                    const PageFile* content) {
+  api::TemplatePiece::Header header;
+  header.set_name(spec.name);
+  header.set_pages(spec.pages);
+  if (content != nullptr) return agent.create_template(header, content->source_for(spec));
+  header.mutable_generated()->set_seed(spec.seed);
+  header.mutable_generated()->set_zero_fraction(spec.zero_fraction);
+  return agent.create_template(header);
+}
+
+api::CreateVmsRequest request_for(const GuestSet& set, const std::vector<WorkloadSpec>& guests) {
+  api::CreateVmsRequest request;
+  if (set.clone_of.empty()) {
+    request.set_template_name(set.template_name);
+  } else {
+    request.set_clone_of(set.clone_of);
+  }
+  for (uint32_t i = 0; i < set.count; ++i) {
+    api::CreateVmsRequest::Guest& guest = *request.add_guests();
+    guest.set_name(guests[i].name);
+    guest.set_boot(to_boot_string(guests[i]));
+    const MergedPages merged = merged_pages(guests[i], set.pages, i, set.count);
+    guest.mutable_merged_pages()->Add(merged.pages.begin(), merged.pages.end());
+    guest.mutable_merged_frames()->Add(merged.frames.begin(), merged.frames.end());
+  }
+  const MergedPool pool = merged_pool(guests.front(), set.pages, set.count);
+  request.mutable_pool()->set_frames(pool.frames);
+  request.mutable_pool()->set_seed(pool.seed);
+  request.mutable_pool()->set_from_origin(pool.from_origin);
+  return request;
+}
+
+Result<Vms> apply_scenario(const Client& client, const Scenario& scenario,
+                           const ApplyOptions& options) {
+  if (options.source == options.destination) {
+    return invalid("{} cannot be both the source and the destination", options.source);
+  }
+  std::optional<PageFile> content;
+  if (scenario.needs_content_file() && options.content_file.empty()) {
+    return invalid(
+        "the scenario has `content = \"file\"`: name a memory image with --content-file");
+  }
+  if (!options.content_file.empty()) {
+    ASSIGN_OR_RETURN(content, PageFile::open(options.content_file));
+  }
+  ASSIGN_OR_RETURN(Side source, side_of(client, options.source));
+  ASSIGN_OR_RETURN(Side destination, side_of(client, options.destination));
+  const AgentClient::Names names = guest_names(scenario);
+  RETURN_IF_ERROR(check_names_are_free(client, names));
+
+  Builder builder(scenario, std::move(source), std::move(destination));
+  Status built = builder.make_templates(content ? &*content : nullptr);
+  if (built.ok()) built = builder.make_guests();
+  if (built.ok() && !options.paused) built = builder.resume_guests();
+  if (!built.ok()) return builder.undo(built);
+
+  Vms vms;
+  for (const std::string& name : names) vms.push_back(builder.vm(name));
+  return vms;
+}
+
+}  // namespace caravan

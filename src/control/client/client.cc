@@ -1,0 +1,63 @@
+#include "control/client/client.h"
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "base/check.h"
+#include "registry/etcd_store.h"
+#include "security/grpc_security.h"
+
+namespace caravan {
+
+class Client::Channels {
+ public:
+  std::shared_ptr<grpc::Channel> to(const Security& security, const std::string& host,
+                                    const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
+    std::shared_ptr<grpc::Channel> channel = known.lock();
+    // One that has failed would refuse calls until its next try, though the agent may be back.
+    if (!channel || channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE)
+      known = channel = channel_to_agent(security, host, address);
+    return channel;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_;
+};
+
+Client::Client(std::shared_ptr<Store> store, Security security)
+    : store_(std::move(store)),
+      registry_(std::make_shared<Registry>(store_)),
+      security_(std::move(security)),
+      channels_(std::make_shared<Channels>()) {}
+
+Result<Client> Client::connect(const Settings& settings) {
+  Security security;
+  if (!settings.insecure) {
+    ASSIGN_OR_RETURN(security, load_operator_credentials(settings.certs));
+  }
+  ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
+  return Client(std::move(store), std::move(security));
+}
+
+std::string Client::operator_name() const {
+  if (!security_) return kAnonymous;
+  const Result<Principal> self = principal_of(security_->certificate);
+  CHECK(self.ok());
+  return self->name;
+}
+
+Result<AgentClient> Client::agent(const std::string& host) const {
+  ASSIGN_OR_RETURN(const HostEntry entry, registry_->host(host));
+  return agent(host, entry.record.api_address());
+}
+
+AgentClient Client::agent(const std::string& host, const std::string& address) const {
+  return {host, address, channels_->to(security_, host, address)};
+}
+
+}  // namespace caravan

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "control/client/agent_client.h"
+#include "control/client/settings.h"
+#include "registry/registry.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+// An operator's way into a cluster: the registry, and through it each host's agent. The other
+// headers of this folder put the two together.
+//
+// Thread-safe, and cheap to copy.
+class Client {
+ public:
+  // Reads the certificates. Nothing is contacted until it is needed.
+  static Result<Client> connect(const Settings& settings);
+
+  Client(std::shared_ptr<Store> store, Security security);
+
+  Registry& registry() const { return *registry_; }
+  Store& store() const { return *store_; }
+  const Security& security() const { return security_; }
+  // As agents would log it.
+  std::string operator_name() const;
+
+  // A connection costs milliseconds of processor time. For as long as one of these is kept, others
+  // for the same agent share its connection.
+  Result<AgentClient> agent(const std::string& host) const;
+  AgentClient agent(const std::string& host, const std::string& address) const;
+
+ private:
+  class Channels;
+
+  std::shared_ptr<Store> store_;
+  std::shared_ptr<Registry> registry_;
+  Security security_;
+  std::shared_ptr<Channels> channels_;
+};
+
+}  // namespace caravan

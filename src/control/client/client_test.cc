@@ -1,0 +1,223 @@
+// The client against scripted agents, for the moments that are hard to catch on a real cluster.
+
+#include "control/client/client.h"
+
+#include <grpcpp/server_builder.h>
+
+#include <mutex>
+
+#include "base/testing.h"
+#include "control/client/hosts.h"
+#include "control/client/migrations.h"
+#include "control/client/unsettled.h"
+#include "control/client/vms.h"
+#include "registry/memory_store.h"
+
+namespace caravan {
+namespace {
+
+// Has the VMs in `vms`, and reports `statuses` once to whoever watches.
+class ScriptedAgent : public api::Agent::Service {
+ public:
+  ScriptedAgent(const std::string& name, Registry& registry) {
+    int port = 0;
+    server = grpc::ServerBuilder()
+                 .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                 .RegisterService(this)
+                 .BuildAndStart();
+    records::Host record;
+    record.set_name(name);
+    record.set_api_address(fmt::format("127.0.0.1:{}", port));
+    self = must(registry.register_host(record));
+  }
+
+  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+    host->set_name(self.host);
+    host->add_templates()->set_name("base");
+    return {};
+  }
+  grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
+    if (before_listing) before_listing();
+    if (silent) return {grpc::UNAVAILABLE, "gone"};
+    for (const std::string& name : vms) list->add_vms()->set_name(name);
+    return {};
+  }
+  grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
+    const std::lock_guard lock(mutex_);
+    vms.clear();
+    return {};
+  }
+  grpc::Status WatchMigration(grpc::ServerContext*, const api::Name*,
+                              grpc::ServerWriter<api::Migration>* watcher) override {
+    for (const api::Migration& status : std::exchange(statuses, {})) watcher->Write(status);
+    return {grpc::UNAVAILABLE, "gone"};
+  }
+
+  grpc::Status StartMigration(grpc::ServerContext* context, const api::StartMigrationRequest*,
+                              api::Migration*) override {
+    context->TryCancel();  // The reply is lost.
+    return {};
+  }
+
+  size_t vms_left() {
+    const std::lock_guard lock(mutex_);
+    return vms.size();
+  }
+
+  Incarnation self;
+  std::vector<std::string> vms;
+  std::vector<api::Migration> statuses;
+  std::function<void()> before_listing;
+  bool silent = false;
+  std::unique_ptr<grpc::Server> server;
+
+ private:
+  std::mutex mutex_;  // ThreadSanitizer cannot see that a reply on a socket follows the deletion.
+};
+
+class ClientTest : public testing::Test {
+ protected:
+  records::Vm add_vm(ScriptedAgent& agent, const std::string& name) {
+    records::Vm vm;
+    vm.set_name(name);
+    vm.set_host(agent.self.host);
+    vm.set_uid(1);
+    must(registry_.add_vms(agent.self, {&vm, 1}));
+    agent.vms.push_back(name);
+    return vm;
+  }
+
+  // Of a new VM, "web", from a to b.
+  api::Migration open_migration() {
+    *move_.add_vms() = add_vm(a_, "web");
+    api::Migration& status = *move_.mutable_status();
+    status.set_id("m1");
+    status.set_source("a");
+    status.set_destination("b");
+    status.add_vms("web");
+    must(registry_.open_migration(a_.self, move_));
+    return status;
+  }
+
+  Client client_{std::make_shared<MemoryStore>(), std::nullopt};
+  Registry& registry_ = client_.registry();
+  ScriptedAgent a_{"a", registry_};
+  ScriptedAgent b_{"b", registry_};
+  records::Migration move_;
+};
+
+TEST_F(ClientTest, ListsTheTemplatesOfAHostThatAnswersThoughEtcdHasNoSignOfIt) {
+  must(registry_.sign_off(b_.self));
+  EXPECT_EQ(must(list_templates(client_)).size(), 2);
+}
+
+TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  must(registry_.cordon("b", "ada"));
+  a_.server->Shutdown();
+
+  const auto hosts = must(list_hosts(client_));
+  EXPECT_EQ(hosts.at(0).state(), api::Host::UNREACHABLE);
+  EXPECT_EQ(hosts.at(1).state(), api::Host::CORDONED);
+  const auto vms = must(list_vms(client_));
+  EXPECT_EQ(vms.at(0).state(), api::Vm::UNKNOWN);
+  EXPECT_EQ(vms.at(1).state(), api::Vm::RUNNING);
+}
+
+TEST_F(ClientTest, FindsAVmThatMovesWhileItIsLookedUp) {
+  open_migration();
+  a_.before_listing = [&] {
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    std::swap(a_.vms, b_.vms);
+  };
+  const api::Vm vm = must(show_vms(client_, {"web"})).at(0);
+  EXPECT_EQ(vm.state(), api::Vm::RUNNING);
+  EXPECT_EQ(vm.host(), "b");
+}
+
+TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  a_.server->Shutdown();
+  EXPECT_THAT(delete_vms(client_, {"web", "typo"}, false), FailsWith(Code::kNotFound, "typo"));
+  EXPECT_THAT(delete_vms(client_, {"web", "db"}, false), FailsWith(Code::kUnavailable, "--force"));
+  EXPECT_EQ(b_.vms_left(), 1);
+
+  must(delete_vms(client_, {"web", "db"}, true));
+  EXPECT_EQ(b_.vms_left(), 0);
+  EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
+}
+
+TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
+  open_migration();
+  a_.silent = true;
+  int looks = 0;
+  a_.before_listing = [&] {
+    if (++looks < 2) return;
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    std::swap(a_.vms, b_.vms);
+  };
+  must(delete_vms(client_, {"web"}, true));
+  EXPECT_EQ(looks, 2);
+  EXPECT_EQ(b_.vms_left(), 0);
+}
+
+TEST_F(ClientTest, AnAgentsWordsCannotSteerATerminal) {
+  const AgentClient agent = must(client_.agent("a"));
+  a_.vms = {"\x1b[2J"};
+  EXPECT_EQ(must(agent.list_vms()).at(0).name(), "?[2J");
+
+  api::Migration& sent = a_.statuses.emplace_back();
+  sent.set_state(static_cast<api::Migration::State>(99));
+  sent.set_reason("\x1b[2J");
+  std::string reason;
+  must(agent.sample_migration("m1", [&](const api::Migration& status) {
+    reason = status.reason();
+    return true;
+  }));
+  EXPECT_EQ(reason, "?[2J");
+}
+
+TEST_F(ClientTest, AVmIsNotLostWhileItsSourceMayHaveACopy) {
+  api::Migration status = open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
+  must(registry_.confirm_arrivals(b_.self, move_, {}));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
+  status.set_state(api::Migration::ABORTED);
+  must(registry_.close_migration(status, /*overwrite=*/true));
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::LOST);
+}
+
+TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {
+  EXPECT_TRUE(is_unsettled(must(client_.agent("a")).start_migration({}).status()));
+  b_.server->Shutdown();
+  const Status unsent = must(client_.agent("b")).start_migration({}).status();
+  EXPECT_THAT(unsent, FailsWith(Code::kUnavailable, "does not answer"));
+  EXPECT_FALSE(is_unsettled(unsent));
+}
+
+TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
+  const api::Migration started = open_migration();
+  api::Migration& committing = a_.statuses.emplace_back(started);
+  committing.set_state(api::Migration::COMMITTING);
+  committing.set_wire_bytes(7);
+
+  const api::Migration last =
+      must(watch_migration(client_, started, [&](const api::Migration& status) {
+        if (!status.reason().empty()) must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+        if (status.state() == api::Migration::UNCONFIRMED) {
+          EXPECT_THAT(status.committed_vms(), testing::IsEmpty());
+          must(registry_.confirm_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+        }
+        return true;
+      }));
+  EXPECT_EQ(last.state(), api::Migration::COMMITTED);
+  EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
+  EXPECT_EQ(last.wire_bytes(), 7);
+  EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,96 @@
+#include "control/client/hosts.h"
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "control/client/parallel.h"
+
+namespace caravan {
+namespace {
+
+// Adds what the registry says of a host to `figures`, which are empty if there are none.
+api::Host with_figures(const api::Host& known, api::Host figures) {
+  figures.set_name(known.name());
+  figures.set_state(known.state());
+  figures.set_cordoned_by(known.cordoned_by());
+  figures.set_address(known.address());
+  *figures.mutable_labels() = known.labels();
+  figures.set_memory_cap_bytes(known.memory_cap_bytes());
+  figures.set_incarnation(known.incarnation());
+  return figures;
+}
+
+api::Host as_published(const HostEntry& entry) {
+  api::Host host = entry.alive ? entry.figures : api::Host();
+  host.set_name(entry.record.name());
+  host.set_state(!entry.alive     ? api::Host::UNREACHABLE
+                 : entry.cordoned ? api::Host::CORDONED
+                                  : api::Host::READY);
+  host.set_cordoned_by(entry.cordoned_by);
+  host.set_address(entry.record.api_address());
+  *host.mutable_labels() = entry.record.labels();
+  host.set_memory_cap_bytes(entry.record.memory_cap_bytes());
+  host.set_incarnation(entry.record.incarnation());
+  return host;
+}
+
+}  // namespace
+
+bool matches(const api::Host& host, const Selector& selector) {
+  return std::ranges::all_of(selector, [&](const auto& wanted) {
+    const auto label = host.labels().find(wanted.first);
+    return label != host.labels().end() && label->second == wanted.second;
+  });
+}
+
+Result<std::vector<api::Host>> published_hosts(const Client& client) {
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> entries, client.registry().hosts());
+  std::vector<api::Host> hosts(entries.size());
+  std::ranges::transform(entries, hosts.begin(), as_published);
+  return hosts;
+}
+
+api::Host ask_agent(const Client& client, const api::Host& host) {
+  Result<api::Host> figures = client.agent(host.name(), host.address()).get_host();
+  if (figures.ok() && figures->name() == host.name())
+    return with_figures(host, *std::move(figures));
+  api::Host silent = with_figures(host, {});
+  silent.set_state(api::Host::UNREACHABLE);
+  return silent;
+}
+
+Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  std::erase_if(hosts, [&](const api::Host& host) { return !matches(host, filter.selector); });
+  if (filter.limit > 0 && hosts.size() > filter.limit) hosts.resize(filter.limit);
+  if (hosts.size() > kMostHostsAsked && !filter.live) return hosts;
+  // A host that is known to be down must not slow every listing by a timeout.
+  return map_in_parallel(hosts, [&](const api::Host& host) {
+    return host.state() == api::Host::UNREACHABLE ? host : ask_agent(client, host);
+  });
+}
+
+Result<api::Host> show_host(const Client& client, const std::string& name) {
+  ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(name));
+  return ask_agent(client, as_published(entry));
+}
+
+Result<std::vector<api::Template>> list_templates(const Client& client) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  // Even those that etcd takes for dead, since this list cannot show that a host is missing.
+  if (hosts.size() <= kMostHostsAsked)
+    hosts = map_in_parallel(hosts, [&](const api::Host& host) { return ask_agent(client, host); });
+  std::vector<api::Template> templates;
+  for (const api::Host& host : hosts) {
+    templates.insert(templates.end(), host.templates().begin(), host.templates().end());
+  }
+  std::ranges::stable_sort(templates, {}, &api::Template::name);
+  return templates;
+}
+
+uint64_t free_bytes(const api::Host& host) {
+  const uint64_t taken = (host.frames_used() + host.frames_reserved()) * kPageBytes;
+  return host.memory_cap_bytes() - std::min(taken, host.memory_cap_bytes());
+}
+
+}  // namespace caravan

@@ -1,0 +1,39 @@
+#pragma once
+
+// Hosts as an operator sees them: the registry's record, with the agent's figures.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/client/client.h"
+
+namespace caravan {
+
+// Labels that a host must all have.
+using Selector = std::map<std::string, std::string>;
+bool matches(const api::Host& host, const Selector& selector);
+
+struct HostFilter {
+  Selector selector;
+  size_t limit = 0;   // The first so many by name. 0 is all.
+  bool live = false;  // Ask the agents, however many there are.
+};
+
+// Up to this many agents are asked for their figures. More are listed as they last published them.
+inline constexpr size_t kMostHostsAsked = 64;
+Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter& filter = {});
+Result<api::Host> show_host(const Client& client, const std::string& name);
+
+// Every host as it last published itself. This asks no agent.
+Result<std::vector<api::Host>> published_hosts(const Client& client);
+// The same host with its agent's figures of this moment, or UNREACHABLE.
+api::Host ask_agent(const Client& client, const api::Host& host);
+
+// The templates on each host that answers, by name.
+Result<std::vector<api::Template>> list_templates(const Client& client);
+
+// What is neither used nor reserved.
+uint64_t free_bytes(const api::Host& host);
+
+}  // namespace caravan

@@ -1,0 +1,87 @@
+#include "control/client/settings.h"
+
+#include <cstdlib>
+#include <fstream>
+
+#include "hypervisor/simulated/scenario/table_reader.h"
+
+namespace caravan {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSettingsFile = "operator.toml";
+
+fs::path path_from_environment(const char* variable) {
+  const char* const value = std::getenv(variable);
+  return value != nullptr ? value : "";
+}
+
+fs::path users_folder(const char* variable, const char* under_home) {
+  const fs::path base = path_from_environment(variable);
+  return (base.empty() ? path_from_environment("HOME") / under_home : base) / "caravan";
+}
+
+fs::path caravan_home() {
+  const fs::path home = path_from_environment("CARAVAN_HOME");
+  return home.empty() ? users_folder("XDG_STATE_HOME", ".local/state") : home;
+}
+
+bool is_there(const fs::path& path) {
+  std::error_code unknown;
+  return fs::exists(path, unknown);
+}
+
+Result<Settings> load_settings(const fs::path& path) {
+  Settings settings;
+  const auto read = [&](TableReader& file) {
+    settings = {file.text("etcd"), file.text("certs"), file.boolean("insecure", false)};
+  };
+  if (is_there(path)) RETURN_IF_ERROR(read_settings_file(path, read));
+  if (settings.etcd_urls.empty()) {
+    return invalid(
+        "there is no cluster to talk to: start a local one with `caravan up`, or name one with "
+        "--etcd URL and --certs DIR, or in ~/.config/caravan/operator.toml");
+  }
+  if (!settings.certs.empty()) settings.certs = path.parent_path() / settings.certs;
+  return settings;
+}
+
+}  // namespace
+
+fs::path local_cluster_directory() { return fs::absolute(caravan_home() / "cluster"); }
+
+fs::path operator_file() {
+  const fs::path own = users_folder("XDG_CONFIG_HOME", ".config") / kSettingsFile;
+  return is_there(own) ? own : fs::path("/etc/caravan") / kSettingsFile;
+}
+
+Status save_settings(const Settings& settings, const fs::path& cluster_directory) {
+  const toml::table table{{"etcd", settings.etcd_urls},
+                          {"certs", settings.certs.string()},
+                          {"insecure", settings.insecure}};
+  const fs::path path = cluster_directory / kSettingsFile;
+  std::ofstream file(path);
+  file << table << std::endl;
+  return file ? ok() : os_error("cannot write {}", path.string());
+}
+
+Result<Settings> complete_settings(Settings given, const fs::path& cluster_directory,
+                                   const fs::path& operator_file) {
+  if (given.etcd_urls.empty()) {
+    const fs::path local = cluster_directory / kSettingsFile;
+    ASSIGN_OR_RETURN(const Settings usual, load_settings(is_there(local) ? local : operator_file));
+    if (given.insecure && !usual.insecure) {
+      return invalid("the cluster at {} speaks only TLS: leave out --insecure", usual.etcd_urls);
+    }
+    given = given.certs.empty() ? usual : Settings{usual.etcd_urls, given.certs, given.insecure};
+  }
+  if (given.certs.empty() && !given.insecure) {
+    return invalid(
+        "no certificates: give --certs DIR (`caravan certs init DIR` makes them), or --insecure "
+        "for plain text");
+  }
+  return given;
+}
+
+}  // namespace caravan

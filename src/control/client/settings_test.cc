@@ -1,0 +1,46 @@
+#include "control/client/settings.h"
+
+#include <fstream>
+
+#include "base/testing.h"
+
+namespace caravan {
+namespace {
+
+TEST(Settings, DefaultToTheLocalCluster) {
+  const ScratchFolder folder;
+  EXPECT_THAT(complete_settings({}, folder.path()),
+              FailsWith(Code::kInvalidArgument, "caravan up"));
+  must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  EXPECT_EQ(must(complete_settings({}, folder.path())).certs, "/local/certs");
+
+  const Settings own_certs = must(complete_settings({.certs = "/mine"}, folder.path()));
+  EXPECT_EQ(own_certs.etcd_urls, "https://local");
+  EXPECT_EQ(own_certs.certs, "/mine");
+}
+
+TEST(Settings, ComeFromTheOperatorsFileOnlyWithoutALocalCluster) {
+  const ScratchFolder folder;
+  const auto file = folder.path() / "operator.toml";
+  std::ofstream(file) << "etcd = 'https://fleet'\ncerts = 'mine'\n";
+  const Settings fleet = must(complete_settings({}, folder.path(), file));
+  EXPECT_EQ(fleet.etcd_urls, "https://fleet");
+  EXPECT_EQ(fleet.certs, folder.path() / "mine");
+
+  std::ofstream(file, std::ios::app) << "cert = 'mine'\n";
+  EXPECT_THAT(complete_settings({}, folder.path(), file),
+              FailsWith(Code::kInvalidArgument, "line 3: 'cert' is not a key"));
+  must(save_settings({"https://local", "/local/certs"}, folder.path()));
+  EXPECT_EQ(must(complete_settings({}, folder.path(), file)).etcd_urls, "https://local");
+}
+
+TEST(Settings, NeverFallBackToPlainText) {
+  const ScratchFolder folder;
+  must(save_settings({.etcd_urls = "http://local", .insecure = true}, folder.path()));
+  EXPECT_THAT(complete_settings({"http://other"}, folder.path()),
+              FailsWith(Code::kInvalidArgument, "--insecure"));
+  EXPECT_FALSE(must(complete_settings({.certs = "/mine"}, folder.path())).insecure);
+}
+
+}  // namespace
+}  // namespace caravan

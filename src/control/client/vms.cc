@@ -1,0 +1,314 @@
+#include "control/client/vms.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "control/client/parallel.h"
+
+namespace caravan {
+namespace {
+
+using Names = AgentClient::Names;
+using Vms = AgentClient::Vms;
+
+// A VM's record, and what the owner that it names has to say.
+struct Sighting {
+  enum class Owner { kKnowsIt, kDeniesIt, kSilent };
+
+  records::Vm record;
+  Owner owner = Owner::kSilent;
+  api::Vm vm;
+};
+
+using NamesByHost = std::map<std::string, Names>;
+
+// Makes `call` on every host's agent at once. Gives the answers by host.
+template <typename Call>
+auto call_each_host(const Client& client, const NamesByHost& names, const Call& call) {
+  using Answer = std::invoke_result_t<Call, const AgentClient&, const Names&>;
+  const auto answers =
+      map_in_parallel(std::vector(names.begin(), names.end()), [&](const auto& group) {
+        const Result<AgentClient> agent = client.agent(group.first);
+        return std::pair(group.first, agent.ok() ? std::invoke(call, *agent, group.second)
+                                                 : Answer(agent.status()));
+      });
+  return std::map<std::string, Answer>(answers.begin(), answers.end());
+}
+
+api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::string& note) {
+  api::Vm vm;
+  vm.set_name(record.name());
+  vm.set_host(record.host());
+  vm.set_pages(record.pages());
+  vm.set_state(state);
+  vm.set_note(note);
+  return vm;
+}
+
+Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
+  if (!answer.ok()) {
+    return {record, Sighting::Owner::kSilent,
+            unseen(record, api::Vm::UNKNOWN, "its host does not answer")};
+  }
+  const auto found = std::ranges::find(*answer, record.name(), &api::Vm::name);
+  if (found == answer->end()) {
+    return {record, Sighting::Owner::kDeniesIt,
+            unseen(record, api::Vm::LOST, "its host does not have it")};
+  }
+  Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
+  sighting.vm.set_host(record.host());
+  return sighting;
+}
+
+std::vector<Sighting> ask_owners(const Client& client, const std::vector<records::Vm>& records) {
+  NamesByHost names;
+  for (const records::Vm& record : records) names[record.host()].push_back(record.name());
+  const auto answers = call_each_host(client, names, &AgentClient::list_vms);
+
+  std::vector<Sighting> sightings;
+  sightings.reserve(records.size());
+  for (const records::Vm& record : records) {
+    sightings.push_back(sighting_in(answers.at(record.host()), record));
+  }
+  return sightings;
+}
+
+// Of the hosts that were silent, those that still show signs of life in the registry.
+std::set<std::string> slow_hosts(const Client& client, const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.owner == Sighting::Owner::kSilent) hosts.insert(sighting.record.host());
+  }
+  std::erase_if(hosts, [&](const std::string& name) {
+    const Result<HostEntry> host = client.registry().host(name);
+    return !host.ok() || !host->alive;
+  });
+  return hosts;
+}
+
+// The open migrations of the owners that have denied a VM.
+Result<std::vector<MigrationEntry>> migrations_of_deniers(const Client& client,
+                                                          const std::vector<Sighting>& sightings) {
+  std::set<std::string> hosts;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.owner == Sighting::Owner::kDeniesIt) hosts.insert(sighting.record.host());
+  }
+  std::vector<MigrationEntry> all;
+  for (const std::string& host : hosts) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    all.insert(all.end(), open.begin(), open.end());
+  }
+  return all;
+}
+
+// A VM is not lost while the other end of a migration may have a copy that is yet to run.
+void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& open) {
+  if (sighting.owner != Sighting::Owner::kDeniesIt) return;
+  const std::string& name = sighting.record.name();
+  for (const MigrationEntry& entry : open) {
+    const api::Migration& status = entry.record.status();
+    const Account& account = entry.account;
+    const auto among = [&](const auto& names) { return std::ranges::count(names, name) > 0; };
+    const bool undecided = !account.state && among(status.vms()) && !among(account.confirmed);
+    if (!undecided && !among(account.unconfirmed) && !among(account.left_out)) continue;
+    const bool at_source = sighting.record.host() == status.source();
+    sighting.vm.set_state(api::Vm::UNKNOWN);
+    sighting.vm.set_migration(status.id());
+    sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",
+                                     at_source ? status.destination() : status.source(),
+                                     status.id()));
+    return;
+  }
+}
+
+// A VM that its owner denies may have moved, or been deleted, since its record was read, and an
+// owner that was silent may only be busy. So each of those is looked up once more before it is
+// called lost, and left out if it is gone.
+Result<std::vector<Sighting>> look_for(const Client& client,
+                                       const std::vector<records::Vm>& records) {
+  std::vector<Sighting> first_look = ask_owners(client, records);
+  const std::set<std::string> slow = slow_hosts(client, first_look);
+  // Before the records are read again, since a source takes a VM back before it closes its own.
+  ASSIGN_OR_RETURN(const auto open, migrations_of_deniers(client, first_look));
+  const auto is_doubtful = [&](const Sighting& sighting) {
+    return sighting.owner == Sighting::Owner::kDeniesIt || slow.contains(sighting.record.host());
+  };
+  std::vector<records::Vm> doubtful;
+  for (const Sighting& sighting : first_look) {
+    if (!is_doubtful(sighting)) continue;
+    const Result<records::Vm> record = client.registry().vm(sighting.record.name());
+    if (absl::IsNotFound(record.status())) continue;
+    RETURN_IF_ERROR(record.status());
+    doubtful.push_back(*record);
+  }
+
+  const std::vector<Sighting> second_look = ask_owners(client, doubtful);
+  auto second = second_look.begin();
+  std::vector<Sighting> sightings;
+  for (Sighting& first : first_look) {
+    if (!is_doubtful(first)) {
+      sightings.push_back(std::move(first));
+    } else if (second != second_look.end() && second->record.name() == first.record.name()) {
+      allow_for_copies(sightings.emplace_back(*second++), open);
+    }
+  }
+  return sightings;
+}
+
+Result<std::vector<Sighting>> look_for(const Client& client, const Names& names) {
+  std::vector<records::Vm> records;
+  std::set<std::string> seen;
+  for (const std::string& name : names) {
+    if (!seen.insert(name).second) continue;
+    ASSIGN_OR_RETURN(records.emplace_back(), client.registry().vm(name));
+  }
+  ASSIGN_OR_RETURN(std::vector<Sighting> sightings, look_for(client, records));
+  for (const Sighting& sighting : sightings) seen.erase(sighting.record.name());
+  if (!seen.empty()) return error(Code::kNotFound, "VM {} has just been deleted", *seen.begin());
+  return sightings;
+}
+
+Result<Vms> to_vms(const Result<std::vector<Sighting>>& sightings) {
+  if (!sightings.ok()) return sightings.status();
+  Vms vms;
+  for (const Sighting& sighting : *sightings) vms.push_back(sighting.vm);
+  return vms;
+}
+
+Result<Vms> change_state(const Client& client, const Names& names,
+                         Result<Vms> (AgentClient::*change)(const Names&) const) {
+  ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
+  NamesByHost by_host;
+  for (const api::Vm& vm : before) {
+    RETURN_IF_ERROR(check_not_migrating(vm));
+    if (vm.state() == api::Vm::LOST || vm.state() == api::Vm::UNKNOWN) {
+      return error(Code::kFailedPrecondition, "VM {} is {} ({}): see `caravan host show {}`",
+                   vm.name(), vm.state() == api::Vm::LOST ? "lost" : "in an unknown state",
+                   vm.note(), vm.host());
+    }
+    by_host[vm.host()].push_back(vm.name());
+  }
+  Vms after;
+  for (const auto& [host, answer] : call_each_host(client, by_host, change)) {
+    RETURN_IF_ERROR(answer.status());
+    after.insert(after.end(), answer->begin(), answer->end());
+  }
+  return after;
+}
+
+// A record is struck only as it was read, so one that a commit has changed since is still there.
+Result<Names> still_recorded(const Client& client, const std::vector<records::Vm>& struck) {
+  Names names;
+  for (const records::Vm& before : struck) {
+    const Result<records::Vm> now = client.registry().vm(before.name());
+    if (absl::IsNotFound(now.status())) continue;
+    RETURN_IF_ERROR(now.status());
+    if (now->uid() == before.uid()) names.push_back(before.name());
+  }
+  return names;
+}
+
+}  // namespace
+
+Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
+  Registry& registry = client.registry();
+  const std::string& host = filter.host;
+  if (!host.empty()) RETURN_IF_ERROR(registry.host(host).status());
+  ASSIGN_OR_RETURN(auto records, host.empty() ? registry.vms() : registry.vms_on(host));
+  if (!filter.selector.empty()) {
+    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+    std::set<std::string> owners;
+    for (const api::Host& each : hosts) {
+      if (matches(each, filter.selector)) owners.insert(each.name());
+    }
+    std::erase_if(records, [&](const records::Vm& vm) { return !owners.contains(vm.host()); });
+  }
+  if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
+  return to_vms(look_for(client, records));
+}
+
+Result<Vms> show_vms(const Client& client, const Names& names) {
+  return to_vms(look_for(client, names));
+}
+
+Status check_not_migrating(const api::Vm& vm) {
+  if (vm.state() != api::Vm::MIGRATING) return ok();
+  return error(Code::kFailedPrecondition,
+               "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
+               vm.name(), vm.migration());
+}
+
+Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
+  ASSIGN_OR_RETURN(const records::Vm record, client.registry().vm(vm));
+  return client.agent(record.host());
+}
+
+Result<Vms> pause_vms(const Client& client, const Names& names) {
+  return change_state(client, names, &AgentClient::pause_vms);
+}
+
+Result<Vms> resume_vms(const Client& client, const Names& names) {
+  return change_state(client, names, &AgentClient::resume_vms);
+}
+
+Status delete_vms(const Client& client, const Names& names, bool force) {
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
+  NamesByHost by_host;
+  std::vector<records::Vm> struck;
+  for (const auto& [record, owner, vm] : sightings) {
+    RETURN_IF_ERROR(check_not_migrating(vm));
+    if (owner != Sighting::Owner::kSilent) {
+      by_host[record.host()].push_back(record.name());
+    } else if (force) {
+      struck.push_back(record);
+    } else {
+      return error(Code::kUnavailable,
+                   "VM {} is on host {}, which does not answer: if the host is gone for good, "
+                   "remove the VM's record with --force",
+                   vm.name(), vm.host());
+    }
+  }
+  for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
+    RETURN_IF_ERROR(deleted);
+  }
+  if (struck.empty()) return ok();
+  RETURN_IF_ERROR(client.registry().strike_vms(struck));
+  ASSIGN_OR_RETURN(const Names moved, still_recorded(client, struck));
+  return delete_vms(client, moved, force);
+}
+
+// The record is read first. Whatever makes the VM run on a host after that host has answered must
+// change the record, and then the agent refuses.
+Status revive_vm(const Client& client, const std::string& name, const std::string& host,
+                 bool force) {
+  const Result<records::Vm> record = client.registry().vm(name);
+  if (!absl::IsNotFound(record.status())) RETURN_IF_ERROR(record.status());
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  NamesByHost others;
+  for (const HostEntry& each : hosts) others[each.record.name()] = {name};
+  others.erase(host);
+  for (const auto& [other, vms] : call_each_host(client, others, &AgentClient::list_vms)) {
+    if (!vms.ok() && !force) {
+      return error(
+          Code::kUnavailable,
+          "host {} does not answer, and may be running {}: start its agent, or use --force if "
+          "it is gone for good",
+          other, name);
+    }
+    // An agent says UNKNOWN only of a copy that it has set aside.
+    if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::UNKNOWN) {
+      return error(Code::kFailedPrecondition,
+                   "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,
+                   host);
+    }
+  }
+
+  api::ReviveVmRequest request;
+  request.set_name(name);
+  request.set_recorded_epoch(record.ok() ? record->epoch() : 0);
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
+  return agent.revive_vm(request);
+}
+
+}  // namespace caravan

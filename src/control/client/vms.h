@@ -1,0 +1,40 @@
+#pragma once
+
+// VMs as an operator sees them. The registry says which exist and who owns each, and the owner says
+// how it is doing. One that its owner cannot account for is LOST, with a note.
+
+#include <string>
+#include <vector>
+
+#include "control/client/client.h"
+#include "control/client/hosts.h"
+
+namespace caravan {
+
+struct VmFilter {
+  std::string host;   // Their owner. Empty is any.
+  Selector selector;  // Of their owners.
+  size_t limit = 0;   // The first so many by name. 0 is all.
+};
+
+Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filter = {});
+// In the order given, without repeats. NOT_FOUND if any does not exist.
+Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
+
+// A VM that is moving is its migration's alone. The error names the migration.
+Status check_not_migrating(const api::Vm& vm);
+
+Result<AgentClient> owner_of(const Client& client, const std::string& vm);
+
+// The VMs may be on several hosts. All are checked before any is touched.
+Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<std::string>& names);
+Result<std::vector<api::Vm>> resume_vms(const Client& client,
+                                        const std::vector<std::string>& names);
+// With `force`, a VM whose host does not answer is struck from the registry.
+Status delete_vms(const Client& client, const std::vector<std::string>& names, bool force);
+// Runs the copy that `host` has set aside, unless another host has the VM or, without `force`, does
+// not answer.
+Status revive_vm(const Client& client, const std::string& name, const std::string& host,
+                 bool force);
+
+}  // namespace caravan

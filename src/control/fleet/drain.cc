@@ -1,0 +1,229 @@
+#include "control/fleet/drain.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "base/units.h"
+#include "control/client/hosts.h"
+#include "control/client/migrations.h"
+#include "control/client/parallel.h"
+#include "control/client/unsettled.h"
+#include "control/fleet/placement.h"
+
+namespace caravan {
+namespace {
+
+using api::Migration;
+
+// Published figures may be a few seconds old, so the best few neighbours are asked for theirs.
+constexpr size_t kShortList = 8;
+
+// The source's neighbours, the best first.
+Result<std::vector<api::Host>> neighbours_for(const Client& client, const std::string& source,
+                                              const api::Census& group,
+                                              const std::set<std::string>& refusers) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
+  const auto self = std::ranges::find(hosts, source, &api::Host::name);
+  const std::string site = self != hosts.end() ? site_of(*self) : "";
+  std::erase_if(hosts, [&](const api::Host& host) {
+    return host.name() == source || site_of(host) != site || refusers.contains(host.name());
+  });
+  rank(hosts, group, source);
+
+  std::vector<api::Host> best(hosts.begin(), hosts.begin() + std::min(hosts.size(), kShortList));
+  best = map_in_parallel(best, [&](const api::Host& host) {
+    return host.state() == api::Host::READY ? ask_agent(client, host) : host;
+  });
+  std::ranges::move(best, hosts.begin());
+  rank(hosts, group, source);
+  return hosts;
+}
+
+std::string why_none_fits(const std::string& source, const api::Placement& placement) {
+  const auto& candidates = placement.candidates();
+  if (candidates.empty()) {
+    return fmt::format("no other host has the site of {}; name a destination with --to", source);
+  }
+  const api::Placement::Candidate& nearest = candidates[0];
+  return fmt::format(
+      "no single neighbour of {} can take the group: on the nearest, {}, it needs {} ({} bytes), "
+      "{} ({} bytes) are free, and {}; {}",
+      source, nearest.host(), format_bytes(nearest.need_bytes()), nearest.need_bytes(),
+      format_bytes(nearest.free_bytes()), nearest.free_bytes(), nearest.reason(),
+      placement.split().empty()
+          ? "make room, uncordon a neighbour, or name a destination with --to"
+          : fmt::format("--split would move it as {} groups", placement.split_size()));
+}
+
+// A refusal that no destination had to give. It is recorded like any other.
+Result<Migration> refuse(const Client& client, const DrainOrder& order, const api::Census& group,
+                         const api::Placement& placement) {
+  Migration status;
+  status.set_id(migration_id(fresh_seed()));
+  status.set_state(Migration::REFUSED);
+  status.set_reason(why_none_fits(order.source, placement));
+  status.set_source(order.source);
+  status.set_mode(order.options.mode());
+  status.set_started_by(client.operator_name());
+  status.set_started_unix_ms(unix_ms());
+  status.set_footprint_bytes(need_bytes(group, api::Host()));
+  for (const api::Census::Guest& guest : group.guests()) {
+    status.add_vms(guest.name());
+    status.set_unshared_bytes(status.unshared_bytes() + guest.pages() * kPageBytes);
+  }
+  if (order.options.dry_run()) return status;
+  RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/true));
+  return status;
+}
+
+// All groups start before any is followed, so that none depends on the caller staying.
+Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
+                    std::vector<Migration>& started) {
+  for (const api::Placement::Group& group : placement.split()) {
+    ASSIGN_OR_RETURN(const AgentClient source, client.agent(whole.source));
+    api::StartMigrationRequest request;
+    request.set_destination(group.destination());
+    *request.mutable_vms() = group.vms();
+    *request.mutable_options() = whole.options;
+    ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+    started.push_back(std::move(status));
+  }
+  bool admitted = false;
+  for (Migration& status : started) {
+    ASSIGN_OR_RETURN(status, await_admission(client, status));
+    admitted |= status.state() != Migration::REFUSED && !whole.options.dry_run();
+  }
+  return admitted ? client.registry().cordon(whole.source, client.operator_name()) : ok();
+}
+
+Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
+                                           const api::Placement& placement) {
+  std::vector<Migration> started;
+  const Status status = start_groups(client, whole, placement, started);
+  if (status.ok()) return started;
+  if (started.empty() || whole.options.dry_run() || is_unsettled(status)) return status;
+  return unsettled(whole.source,
+                   fmt::format("{}; but {} of the groups had started, and go on: see `caravan "
+                               "migration list --host {}`",
+                               message_of(status), started.size(), whole.source));
+}
+
+// A migration is opened before its destination looks at its own cordon, so one that is not open by
+// now will be refused. One that is open may be about to be, and is given the time.
+Result<std::vector<std::string>> inbound_migrations(const Client& client, const std::string& host) {
+  constexpr Duration kRefusalTime = 3s;
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+    std::vector<std::string> ids;
+    for (const MigrationEntry& entry : open) {
+      const Migration& status = entry.record.status();
+      if (status.destination() != host || entry.outcome || is_round(status.id())) continue;
+      // Without etcd, its source gives no leave to commit.
+      ASSIGN_OR_RETURN(const HostEntry source, client.registry().host(status.source()));
+      if (source.alive) ids.push_back(status.id());
+    }
+    if (ids.empty() || Clock::now() - began > kRefusalTime) return ids;
+  }
+}
+
+// In place of its agent's word: the VMs that it owns, and those that it may have copies of.
+Result<std::vector<std::string>> recorded_vms(const Client& client, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, client.registry().vms_on(host));
+  std::set<std::string> names;
+  for (const records::Vm& vm : owned) names.insert(vm.name());
+  for (const MigrationEntry& entry : open) {
+    if (entry.record.status().source() != host) continue;
+    names.insert(entry.account.unconfirmed.begin(), entry.account.unconfirmed.end());
+    names.insert(entry.account.left_out.begin(), entry.account.left_out.end());
+  }
+  return std::vector(names.begin(), names.end());
+}
+
+}  // namespace
+
+Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
+                              const std::string& destination) {
+  ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
+  api::StartMigrationRequest request;
+  request.set_destination(destination);
+  request.set_drain(true);
+  request.mutable_vms()->Assign(order.staying.begin(), order.staying.end());
+  *request.mutable_options() = order.options;
+  ASSIGN_OR_RETURN(const Migration started, source.start_migration(request));
+  return await_admission(client, started);
+}
+
+Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
+  ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
+  ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
+  PlacedDrain drain;
+  if (group.guests().empty()) {
+    ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
+    return drain;
+  }
+
+  // Admission is atomic, so of two drains that race for a host's room, one is refused and goes on.
+  std::set<std::string> refusers;
+  std::vector<api::Placement::Candidate> refusals;
+  std::vector<api::Host> hosts;
+  while (drain.migrations.empty()) {
+    ASSIGN_OR_RETURN(hosts, neighbours_for(client, order.source, group, refusers));
+    if (hosts.empty() || !assess(group, hosts.front()).fits()) break;
+    ASSIGN_OR_RETURN(const Migration answer, offer_drain(client, order, hosts.front().name()));
+    if (answer.state() != Migration::REFUSED) {
+      drain.migrations.push_back(answer);
+    } else {
+      refusers.insert(answer.destination());
+      refusals.push_back(assess(group, hosts.front()));
+      refusals.back().set_fits(false);
+      refusals.back().set_reason("it refused: " + answer.reason());
+    }
+  }
+
+  auto& candidates = *drain.placement.mutable_candidates();
+  if (drain.migrations.empty()) candidates.Add(refusals.begin(), refusals.end());
+  for (const api::Host& host : hosts) candidates.Add(assess(group, host));
+  if (!drain.migrations.empty()) {
+    candidates.Add(refusals.begin(), refusals.end());
+    return drain;
+  }
+
+  ASSIGN_OR_RETURN(hosts, neighbours_for(client, order.source, group, {}));
+  const std::vector<api::Placement::Group> split = propose_split(group, std::move(hosts));
+  if (split.size() > 1) drain.placement.mutable_split()->Add(split.begin(), split.end());
+  if (order.split && !drain.placement.split().empty()) {
+    ASSIGN_OR_RETURN(drain.migrations, start_split(client, order, drain.placement));
+  } else {
+    ASSIGN_OR_RETURN(drain.migrations.emplace_back(),
+                     refuse(client, order, group, drain.placement));
+  }
+  return drain;
+}
+
+// Whatever is on its way in is looked for first, so that it cannot arrive between the two looks.
+Result<Remains> look_for_remains(const Client& client, const std::string& source,
+                                 const AgentClient& agent) {
+  const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
+  Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
+  const Result<std::vector<std::string>> recorded =
+      inbound.ok() ? recorded_vms(client, source) : inbound.status();
+  const Result<api::Host> host = agent.get_host();
+  const Result<AgentClient::Vms> held = host.ok() ? agent.list_vms({}) : host.status();
+  if (!held.ok()) {
+    ASSIGN_OR_RETURN(remains.vms, recorded);
+    return remains;
+  }
+  for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
+  // An agent counts a VM that is being made, but does not list it.
+  if (host->vms() > remains.vms.size()) remains.vms.emplace_back("a VM being created");
+  for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
+    if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
+  }
+  return remains;
+}
+
+}  // namespace caravan

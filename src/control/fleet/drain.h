@@ -1,0 +1,48 @@
+#pragma once
+
+// Starts drains that name no destination. Once one is admitted it is the two agents' alone, and
+// goes on without the caller.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "control/client/client.h"
+#include "proto/fleet.pb.h"
+
+namespace caravan {
+
+struct DrainOrder {
+  std::string source;
+  std::vector<std::string> staying;
+  api::MigrationOptions options;
+  bool split = false;  // If no single host fits, move separate groups.
+};
+
+struct PlacedDrain {
+  api::Placement placement;
+  // One, or one for each group of a split. Each is past admission, if only by being refused.
+  std::vector<api::Migration> migrations;
+};
+
+// Tries the source's neighbours, the best first, until one admits the group.
+Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order);
+
+// Starts the drain towards one host, and waits for that host's answer.
+Result<api::Migration> offer_drain(const Client& client, const DrainOrder& order,
+                                   const std::string& destination);
+
+// What a drain has left on its source.
+struct Remains {
+  std::vector<std::string> vms;         // That it runs, or has copies of.
+  std::vector<std::string> migrations;  // That may yet bring it others.
+  std::vector<std::string> lost_vms;    // That were its own, and gone before they could move.
+
+  bool empty() const { return vms.empty() && migrations.empty(); }
+};
+
+// From the agent, from the registry, or from both. It fails if neither answers.
+Result<Remains> look_for_remains(const Client& client, const std::string& source,
+                                 const AgentClient& agent);
+
+}  // namespace caravan

@@ -1,0 +1,132 @@
+#include "control/fleet/errand.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/units.h"
+#include "control/client/hosts.h"
+#include "control/client/migrations.h"
+#include "control/fleet/drain.h"
+#include "control/fleet/roll_store.h"
+
+namespace caravan {
+namespace {
+
+// Looks often at first, since most waits are short.
+class Poll {
+ public:
+  void pause() {
+    std::this_thread::sleep_for(interval_);
+    interval_ = std::min<Duration>(interval_ * 3 / 2, 1s);
+  }
+
+ private:
+  Duration interval_ = 10ms;
+};
+
+Status called_off() { return error(Code::kCancelled, "it was called off"); }
+
+// An agent corrects the registry before it answers, so the last holder to return sees the loss.
+Status check_templates_survive(const Client& client, const api::RollHost& host) {
+  std::vector<std::string> lost;
+  for (const std::string& name : host.templates()) {
+    const Status found = client.registry().find_template(name).status();
+    if (!absl::IsNotFound(found)) RETURN_IF_ERROR(found);
+    if (!found.ok()) lost.push_back(name);
+  }
+  if (lost.empty()) return ok();
+  return error(Code::kDataLoss, "it is back, but has lost the fleet's last copy of template {}",
+               fmt::join(lost, ", "));
+}
+
+}  // namespace
+
+Status Errand::empty_host() const {
+  ASSIGN_OR_RETURN(uint32_t vms, count_vms_when_quiet());
+  if (vms == 0) return ok();
+  RETURN_IF_ERROR(drain());
+  ASSIGN_OR_RETURN(vms, count_vms_when_quiet());
+  if (vms == 0) return ok();
+  return error(Code::kFailedPrecondition,
+               "it still has {} VMs, or copies of them; see `caravan migration list --host {}`",
+               vms, host.name());
+}
+
+// Waits out the host's migrations, such as an earlier runner's drain. A migration is opened before
+// its destination looks at its own cordon, so one that is not open by now will be refused.
+Result<uint32_t> Errand::count_vms_when_quiet() const {
+  for (Poll poll; wish != Wish::kLeave; poll.pause()) {
+    ASSIGN_OR_RETURN(auto open, client.registry().open_migrations_of(host.name()));
+    // Such a record is open only until its source has taken back what did not arrive here.
+    std::erase_if(open, [&](const MigrationEntry& entry) {
+      return entry.record.status().destination() == host.name() &&
+             entry.account.state == api::Migration::ABORTED && !entry.account.left_out.empty();
+    });
+    ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
+    if (now.state() == api::Host::UNREACHABLE)
+      return error(Code::kUnavailable, "it is unreachable");
+    if (open.empty()) return now.vms();
+    if (wish != Wish::kCancel) continue;
+    const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
+      return entry.record.status().source() == host.name();
+    });
+    if (outbound == open.end()) break;
+    cancel(outbound->record.status());
+  }
+  return called_off();
+}
+
+Status Errand::drain() const {
+  // This process may have been frozen for long enough to be replaced.
+  ASSIGN_OR_RETURN(const api::Roll roll, read_roll_head(client.store()));
+  if (roll.runner() != runner || wish != Wish::kGoOn) return called_off();
+
+  const DrainOrder order{.source = host.name(), .options = options.migration()};
+  api::Migration status;
+  if (host.destination().empty()) {
+    ASSIGN_OR_RETURN(const PlacedDrain placed, place_drain(client, order));
+    status = placed.migrations.front();
+  } else {
+    ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
+  }
+  ASSIGN_OR_RETURN(status, watch_migration(client, status, [&](const api::Migration& latest) {
+                     if (wish == Wish::kCancel && !is_final(latest)) cancel(latest);
+                     return wish != Wish::kLeave;
+                   }));
+  if (status.state() == api::Migration::COMMITTED) return ok();
+  return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());
+}
+
+// The callers go on watching, and ask again.
+void Errand::cancel(const api::Migration& migration) const {
+  if (const Result<AgentClient> source = client.agent(host.name()); source.ok()) {
+    source->cancel_migration(migration.id()).IgnoreError();
+  }
+}
+
+Status Errand::await_return() const {
+  const Duration limit = options.return_timeout_ms() * 1ms;
+  const Instant deadline = Clock::now() + limit;
+  for (Poll poll; wish != Wish::kLeave; poll.pause()) {
+    const Result<api::Host> now = show_host(client, host.name());
+    const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
+    if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
+      const Result<api::HostCheck> check = client.agent(now->name(), now->address()).check_host();
+      if (check.ok() && check->problems().empty()) {
+        Status kept = check_templates_survive(client, host);
+        if (!absl::IsUnavailable(kept)) return kept;
+      } else if (check.ok()) {
+        return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
+      }
+    }
+    if (Clock::now() > deadline) {
+      return error(Code::kDeadlineExceeded, "its agent has not {} after {}",
+                   answers ? "restarted" : "returned", format_duration(limit));
+    }
+  }
+  return called_off();
+}
+
+}  // namespace caravan

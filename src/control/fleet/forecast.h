@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/clock.h"
+#include "control/fleet/roll.h"
+
+namespace caravan {
+
+// Plays a new roll through, with its own state machine, on a model of the fleet. In the model a
+// drain takes what the link needs for the host's published figures, and nothing fails.
+api::RollForecast forecast(api::Roll roll, Fleet fleet, Duration service_time);
+
+}  // namespace caravan

@@ -1,0 +1,268 @@
+#include "control/fleet/roll.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "control/client/hosts.h"
+#include "control/fleet/schedule.h"
+
+namespace caravan {
+namespace {
+
+using api::Roll;
+using api::RollHost;
+
+RollHost* find_host(Roll& roll, const std::string& name) {
+  auto& hosts = *roll.mutable_hosts();
+  const auto found = std::ranges::find(hosts, name, &RollHost::name);
+  return found == hosts.end() ? nullptr : &*found;
+}
+
+bool too_many_failed(const Roll& roll) {
+  return count_hosts(roll, RollHost::FAILED) >
+         roll.options().max_failures() + roll.failures_forgiven();
+}
+
+void finish(RollHost& host, RollHost::Step step, const std::string& reason, int64_t now_ms) {
+  host.set_step(step);
+  host.set_reason(reason);
+  host.set_ended_unix_ms(now_ms);
+}
+
+// The host is untouched, and goes back into service until its next attempt.
+void fail_attempt(const api::RollOptions& options, RollHost& host, const std::string& reason,
+                  int64_t now_ms) {
+  constexpr uint32_t kMostDoublings = 6;
+  const uint32_t earlier = host.failed_attempts();
+  host.set_failed_attempts(earlier + 1);
+  host.set_cordoned(false);
+  if (earlier >= options.retries()) return finish(host, RollHost::FAILED, reason, now_ms);
+  host.set_step(RollHost::PENDING);
+  host.set_reason(reason);
+  host.set_retry_unix_ms(
+      now_ms + (static_cast<int64_t>(options.backoff_ms()) << std::min(earlier, kMostDoublings)));
+}
+
+void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t now_ms) {
+  if (roll.state() == Roll::CANCELLING || (result.ok() && too_many_failed(roll))) {
+    host.set_step(RollHost::PENDING);
+    host.set_cordoned(false);
+  } else if (!result.ok()) {
+    fail_attempt(roll.options(), host, message_of(result), now_ms);
+  } else {
+    host.set_step(roll.options().exec().empty() ? RollHost::RETURNING : RollHost::SERVICING);
+  }
+}
+
+// Other hosts have them, or this one would have failed. But no VM can be made from them here.
+std::string templates_missing(const RollHost& before, const api::Host& now) {
+  if (now.state() == api::Host::UNREACHABLE) return "";
+  std::vector<std::string> missing(before.templates().begin(), before.templates().end());
+  for (const api::Template& image : now.templates()) {
+    if (image.held()) std::erase(missing, image.name());
+  }
+  if (missing.empty()) return "";
+  return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
+}
+
+void begin(RollHost& host, const std::string& destination, const Fleet& fleet, int64_t now_ms) {
+  if (host.started_unix_ms() == 0) {
+    host.set_started_unix_ms(now_ms);
+    host.set_was_cordoned(fleet.at(host.name()).state() == api::Host::CORDONED);
+  }
+  host.set_step(RollHost::DRAINING);
+  host.set_destination(destination);
+  host.set_cordoned(true);
+  host.clear_reason();
+}
+
+void note_absences(Roll& roll, const Fleet& fleet, int64_t now_ms) {
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::PENDING) continue;
+    if (fleet.at(host.name()).state() != api::Host::UNREACHABLE) {
+      host.clear_absent_since_unix_ms();
+    } else if (host.absent_since_unix_ms() == 0) {
+      host.set_absent_since_unix_ms(now_ms);
+    }
+  }
+}
+
+// Hosts that are down come last, so they have the whole roll's length in which to return. The waits
+// before their retries count from when they went, or every such roll would end by sitting them out.
+void give_up_on_the_absent(Roll& roll, int64_t now_ms) {
+  const auto holds_the_roll = [](const RollHost& host) {
+    return host.step() == RollHost::DRAINING ||
+           (host.step() == RollHost::PENDING && host.absent_since_unix_ms() == 0);
+  };
+  if (std::ranges::any_of(roll.hosts(), holds_the_roll)) return;
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::PENDING) continue;
+    int64_t attempt_ms = std::max(host.retry_unix_ms(), host.absent_since_unix_ms());
+    for (; host.step() == RollHost::PENDING && attempt_ms <= now_ms;
+         attempt_ms = host.retry_unix_ms()) {
+      fail_attempt(roll.options(), host, "it is unreachable", attempt_ms);
+    }
+  }
+}
+
+void end_if_over(Roll& roll, int64_t now_ms) {
+  if (std::ranges::any_of(roll.hosts(), is_under_way)) return;
+  const uint32_t failed = count_hosts(roll, RollHost::FAILED);
+  const uint32_t interrupted = count_hosts(roll, RollHost::INTERRUPTED);
+  if (roll.state() == Roll::CANCELLING) {
+    roll.set_state(Roll::CANCELLED);
+  } else if (count_hosts(roll, RollHost::PENDING) == 0) {
+    roll.set_state(failed + interrupted == 0 ? Roll::DONE : Roll::INCOMPLETE);
+  } else if (too_many_failed(roll)) {
+    roll.set_state(Roll::HALTED);
+    roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,
+                                roll.options().max_failures()));
+  } else {
+    return;
+  }
+  roll.set_ended_unix_ms(now_ms);
+}
+
+Status check_not_ended(const Roll& roll) {
+  if (roll.state() < Roll::CANCELLED && roll.state() != Roll::CANCELLING) return ok();
+  return error(Code::kFailedPrecondition, "roll {} is {}; `caravan fleet roll` starts another",
+               roll.id(), roll.state() == Roll::DONE ? "done" : "cancelled");
+}
+
+// A roll that had stopped has work again, and waits for `fleet resume`.
+void reopen(Roll& roll) {
+  if (is_over(roll)) roll.set_state(Roll::PAUSED);
+  roll.clear_reason();
+  roll.clear_ended_unix_ms();
+  roll.set_failures_forgiven(
+      std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
+}
+
+Result<RollHost*> find_stuck(Roll& roll, const std::string& name) {
+  RollHost* const host = find_host(roll, name);
+  if (host != nullptr && host->step() > RollHost::DONE) return host;
+  return invalid("{} is not a failed or interrupted host of roll {}; see `caravan fleet status`",
+                 name, roll.id());
+}
+
+}  // namespace
+
+uint32_t count_hosts(const Roll& roll, RollHost::Step step) {
+  return std::ranges::count(roll.hosts(), step, &RollHost::step);
+}
+
+Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, const Fleet& fleet,
+                       int64_t now_ms) {
+  Roll roll;
+  roll.set_id(id);
+  *roll.mutable_options() = options;
+  roll.set_started_unix_ms(now_ms);
+  const Selector selector(options.selector().begin(), options.selector().end());
+  for (const auto& [name, host] : fleet) {
+    if (!matches(host, selector)) continue;
+    RollHost& member = *roll.add_hosts();
+    member.set_name(name);
+    member.set_roll(id);
+  }
+  if (!roll.hosts().empty()) return roll;
+  return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
+}
+
+void take_over(Roll& roll, const std::string& runner) {
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::SERVICING) continue;
+    host.set_step(RollHost::INTERRUPTED);
+    host.set_reason(
+        fmt::format("its hook may have been cut short, or may still run, on {}", roll.runner()));
+  }
+  roll.set_runner(runner);
+}
+
+void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t now_ms) {
+  RollHost* const member = find_host(roll, host.name());
+  if (member == nullptr || !is_under_way(*member)) return;
+  if (member->step() == RollHost::DRAINING) {
+    member->set_incarnation(host.incarnation());
+    member->clear_templates();
+    for (const api::Template& image : host.templates()) {
+      if (image.held() || image.on_disk()) member->add_templates(image.name());
+    }
+    end_drain(roll, *member, result, now_ms);
+  } else if (!result.ok()) {
+    finish(*member, RollHost::FAILED, message_of(result), now_ms);  // It stays cordoned.
+  } else if (member->step() == RollHost::SERVICING) {
+    member->set_step(RollHost::RETURNING);
+  } else {
+    member->set_cordoned(false);
+    finish(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
+  }
+}
+
+void advance(Roll& roll, const Fleet& fleet, int64_t now_ms) {
+  if (is_over(roll)) return;
+  if (roll.state() == Roll::RUNNING && !too_many_failed(roll)) {
+    note_absences(roll, fleet, now_ms);
+    for (const Turn& turn : next_turns(roll, fleet, now_ms)) {
+      begin(*find_host(roll, turn.host), turn.destination, fleet, now_ms);
+    }
+    give_up_on_the_absent(roll, now_ms);
+  }
+  end_if_over(roll, now_ms);
+}
+
+Status pause_roll(Roll& roll, const std::string& by) {
+  RETURN_IF_ERROR(check_not_ended(roll));
+  if (is_over(roll)) return ok();
+  roll.set_state(Roll::PAUSED);
+  roll.set_reason("paused by " + by);
+  return ok();
+}
+
+Status resume_roll(Roll& roll) {
+  RETURN_IF_ERROR(check_not_ended(roll));
+  if (roll.state() == Roll::HALTED) roll.set_failures_forgiven(count_hosts(roll, RollHost::FAILED));
+  reopen(roll);
+  roll.set_state(Roll::RUNNING);
+  return ok();
+}
+
+Status cancel_roll(Roll& roll, const std::string& by) {
+  if (roll.state() == Roll::DONE) return check_not_ended(roll);
+  roll.set_state(is_over(roll) ? Roll::CANCELLED : Roll::CANCELLING);
+  roll.set_reason("cancelled by " + by);
+  return ok();
+}
+
+Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
+  RETURN_IF_ERROR(check_not_ended(roll));
+  std::vector<RollHost*> chosen;
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(chosen.emplace_back(), find_stuck(roll, name));
+  }
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (names.empty() && host.step() == RollHost::FAILED) chosen.push_back(&host);
+  }
+  for (RollHost* host : chosen) {
+    finish(*host, RollHost::PENDING, "", 0);
+    host->clear_failed_attempts();
+    host->clear_retry_unix_ms();
+    host->clear_absent_since_unix_ms();
+  }
+  reopen(roll);
+  return ok();
+}
+
+Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
+  RETURN_IF_ERROR(check_not_ended(roll));
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(RollHost* const host, find_stuck(roll, name));
+    finish(*host, RollHost::RETURNING, "", 0);
+    host->clear_incarnation();  // The operator has vouched for it, restarted or not.
+    host->clear_templates();
+  }
+  reopen(roll);
+  return ok();
+}
+
+}  // namespace caravan

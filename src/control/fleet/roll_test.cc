@@ -1,0 +1,280 @@
+#include "control/fleet/roll.h"
+
+#include <random>
+#include <set>
+
+#include "base/testing.h"
+#include "control/fleet/forecast.h"
+#include "control/fleet/testing.h"
+
+namespace caravan {
+namespace {
+
+using api::Roll;
+using api::RollHost;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint64_t kFull = 700;  // Two such hosts do not fit on one.
+
+class RollTest : public testing::Test {
+ protected:
+  RollTest() {
+    options_.set_exec("patch");
+    options_.set_backoff_ms(1000);
+    set_limits(1, 1);
+  }
+
+  void set_limits(uint32_t drains, uint32_t unavailable) {
+    options_.set_max_parallel(drains);
+    options_.set_max_unavailable(unavailable);
+  }
+
+  // Hosts SITE0, SITE1 and so on, of which the last are spares.
+  void add_site(const std::string& site, int full, int spares) {
+    for (int i = 0; i < full + spares; ++i) {
+      const std::string name = site + std::to_string(i);
+      fleet_[name] = host_with(name, i < full ? kFull : 0, site);
+    }
+  }
+
+  void start() {
+    roll_ = must(make_roll("r1", options_, fleet_, now_ms_));
+    tick();
+  }
+  void tick(int64_t ms = 1) { advance(roll_, fleet_, now_ms_ += ms); }
+
+  const RollHost& member(const std::string& name) const {
+    return *std::ranges::find(roll_.hosts(), name, &RollHost::name);
+  }
+
+  // Such as "a0>a2" for a drain.
+  std::vector<std::string> under_way() const {
+    std::vector<std::string> hosts;
+    for (const RollHost& host : roll_.hosts()) {
+      const bool moves = host.step() == RollHost::DRAINING && !host.destination().empty();
+      if (is_under_way(host))
+        hosts.push_back(host.name() + (moves ? ">" + host.destination() : ""));
+    }
+    return hosts;
+  }
+
+  void end(const std::string& name, Status result = ok()) {
+    api::Host& host = fleet_.at(name);
+    if (member(name).step() == RollHost::DRAINING && host.vms() > 0 && result.ok()) {
+      if (const auto to = fleet_.find(member(name).destination()); to != fleet_.end()) {
+        to->second.set_frames_used(to->second.frames_used() + host.frames_used());
+        to->second.set_vms(to->second.vms() + host.vms());
+        host.clear_frames_used();
+        host.clear_vms();
+      } else {
+        result = error(Code::kAborted, "no room");
+      }
+    }
+    end_step(roll_, host, result, now_ms_);
+    tick();
+  }
+
+  void complete(const std::string& name) {
+    while (is_under_way(member(name))) end(name);
+  }
+
+  const Status failure_ = error(Code::kAborted, "it broke");
+  api::RollOptions options_;
+  Fleet fleet_;
+  Roll roll_;
+  int64_t now_ms_ = 1;
+};
+
+TEST_F(RollTest, MovesInAChainFromTheSpare) {
+  add_site("a", 2, 1);
+  set_limits(5, 5);
+  start();
+  EXPECT_THAT(under_way(), ElementsAre("a2"));
+  complete("a2");
+  EXPECT_THAT(under_way(), ElementsAre("a0>a2"));
+  EXPECT_TRUE(member("a0").cordoned());
+  complete("a0");
+  EXPECT_THAT(under_way(), ElementsAre("a1>a0"));
+  complete("a1");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+  EXPECT_FALSE(member("a1").cordoned());
+}
+
+TEST_F(RollTest, UsesButDoesNotServiceHostsOutsideItsSelector) {
+  add_site("a", 1, 1);
+  (*fleet_["a0"].mutable_labels())["kernel"] = (*options_.mutable_selector())["kernel"] = "old";
+  start();
+  EXPECT_THAT(under_way(), ElementsAre("a0>a1"));
+  complete("a0");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
+TEST_F(RollTest, BacksOffAndThenGivesUpOnAHost) {
+  add_site("a", 1, 2);
+  options_.set_retries(2);
+  set_limits(2, 2);
+  start();
+  complete("a1");
+  complete("a2");
+  for (const int64_t wait_ms : {1000, 2000}) {
+    const std::string tried = member("a0").destination();
+    end("a0", failure_);
+    EXPECT_FALSE(member("a0").cordoned());
+    tick(wait_ms - 2);
+    EXPECT_THAT(under_way(), IsEmpty());
+    tick();
+    EXPECT_EQ(member("a0").step(), RollHost::DRAINING);
+    EXPECT_NE(member("a0").destination(), tried);
+  }
+  end("a0", failure_);
+  EXPECT_EQ(member("a0").reason(), "it broke");
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+}
+
+TEST_F(RollTest, HaltsWhenTooManyFailAndRunsNoFurtherHook) {
+  add_site("a", 0, 4);
+  set_limits(2, 2);
+  start();
+  end("a0");
+  end("a0", failure_);
+  end("a1");
+  EXPECT_EQ(roll_.state(), Roll::HALTED);
+  EXPECT_TRUE(member("a0").cordoned());
+  EXPECT_EQ(member("a1").step(), RollHost::PENDING);
+
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_THAT(under_way(), ElementsAre("a1", "a2"));
+}
+
+TEST_F(RollTest, LeavesAHookThatNobodySawEndToTheOperator) {
+  add_site("a", 0, 3);
+  set_limits(3, 3);
+  start();
+  end("a0");
+  end("a1");
+  take_over(roll_, "second");
+  complete("a2");
+  EXPECT_EQ(count_hosts(roll_, RollHost::INTERRUPTED), 2);
+  EXPECT_TRUE(member("a0").cordoned());
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+
+  EXPECT_THAT(retry_hosts(roll_, {"a2"}), FailsWith(Code::kInvalidArgument, "a2"));
+  must(retry_hosts(roll_, {"a0"}));
+  must(accept_hosts(roll_, {"a1"}));
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_EQ(member("a0").step(), RollHost::DRAINING);
+  EXPECT_EQ(member("a1").step(), RollHost::RETURNING);
+}
+
+TEST_F(RollTest, APauseBeginsNothingAndACancelStartsNoHook) {
+  add_site("a", 0, 4);
+  set_limits(3, 3);
+  start();
+  must(pause_roll(roll_, "ada"));
+  complete("a0");
+  end("a1");
+  EXPECT_THAT(under_way(), ElementsAre("a1", "a2"));
+
+  must(cancel_roll(roll_, "bo"));
+  EXPECT_EQ(roll_.reason(), "cancelled by bo");
+  end("a2");
+  EXPECT_FALSE(member("a2").cordoned());
+  EXPECT_EQ(roll_.state(), Roll::CANCELLING);
+  complete("a1");
+  EXPECT_EQ(roll_.state(), Roll::CANCELLED);
+  EXPECT_EQ(count_hosts(roll_, RollHost::DONE), 2);
+  EXPECT_THAT(resume_roll(roll_), FailsWith(Code::kFailedPrecondition, "cancelled"));
+}
+
+TEST_F(RollTest, WaitsForAnUnreachableHostUntilLast) {
+  add_site("a", 0, 3);
+  fleet_["a0"].set_state(api::Host::UNREACHABLE);
+  start();
+  EXPECT_EQ(member("a0").step(), RollHost::PENDING);
+  complete("a1");
+  complete("a2");
+  EXPECT_EQ(member("a0").reason(), "it is unreachable");
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+}
+
+TEST_F(RollTest, CountsTheWaitsForAnUnreachableHostFromWhenItWent) {
+  add_site("a", 0, 3);
+  options_.set_retries(2);  // After 1 s, and 2 s more.
+  options_.set_max_failures(2);
+  fleet_["a0"].set_state(api::Host::UNREACHABLE);
+  start();
+  tick(2000);
+  fleet_["a2"].set_state(api::Host::UNREACHABLE);
+  tick();
+  tick(1500);
+  EXPECT_EQ(member("a0").failed_attempts(), 0);
+  complete("a1");
+  EXPECT_EQ(member("a0").step(), RollHost::FAILED);
+  EXPECT_EQ(member("a2").step(), RollHost::PENDING);
+  tick(1500);
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+}
+
+TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
+  options_.set_max_per_site(2);
+  options_.set_max_failures(100);
+  options_.set_retries(2);
+  set_limits(5, 7);
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    for (const char* site : {"a", "b", "c"}) add_site(site, 8, 4);
+    std::mt19937 random(seed);
+    std::set<std::string> hooked;
+    for (start(); !is_over(roll_); tick(100)) {
+      std::vector<std::string> busy;
+      std::multiset<std::string> involved;
+      std::map<char, int> drains;
+      for (const RollHost& host : roll_.hosts()) {
+        if (!is_under_way(host)) continue;
+        busy.push_back(host.name());
+        involved.insert(host.name());
+        ASSERT_TRUE(host.step() == RollHost::DRAINING || fleet_[host.name()].vms() == 0);
+        if (host.step() != RollHost::DRAINING) continue;
+        ASSERT_LE(++drains[host.name()[0]], 2);
+        if (!host.destination().empty()) involved.insert(host.destination());
+      }
+      ASSERT_LE(count_hosts(roll_, RollHost::DRAINING), 5);
+      ASSERT_LE(busy.size(), 7);
+      ASSERT_EQ(std::ranges::adjacent_find(involved), involved.end());
+      if (busy.empty()) continue;
+
+      const std::string name = busy[random() % busy.size()];
+      if (member(name).step() == RollHost::SERVICING) {
+        ASSERT_TRUE(hooked.insert(name).second);
+      }
+      end(name, random() % 20 == 0 ? failure_ : ok());
+      if (random() % 50 == 0) take_over(roll_, "another");
+      for (auto& [each, host] : fleet_) {
+        host.set_state(member(each).cordoned() ? api::Host::CORDONED : api::Host::READY);
+        ASSERT_LE(host.frames_used(), 1000);
+      }
+    }
+    for (const RollHost& host : roll_.hosts()) ASSERT_GE(host.step(), RollHost::DONE);
+  }
+}
+
+TEST_F(RollTest, ForecastsWavesSparesAndTime) {
+  add_site("a", 6, 2);
+  add_site("b", 1, 0);
+  set_limits(2, 10);
+  // A drain takes 10 s, of a link that is 90% useful.
+  options_.mutable_migration()->set_bandwidth_bits_per_s(kFull * kPageBytes * 8 / 9);
+  const api::RollForecast expected =
+      forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, 5s);
+  EXPECT_THAT(expected.waves(), SizeIs(4));
+  EXPECT_NEAR(expected.seconds(), 5 + 3 * (10 + 5), 0.1);
+  EXPECT_THAT(expected.stranded(), ElementsAre("b0"));
+  EXPECT_EQ(expected.spares(), 2);
+  EXPECT_EQ(expected.spares_needed(), 3);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,331 @@
+#include "control/fleet/runner.h"
+
+#include <absl/strings/ascii.h>
+#include <google/protobuf/util/message_differencer.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/random.h"
+#include "control/client/hosts.h"
+#include "control/fleet/errand.h"
+#include "control/fleet/hook.h"
+#include "control/fleet/roll_store.h"
+#include "registry/access.h"
+
+namespace caravan {
+namespace {
+
+using api::RollHost;
+using google::protobuf::util::MessageDifferencer;
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kFleetInterval = 2s;
+// What an errand saw of a host is newer than what the registry says, for about this long.
+constexpr Duration kFiguresLag = 2s;
+constexpr Duration kLivenessLag = 6s;
+
+// Unique, and tells an operator where to look.
+std::string runner_name() {
+  std::array<char, 256> machine{};
+  ::gethostname(machine.data(), machine.size() - 1);
+  return fmt::format("{}:{}:{:08x}", machine.data(), ::getpid(), fresh_seed() >> 32);
+}
+
+std::string describe(const RollHost& host) {
+  std::string line =
+      fmt::format("{}: {}", host.name(), absl::AsciiStrToLower(RollHost::Step_Name(host.step())));
+  if (host.step() == RollHost::DRAINING && !host.destination().empty())
+    line += " to " + host.destination();
+  return host.reason().empty() ? line : fmt::format("{} ({})", line, host.reason());
+}
+
+// The hook may reboot the host, and what was `seen` of it is what its return is held against.
+Status check_ready_for_hook(const std::string& name, const std::vector<api::Host>& seen) {
+  const auto host = std::ranges::find(seen, name, &api::Host::name);
+  if (host == seen.end() || host->state() == api::Host::UNREACHABLE)
+    return error(Code::kUnavailable, "it is unreachable");
+  for (const api::Template& image : host->templates()) {
+    if (image.held() && !image.on_disk())
+      return error(Code::kFailedPrecondition, "template {}: {}", image.name(), image.problem());
+  }
+  return ok();
+}
+
+// One process's spell as the runner. Each host that is under way has a thread for its errand; all
+// else happens in the thread that calls `run`.
+class Runner {
+ public:
+  Runner(const Client& client, const RunnerOptions& options) : client_(client), options_(options) {}
+  Runner(const Runner&) = delete;
+  Runner& operator=(const Runner&) = delete;
+  ~Runner() { wish_ = Wish::kLeave; }
+
+  // Until the roll is over, another runner has it, or this one has left. It outlasts etcd's
+  // outages.
+  Status run() {
+    for (bool more = true; more; ended_.wait(kPollInterval)) {
+      const Result<bool> stepped = step();
+      if (!stepped.ok() && (!absl::IsUnavailable(stepped.status()) || options_.leaving))
+        return stepped.status();
+      if (!stepped.ok()) options_.report(message_of(stepped.status()));
+      more = stepped.value_or(true);
+      if (!more) ended_.close();
+    }
+    return ok();
+  }
+
+ private:
+  struct Ending {
+    RollHost::Step step;
+    Status result;
+    std::vector<api::Host> seen;  // Its host and its destination, afterwards.
+  };
+
+  // Returns whether there is more to do.
+  Result<bool> step() {
+    RETURN_IF_ERROR(catch_up());
+    const api::Roll& roll = stored_.roll;
+    if (roll.id() != options_.roll.id() || is_over(roll) || (in_charge_ && roll.runner() != name_))
+      return false;
+    if (plan_of(roll) != plan_) {
+      return error(Code::kDataLoss,
+                   "somebody has rewritten the hosts or options of roll {} in etcd; end it with "
+                   "`caravan fleet cancel`, and see docs/security.md",
+                   roll.id());
+    }
+    RETURN_IF_ERROR(refresh_fleet());
+
+    const bool leaving = options_.leaving;
+    wish_ = leaving                                 ? Wish::kLeave
+            : roll.state() == api::Roll::CANCELLING ? Wish::kCancel
+                                                    : Wish::kGoOn;
+    std::unique_lock lock(mutex_);
+    const std::map<std::string, Ending> endings = endings_;
+    lock.unlock();
+
+    ASSIGN_OR_RETURN(const bool stored, store(decide(endings, leaving)));
+    if (!stored) return true;
+    in_charge_ = true;
+    // Hosts whose own agents have just said, under their certificates, that they are empty.
+    std::set<std::string> emptied;
+    for (const auto& [host, ending] : endings) {
+      errands_.erase(host);
+      if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
+      const std::lock_guard locked(mutex_);
+      endings_.erase(host);
+    }
+    if (leaving) return !errands_.empty();
+    for (const RollHost& host : roll.hosts()) {
+      if (is_under_way(host) && !errands_.contains(host.name()))
+        send_errand(host, emptied.contains(host.name()));
+    }
+    return !is_over(roll);
+  }
+
+  Status catch_up() {
+    ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
+    if (changed) {
+      ASSIGN_OR_RETURN(stored_, read_roll(client_.store()));
+    }
+    return ok();
+  }
+
+  Status refresh_fleet() {
+    if (Clock::now() < next_refresh_) return ok();
+    ASSIGN_OR_RETURN(Fleet published, read_fleet(client_, /*live=*/false));
+    if (fleet_.empty()) {
+      // An operator may have made or moved VMs a moment ago.
+      ASSIGN_OR_RETURN(const std::vector<api::Host> asked, list_hosts(client_));
+      for (const api::Host& host : asked) {
+        if (host.state() != api::Host::UNREACHABLE) note_seen(host);
+      }
+    }
+    for (auto& [name, host] : published) {
+      if (Clock::now() >= seen_until_[name]) fleet_[name] = std::move(host);
+    }
+    for (const RollHost& host : stored_.roll.hosts()) {
+      if (fleet_.contains(host.name())) continue;
+      api::Host& unknown = fleet_[host.name()];
+      unknown.set_name(host.name());
+      unknown.set_state(api::Host::UNREACHABLE);
+    }
+    next_refresh_ = Clock::now() + kFleetInterval;
+    return ok();
+  }
+
+  void note_seen(const api::Host& host) {
+    fleet_[host.name()] = host;
+    seen_until_[host.name()] =
+        Clock::now() + (host.state() == api::Host::UNREACHABLE ? kLivenessLag : kFiguresLag);
+  }
+
+  api::Roll decide(const std::map<std::string, Ending>& endings, bool leaving) {
+    api::Roll next = stored_.roll;
+    if (next.runner() != name_) take_over(next, name_);
+    for (const auto& [name, ending] : endings) {
+      for (const api::Host& host : ending.seen) note_seen(host);
+      // One who leaves records only how hooks ended. The next runner does the other steps again.
+      if (leaving && ending.step != RollHost::SERVICING) continue;
+      end_step(next, fleet_.at(name), ending.result, unix_ms());
+    }
+    note_cordons(next);
+    if (!leaving) advance(next, fleet_, unix_ms());
+    return next;
+  }
+
+  // A host that has just returned is the next destination, before the registry shows it as ready.
+  void note_cordons(const api::Roll& next) {
+    for (int i = 0; i < next.hosts_size(); ++i) {
+      const RollHost& member = next.hosts(i);
+      api::Host& host = fleet_.at(member.name());
+      const bool released =
+          stored_.roll.hosts(i).cordoned() && !member.cordoned() && !member.was_cordoned();
+      if (released && host.state() == api::Host::CORDONED) host.set_state(api::Host::READY);
+    }
+  }
+
+  // False if somebody else changed the roll first. It insists on knowing, because a runner that
+  // forgot a write of its own would take the next step's ending for the last one's.
+  Result<bool> store(api::Roll next) {
+    if (MessageDifferencer::Equals(next, stored_.roll)) return true;
+    next.set_advances(next.advances() + 1);
+    while (true) {
+      Result<StoredRoll> after = try_store(next);
+      if (absl::IsUnavailable(after.status()) && !options_.leaving) continue;
+      RETURN_IF_ERROR(after.status());
+      if (after->roll.runner() != name_ || after->roll.advances() != next.advances()) return false;
+      for (int i = 0; i < next.hosts_size(); ++i) {
+        const RollHost& before = stored_.roll.hosts(i);
+        if (next.hosts(i).step() != before.step() ||
+            next.hosts(i).failed_attempts() != before.failed_attempts()) {
+          options_.report(describe(next.hosts(i)));
+        }
+      }
+      stored_ = *std::move(after);
+      return true;
+    }
+  }
+
+  Result<StoredRoll> try_store(const api::Roll& next) {
+    ASSIGN_OR_RETURN(const Revision written, write_roll(client_.store(), stored_, next));
+    if (written != Revision::kNone) return StoredRoll{next, written};
+    return read_roll(client_.store());
+  }
+
+  void send_errand(const RollHost& host, bool emptied) {
+    const Errand errand{client_, name_, stored_.roll.options(), host, wish_};
+    errands_[host.name()] = std::jthread([this, errand, emptied] {
+      Ending ending = perform(errand, emptied);
+      const std::lock_guard lock(mutex_);
+      endings_[errand.host.name()] = std::move(ending);
+      ended_.signal();
+    });
+  }
+
+  // etcd's word is not enough for a hook, which may reboot its host.
+  Status service(const std::string& host, bool emptied) const {
+    if (!options_.hook) return error(Code::kCancelled, "the roll was cancelled");
+    if (emptied) return run_hook(*options_.hook, host);
+    return error(Code::kDataLoss, "etcd says that it is drained, but this runner did not drain it");
+  }
+
+  Ending perform(const Errand& errand, bool emptied) const {
+    const RollHost& host = errand.host;
+    if (host.step() == RollHost::SERVICING) return {host.step(), service(host.name(), emptied)};
+    // Kept so that all of the errand's calls share a connection.
+    const Result<AgentClient> agent = client_.agent(host.name());
+    const bool draining = host.step() == RollHost::DRAINING;
+    Ending ending{host.step(), draining ? errand.empty_host() : errand.await_return()};
+    for (const std::string& name : {host.name(), draining ? host.destination() : ""}) {
+      if (name.empty()) continue;
+      if (Result<api::Host> seen = show_host(client_, name); seen.ok())
+        ending.seen.push_back(*std::move(seen));
+    }
+    if (draining && ending.result.ok() && !errand.options.exec().empty())
+      ending.result = check_ready_for_hook(host.name(), ending.seen);
+    return ending;
+  }
+
+  const Client& client_;
+  const RunnerOptions& options_;
+  const std::string name_ = runner_name();
+  const std::string plan_ = plan_of(options_.roll);
+  bool in_charge_ = false;
+  StoredRoll stored_;
+  Fleet fleet_;
+  std::map<std::string, Instant> seen_until_;
+  Instant next_refresh_{};
+
+  std::atomic<Wish> wish_ = Wish::kGoOn;
+  Notifier ended_;
+  std::mutex mutex_;
+  std::map<std::string, Ending> endings_;  // Guarded by `mutex_`. Kept until they are stored.
+  std::map<std::string, std::jthread> errands_;
+};
+
+}  // namespace
+
+Result<Fleet> read_fleet(const Client& client, bool live) {
+  ASSIGN_OR_RETURN(std::vector<api::Host> hosts,
+                   live ? list_hosts(client) : published_hosts(client));
+  Fleet fleet;
+  for (api::Host& host : hosts) fleet[host.name()].Swap(&host);
+  return fleet;
+}
+
+Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
+  roll.set_started_by(client.operator_name());
+  roll.set_seal(seal_of(roll, client.security()));
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    const Result<StoredRoll> found = read_roll(client.store());
+    if (!found.ok() && !absl::IsNotFound(found.status())) return found.status();
+    const StoredRoll before = found.value_or(StoredRoll());
+    if (!found.ok() || before.roll.state() > api::Roll::HALTED) {
+      ASSIGN_OR_RETURN(const Revision written, write_roll(client.store(), before, roll));
+      return written != Revision::kNone;
+    }
+    const auto purpose = [](const api::RollOptions& options) {
+      return std::pair(options.exec(),
+                       Selector(options.selector().begin(), options.selector().end()));
+    };
+    if (purpose(before.roll.options()) != purpose(roll.options())) {
+      return error(Code::kFailedPrecondition,
+                   "roll {} has not ended, and has another selector or hook; see `caravan fleet "
+                   "status`, and resume or cancel it",
+                   before.roll.id());
+    }
+    roll = before.roll;
+    return true;
+  }));
+  return roll;
+}
+
+Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
+  Store& store = client.store();
+  std::string announced;
+  for (; !options.leaving; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<api::Roll> head = read_roll_head(store);
+    if (absl::IsUnavailable(head.status())) continue;
+    RETURN_IF_ERROR(head.status());
+    if (head->id() != options.roll.id() || is_over(*head)) break;
+    if (head->runner_alive()) {
+      if (std::exchange(announced, head->runner()) != head->runner()) {
+        options.report(fmt::format("standing by while {} runs the roll", head->runner()));
+      }
+      continue;
+    }
+    const auto lease = RunnerLease::acquire(store);
+    if (lease.ok() && *lease != nullptr) RETURN_IF_ERROR(Runner(client, options).run());
+  }
+  ASSIGN_OR_RETURN(StoredRoll last, read_roll(store));
+  if (last.roll.id() == options.roll.id()) return std::move(last.roll);
+  return error(Code::kAborted, "roll {} has ended, and {} has begun", options.roll.id(),
+               last.roll.id());
+}
+
+}  // namespace caravan

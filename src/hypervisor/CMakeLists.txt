@@ -1,0 +1,1 @@
+caravan_library(hypervisor USES caravan::memory)

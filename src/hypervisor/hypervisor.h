@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/environment.h"
+#include "hypervisor/guest_process.h"
+#include "hypervisor/memory/frame_store.h"
+#include "hypervisor/vm.h"
+
+namespace caravan {
+
+// An inbound migration, as seen by the residents whose memory it competes for.
+class Tenant {
+ public:
+  virtual ~Tenant() = default;
+
+  // Gives back frames that it can do without. False if it has none.
+  virtual bool spare_frames() = 0;
+  // Gives up all that it can. False if that frees nothing at once.
+  virtual bool give_way() = 0;
+};
+
+// The VMs of one host and the frames under them. It does no I/O of its own.
+//
+// Call it, and its VMs, only with the host's lock (base/environment.h). The environment and the
+// launcher must outlive it, and a tenant must remove itself before it is destroyed.
+class Hypervisor {
+ public:
+  struct Birth {
+    std::string name;
+    VmId id;
+    Epoch epoch;
+    uint32_t pages;
+    std::string boot;
+    Standing standing;
+  };
+
+  Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Launcher& launcher)
+      : environment_(environment), store_(std::move(store)), launcher_(launcher) {}
+
+  Environment& environment() { return environment_; }
+  FrameStore& store() { return *store_; }
+
+  // Every copy that is here and not gone, whatever its standing.
+  const std::map<std::string, std::shared_ptr<Vm>, std::less<>>& vms() const { return vms_; }
+  std::shared_ptr<Vm> find(std::string_view name) const;
+  std::vector<std::shared_ptr<Vm>> select(const std::function<bool(const Vm&)>& wanted) const;
+  // Every copy that holds frames, which includes those that are gone and not yet dismantled.
+  std::vector<std::shared_ptr<Vm>> copies() const;
+
+  // A VM with no process yet, and every page on the zero frame.
+  Result<std::shared_ptr<Vm>> create(const Birth& birth);
+  // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
+  Status launch(const std::shared_ptr<Vm>& vm);
+  // Takes over a guest that an earlier agent left in this store's arena. Null if it is gone.
+  std::shared_ptr<Vm> adopt(GuestRegion region);
+  // Call it after the last `adopt`. Residents run on at once: no other host can have a claim to
+  // them. Arriving guests end: without leave, no commit can have been written.
+  void finish_adoption();
+
+  // Ends a copy. Its frames are freed by `tidy_some`, once its process can no longer touch them.
+  void destroy(Vm& vm);
+  // The same for a VM that has moved, except that its process lingers to redirect clients.
+  void retire(Vm& vm);
+  // Whether frames are still to be freed.
+  bool dismantling() const { return !gone_.empty(); }
+
+  // Events.
+
+  static constexpr Duration kTickInterval = 100ms;
+
+  void guest_rang(Vm& vm);
+  void guest_exited(Vm& vm);  // It may release the lock.
+  // Samples rates, retries guests that wait for memory, and ends the VMs whose processes have
+  // died, unless they are busy.
+  void tick();
+  // Does a slice of housekeeping, and returns whether more can be done right now.
+  bool tidy_some();
+
+  // Inbound migrations. The newest gives way first.
+  void add_tenant(Tenant& tenant) { tenants_.push_front(&tenant); }
+  void remove_tenant(Tenant& tenant) { tenants_.remove(&tenant); }
+  bool has_tenants() const { return !tenants_.empty(); }
+
+ private:
+  std::shared_ptr<Vm> add(GuestRegion region);
+  void serve_faults(Vm& vm);
+  void serve_starved();
+  bool make_room();
+
+  Environment& environment_;
+  std::unique_ptr<FrameStore> store_;
+  Launcher& launcher_;
+  std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
+  std::vector<std::shared_ptr<Vm>> gone_;
+  std::list<Tenant*> tenants_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,186 @@
+#include "hypervisor/memory/frame_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/prefault.h"
+#include "hypervisor/simulated/abi/page_table.h"
+
+namespace caravan {
+namespace {
+
+size_t ledger_bytes(uint32_t capacity) {
+  return Arena::flags_bytes(capacity) + TemplateIndex::ledger_bytes(capacity);
+}
+
+Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem::path>& path) {
+  if (!path) return create_memory_file("caravan-frames", bytes);
+  ASSIGN_OR_RETURN(Fd file, open_file(*path, O_RDWR | O_CREAT));
+  // Guests inherit the lock, so a file that any of them still uses is never wiped.
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0)
+    return os_error("cannot lock {}", path->string());
+  if (::ftruncate(file.get(), 0) != 0 || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
+      (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0 && errno != ENOSPC) ||
+      ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0) {
+    return os_error("cannot keep a sparse arena in {}", path->string());
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FrameStore>> FrameStore::create(
+    uint32_t capacity, const std::optional<std::filesystem::path>& file) {
+  CHECK(capacity < PageTable::kMaxFrames);
+  ASSIGN_OR_RETURN(Fd frames, create_frames_file(Arena::frames_file_bytes(capacity), file));
+  ASSIGN_OR_RETURN(Fd ledger, create_memory_file("caravan-ledger", ledger_bytes(capacity)));
+  ASSIGN_OR_RETURN(Arena arena, Arena::map(std::move(frames), std::move(ledger)));
+  return std::unique_ptr<FrameStore>(new FrameStore(std::move(arena)));
+}
+
+Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
+  if (arena.ledger_file().size() != ledger_bytes(arena.capacity())) {
+    return invalid("the arena's ledger was laid out by an incompatible version of Caravan");
+  }
+  std::unique_ptr<FrameStore> store(new FrameStore(std::move(arena)));
+  store->free_list_.assume_all_warm();
+  for (const auto& [slot, entry] : store->templates_.entries()) {
+    if (!store->templates_.held(slot)) continue;
+    for (const FrameId frame : entry.frames.slots()) store->recover(frame);
+  }
+  return store;
+}
+
+FrameStore::FrameStore(Arena arena)
+    : arena_(std::move(arena)),
+      templates_(arena_.ledger_file().at(Arena::flags_bytes(capacity())), capacity()),
+      free_list_(arena_),
+      records_(capacity() + 1UL) {}
+
+void FrameStore::recover(FrameId frame) {
+  if (frame == kZeroFrame || records_[frame].references++ > 0) return;
+  free_list_.remove(frame);
+  peak_ = ++used_;
+}
+
+void FrameStore::finish_recovery() {
+  for (const auto& [slot, entry] : templates_.entries()) {
+    for (const FrameId frame : entry.frames.slots()) {
+      if (references(frame) == 0) templates_.erase(frame);
+    }
+  }
+}
+
+uint32_t FrameStore::room() const {
+  const uint32_t obtainable = free_list_.obtainable();
+  return obtainable - std::min(obtainable, reserved_);
+}
+
+void FrameStore::retain(FrameId frame) {
+  if (frame == kZeroFrame) return;
+  CHECK(in_use(frame));
+  ++records_[frame].references;
+}
+
+void FrameStore::release(FrameId frame) {
+  if (frame == kZeroFrame) return;
+  CHECK(records_[frame].references-- > 0);
+  free_if_unused(frame);
+}
+
+bool FrameStore::take_over(FrameId frame) {
+  if (references(frame) != 1 || pinned(frame)) return false;
+  end_life(frame);
+  return true;
+}
+
+void FrameStore::prefault_books(uint32_t count) const {
+  constexpr uint32_t kStep = 1 << 16;
+  for (uint32_t first = 0; first < count; first += kStep) {
+    const uint32_t frames = std::min(kStep, count - first);
+    prefault(records_.slots().subspan(first, frames));
+    prefault(templates_.origins().subspan(first, frames));
+    prefault(std::span(arena_.ledger_file().at(first), frames));
+  }
+}
+
+void FrameStore::end_life(FrameId frame) {
+  ++records_[frame].generation;
+  templates_.erase(frame);
+}
+
+void FrameStore::free_if_unused(FrameId frame) {
+  if (in_use(frame)) return;
+  end_life(frame);
+  free_list_.put(frame);
+  --used_;
+}
+
+bool Reservation::grow_to(uint64_t frames) {
+  if (frames <= frames_) return true;
+  const auto more = static_cast<uint32_t>(std::min<uint64_t>(frames - frames_, store_.available()));
+  frames_ += more;
+  store_.reserved_ += more;
+  store_.peak_ = std::max(store_.peak_, store_.used_ + store_.reserved_);
+  return frames_ == frames;
+}
+
+void Reservation::shrink_to(uint64_t frames) {
+  if (frames >= frames_) return;
+  store_.reserved_ -= frames_ - static_cast<uint32_t>(frames);
+  frames_ = static_cast<uint32_t>(frames);
+}
+
+std::optional<FrameId> Reservation::allocate(Fill fill) {
+  if (frames_ == 0 && store_.available() == 0) return std::nullopt;
+  const std::optional<FreeList::Frame> taken = store_.free_list_.take();
+  if (!taken) return std::nullopt;
+  CHECK(grow_to(1));
+  shrink_to(frames_ - 1);
+  ++store_.used_;
+  ++allocated_;
+
+  const FreeList::Frame frame = *taken;
+  store_.records_[frame.id].references = 1;
+  store_.arena_.set_absent(frame.id, false);
+  if (fill == Fill::kZeros && !frame.zeroed)
+    std::ranges::fill(store_.arena_.write(frame.id), std::byte{0});
+  return frame.id;
+}
+
+void Pins::add(FrameId frame) {
+  frames_.push_back(frame);
+  if (frame == kZeroFrame) return;
+  CHECK(store_.in_use(frame));
+  ++store_.records_[frame].pins;
+}
+
+void Pins::add(std::span<const FrameId> frames) {
+  for (const FrameId frame : frames) __builtin_prefetch(&store_.records_[frame]);
+  for (const FrameId frame : frames) add(frame);
+}
+
+std::optional<FrameId> Pins::add_new(Reservation& reservation) {
+  const std::optional<FrameId> frame = reservation.allocate();
+  if (frame) {
+    add(*frame);
+    store_.release(*frame);
+  }
+  return frame;
+}
+
+void Pins::drop(size_t most) {
+  for (; most > 0 && !frames_.empty(); --most) {
+    const FrameId frame = frames_.back();
+    frames_.pop_back();
+    if (frame == kZeroFrame) continue;
+    --store_.records_[frame].pins;
+    store_.free_if_unused(frame);
+  }
+}
+
+}  // namespace caravan

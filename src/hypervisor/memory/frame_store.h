@@ -1,0 +1,159 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/sparse_array.h"
+#include "base/status.h"
+#include "hypervisor/memory/free_list.h"
+#include "hypervisor/memory/template_index.h"
+#include "hypervisor/simulated/abi/arena.h"
+
+namespace caravan {
+
+// One life of a frame. A life ends when the frame is freed, or when its last user takes it over to
+// write in place; so as long as a shared frame's identity is current, its bytes are the same.
+struct FrameIdentity {
+  FrameId frame = kZeroFrame;
+  uint32_t generation = 0;
+
+  auto operator<=>(const FrameIdentity&) const = default;
+};
+
+// A host's frames: who uses them, and the cap.
+//
+// A frame is in use while it has references or pins. A *reference* is a page table's entry or a
+// template's hold, so references can be recounted. A *pin* belongs to work in progress: it keeps
+// the frame from being freed or taken over while the host's lock is released.
+//
+// Invariant: used() + reserved() <= capacity(). Frames are had only through a Reservation.
+class FrameStore {
+ public:
+  // In memory, or else in `file`.
+  static Result<std::unique_ptr<FrameStore>> create(
+      uint32_t capacity, const std::optional<std::filesystem::path>& file = std::nullopt);
+  // Takes over an earlier agent's arena, with its templates. Every other frame counts as free until
+  // it is `recover`ed; when that is done, call `finish_recovery`.
+  static Result<std::unique_ptr<FrameStore>> adopt(Arena arena);
+  void recover(FrameId frame);
+  void finish_recovery();
+
+  const Arena& arena() const { return arena_; }
+  TemplateIndex& templates() { return templates_; }
+  FreeList& free_list() { return free_list_; }
+
+  uint32_t capacity() const { return arena_.capacity(); }
+  uint32_t used() const { return used_; }
+  uint32_t reserved() const { return reserved_; }
+  uint32_t available() const { return capacity() - used_ - reserved_; }
+  // What is available, or less if the arena is in a file whose file system could not hold that.
+  uint32_t room() const;
+  bool short_of_disk() const { return free_list_.obtainable() < free_list_.size(); }
+  uint32_t peak() const { return peak_; }
+
+  void retain(FrameId frame);
+  void release(FrameId frame);
+  uint32_t references(FrameId frame) const { return records_[frame].references; }
+  bool pinned(FrameId frame) const { return records_[frame].pins != 0; }
+  bool in_use(FrameId frame) const { return references(frame) > 0 || pinned(frame); }
+
+  // A guest's frames lie all over the arena, so a walk of its pages waits for memory at each one
+  // unless it asks well ahead.
+  void prefetch(FrameId frame) const {
+    __builtin_prefetch(&records_[frame]);
+    arena_.prefetch_flag(frame);
+  }
+
+  FrameIdentity identity(FrameId frame) const { return {frame, records_[frame].generation}; }
+  bool current(FrameIdentity identity) const {
+    return records_[identity.frame].generation == identity.generation;
+  }
+
+  // Prefaults what is kept about the lowest `count` frames, which are the first to be used.
+  void prefault_books(uint32_t count) const;
+
+  // Gives a frame a new life as private memory, if its one reference is all that it has.
+  [[nodiscard]] bool take_over(FrameId frame);
+
+ private:
+  friend class Pins;
+  friend class Reservation;
+
+  struct Record {
+    uint32_t references;
+    uint32_t pins;
+    uint32_t generation;
+  };
+
+  explicit FrameStore(Arena arena);
+  void end_life(FrameId frame);
+  void free_if_unused(FrameId frame);
+
+  Arena arena_;
+  TemplateIndex templates_;
+  FreeList free_list_;
+  SparseArray<FrameId, Record> records_;
+  uint32_t used_ = 0;
+  uint32_t reserved_ = 0;
+  uint32_t peak_ = 0;
+};
+
+// What a new frame holds. kAnything may be another guest's data: overwrite all of it, or keep the
+// frame absent, before any guest can see it.
+enum class Fill { kAnything, kZeros };
+
+// A claim on part of the cap. What is left of it returns to the store when it is destroyed.
+class Reservation {
+ public:
+  explicit Reservation(FrameStore& store) : store_(store) {}
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { shrink_to(0); }
+
+  uint32_t frames() const { return frames_; }
+  uint64_t allocated() const { return allocated_; }  // In its whole life.
+  // Gets as near to `frames` as the cap allows, and returns whether it got there.
+  bool grow_to(uint64_t frames);
+  void shrink_to(uint64_t frames);
+
+  // A frame with one reference, for the caller to put in a table. It comes out of the reservation
+  // if any is left, or else out of what nobody has reserved. Even a reserved frame is not to be
+  // had if the arena is in a file, and its file system is full.
+  std::optional<FrameId> allocate(Fill fill = Fill::kAnything);
+
+ private:
+  FrameStore& store_;
+  uint32_t frames_ = 0;
+  uint64_t allocated_ = 0;
+};
+
+// Pins, which are dropped when this is destroyed. That must happen under the host's lock.
+class Pins {
+ public:
+  explicit Pins(FrameStore& store) : store_(store) {}
+  Pins(const Pins&) = delete;
+  Pins& operator=(const Pins&) = delete;
+  ~Pins() { drop(frames_.size()); }
+
+  void reserve(size_t pins) { frames_.reserve(pins); }
+  void add(FrameId frame);
+  // Several times faster than one by one.
+  void add(std::span<const FrameId> frames);
+  // Allocates a frame that has only this pin, until somebody retains it.
+  std::optional<FrameId> add_new(Reservation& reservation);
+  void drop(size_t most);  // The newest first.
+
+  size_t size() const { return frames_.size(); }
+  FrameId operator[](size_t i) const { return frames_[i]; }
+  std::span<const FrameId> frames() const { return frames_; }
+
+ private:
+  FrameStore& store_;
+  std::vector<FrameId> frames_;
+};
+
+}  // namespace caravan

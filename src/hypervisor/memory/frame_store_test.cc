@@ -1,0 +1,96 @@
+#include "hypervisor/memory/frame_store.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace caravan {
+namespace {
+
+class FrameStoreTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kCapacity = 8;
+
+  FrameId allocate(Fill fill = Fill::kAnything) {
+    return Reservation(*store).allocate(fill).value();
+  }
+
+  const std::unique_ptr<FrameStore> store = FrameStore::create(kCapacity).value();
+};
+
+TEST_F(FrameStoreTest, ReservationsShareTheCapAndReturnWhatIsLeft) {
+  {
+    Reservation first(*store);
+    Reservation second(*store);
+    EXPECT_TRUE(first.grow_to(5));
+    EXPECT_FALSE(second.grow_to(5));
+    EXPECT_EQ(second.frames(), 3U);
+    EXPECT_EQ(Reservation(*store).allocate(), std::nullopt);
+    EXPECT_NE(first.allocate(), std::nullopt);
+  }
+  EXPECT_EQ(store->available(), kCapacity - 1);
+  EXPECT_EQ(store->peak(), kCapacity);
+}
+
+TEST_F(FrameStoreTest, AReusedFrameHasANewIdentityAndIsWipedOnRequest) {
+  const FrameId frame = allocate();
+  const FrameIdentity first_life = store->identity(frame);
+  std::ranges::fill(store->arena().write(frame), std::byte{1});
+  store->release(frame);
+
+  ASSERT_EQ(allocate(Fill::kZeros), frame);
+  EXPECT_FALSE(store->current(first_life));
+  EXPECT_EQ(std::ranges::count(store->arena().read(frame), std::byte{1}), 0);
+}
+
+TEST_F(FrameStoreTest, APinKeepsAFrameFromBeingTakenOverOrFreed) {
+  const FrameId frame = allocate();
+  Pins pins(*store);
+  pins.add(frame);
+  EXPECT_FALSE(store->take_over(frame));
+  store->release(frame);
+  EXPECT_EQ(store->used(), 1U);
+  pins.drop(1);
+  EXPECT_EQ(store->used(), 0U);
+}
+
+TEST_F(FrameStoreTest, MemoryGoesBackOnceItHasLainFreeForAWholeAge) {
+  const auto blocks_after_aging = [&] {
+    store->free_list().age();
+    while (store->free_list().trim_some()) {
+    }
+    struct stat status {};
+    ::fstat(store->arena().frames_file().fd(), &status);
+    return status.st_blocks;
+  };
+  const FrameId frame = allocate();
+  store->arena().write(frame)[0] = std::byte{1};
+  store->release(frame);
+  EXPECT_GT(blocks_after_aging(), 0);
+  EXPECT_EQ(blocks_after_aging(), 0);
+}
+
+TEST_F(FrameStoreTest, ASuccessorKeepsOnlyTheTemplateFramesThatAreStillMapped) {
+  const TemplateIdentity identity{"base", "abc", 2};
+  const TemplateSlot slot = store->templates().open(identity).value();
+  const FrameId mapped = allocate();
+  store->templates().insert({slot, PageNumber{0}}, mapped);
+  store->templates().insert({slot, PageNumber{1}}, allocate());
+
+  const Arena& arena = store->arena();
+  const auto successor = FrameStore::adopt(Arena::map(Fd(::dup(arena.frames_file().fd())),
+                                                      Fd(::dup(arena.ledger_file().fd())))
+                                               .value())
+                             .value();
+  successor->recover(mapped);
+  successor->finish_recovery();
+  EXPECT_EQ(successor->used(), 1U);
+  EXPECT_TRUE(std::ranges::equal(successor->templates().find(identity)->frames.slots(),
+                                 std::vector({mapped, kZeroFrame})));
+  EXPECT_EQ(successor->templates().find({"base", "other", 2}), nullptr);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,157 @@
+#include "hypervisor/simulated/guest/commands.h"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <cstring>
+#include <span>
+
+#include "base/number.h"
+#include "hypervisor/simulated/scenario/layout.h"
+
+namespace caravan {
+namespace {
+
+using Words = std::span<const std::string>;
+
+constexpr int64_t kLength = kPageBytes;  // Of every value.
+constexpr char kOk[] = "+OK\r\n";
+
+Reply bulk(std::string_view bytes) { return {fmt::format("${}\r\n{}\r\n", bytes.size(), bytes)}; }
+
+template <typename... Args>
+Reply refusal(fmt::format_string<Args...> format, Args&&... args) {
+  return {fmt::format("-ERR {}\r\n", fmt::format(format, std::forward<Args>(args)...))};
+}
+
+// A client's word, made safe to repeat inside a one-line reply.
+std::string printable(std::string_view word) {
+  std::string text(word.substr(0, 32));
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return std::isprint(c) == 0; }, '?');
+  return text;
+}
+
+bool is_word(std::string_view word, std::string_view capitals) {
+  return std::ranges::equal(word, capitals,
+                            [](unsigned char a, char b) { return std::toupper(a) == b; });
+}
+
+ReplyOrFault read_range(Mmu& memory, std::string_view key, int64_t first, int64_t last) {
+  const std::optional<uint32_t> page = parse_number<uint32_t>(key);
+  if (!page || *page >= memory.pages()) {
+    return refusal("'{}' is not a page: try 0 to {}", printable(key), memory.pages() - 1);
+  }
+  if (first > last) return bulk("");
+  std::array<char, kPageBytes> bytes;
+  if (!memory.copy(PageNumber{*page}, std::as_writable_bytes(std::span(bytes)))) {
+    return Fault{Access::kRead, PageNumber{*page}};
+  }
+  return bulk({&bytes[first], static_cast<size_t>(last - first + 1)});
+}
+
+// Never Access::kReplace: the guest could be moved after it was given zeros and before it wrote.
+ReplyOrFault write_range(Mmu& memory, std::string_view key, size_t offset, std::string_view value,
+                         Reply done) {
+  const std::optional<uint32_t> number = parse_number<uint32_t>(key);
+  if (!number || *number >= kClientPages) {
+    return refusal("'{}' is not a client page: try 0 to {}", printable(key), kClientPages - 1);
+  }
+  const PageNumber page{*number};
+  std::byte* const bytes = memory.writable(page);
+  if (bytes == nullptr) return Fault{Access::kWrite, page};
+  std::memcpy(bytes + offset, value.data(), value.size());
+  memory.mark_written(page);
+  return done;
+}
+
+ReplyOrFault get(Words words, Mmu& memory) { return read_range(memory, words[1], 0, kLength - 1); }
+
+ReplyOrFault get_range(Words words, Mmu& memory) {
+  const std::optional<int64_t> first = parse_number<int64_t>(words[2]);
+  const std::optional<int64_t> last = parse_number<int64_t>(words[3]);
+  if (!first || !last) return refusal("value is not an integer or out of range");
+  if (*first < 0 && *first > *last) return read_range(memory, words[1], 1, 0);
+  const auto from_start = [](int64_t at) { return at < 0 ? std::max(at + kLength, 0L) : at; };
+  return read_range(memory, words[1], from_start(*first), std::min(from_start(*last), kLength - 1));
+}
+
+ReplyOrFault set(Words words, Mmu& memory) {
+  std::string padded = words[2];
+  padded.resize(kPageBytes);
+  return write_range(memory, words[1], 0, padded, {kOk});
+}
+
+ReplyOrFault set_range(Words words, Mmu& memory) {
+  const std::optional<size_t> offset = parse_number<size_t>(words[2]);
+  if (!offset || *offset > kPageBytes - words[3].size()) {
+    return refusal("offset '{}' is out of range: {} bytes fit a page at 0 to {}",
+                   printable(words[2]), words[3].size(), kPageBytes - words[3].size());
+  }
+  return write_range(memory, words[1], *offset, words[3], {fmt::format(":{}\r\n", kLength)});
+}
+
+ReplyOrFault ping(Words words, Mmu&) {
+  return words.size() == 1 ? Reply{"+PONG\r\n"} : bulk(words[1]);
+}
+
+ReplyOrFault quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
+
+// Redis' tools and libraries send the rest when they connect.
+
+ReplyOrFault select(Words words, Mmu&) {
+  return words[1] == "0" ? Reply{kOk} : refusal("a guest has only database 0");
+}
+
+ReplyOrFault client(Words words, Mmu&) {
+  if (is_word(words[1], "SETNAME") || is_word(words[1], "SETINFO")) return Reply{kOk};
+  return refusal("unknown subcommand '{}'", printable(words[1]));
+}
+
+ReplyOrFault config(Words words, Mmu&) {
+  if (!is_word(words[1], "GET")) return refusal("a guest has no settings");
+  return Reply{"*2\r\n" + bulk(words[2]).bytes + bulk("").bytes};
+}
+
+struct Command {
+  std::string_view name;
+  size_t least_words;
+  size_t most_words;
+  ReplyOrFault (*run)(Words, Mmu&);
+};
+
+constexpr Command kCommands[] = {
+    {"GET", 2, 2, get},       {"GETRANGE", 4, 4, get_range},
+    {"SET", 3, 3, set},       {"SETRANGE", 4, 4, set_range},
+    {"PING", 1, 2, ping},     {"ECHO", 2, 2, ping},
+    {"QUIT", 1, 1, quit},     {"SELECT", 2, 2, select},
+    {"CLIENT", 2, 4, client}, {"CONFIG", 3, 4, config},
+};
+
+Reply reject(const Request& request) {
+  return {.bytes = refusal("Protocol error: {}", request.violation).bytes, .last = true};
+}
+
+}  // namespace
+
+ReplyOrFault execute(const Request& request, Mmu& memory) {
+  if (!request.violation.empty()) return reject(request);
+  if (request.oversized) return refusal("a value has at most {} bytes, one page", kPageBytes);
+  const Words words = request.words;
+  for (const Command& command : kCommands) {
+    if (!is_word(words[0], command.name)) continue;
+    if (words.size() < command.least_words || words.size() > command.most_words) {
+      return refusal("wrong number of arguments for '{}' command", words[0]);
+    }
+    return command.run(words, memory);
+  }
+  return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
+                 printable(words[0]));
+}
+
+Reply redirect(const Request& request, Endpoint address) {
+  if (!request.violation.empty()) return reject(request);
+  return {fmt::format("-MOVED 0 {}\r\n", address.to_string())};
+}
+
+}  // namespace caravan

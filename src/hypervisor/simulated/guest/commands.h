@@ -1,0 +1,27 @@
+#pragma once
+
+// What a guest does for its clients: "A guest's port" in docs/api.md.
+
+#include <string>
+#include <variant>
+
+#include "base/socket.h"
+#include "hypervisor/simulated/guest/mmu.h"
+#include "hypervisor/simulated/guest/request_parser.h"
+
+namespace caravan {
+
+struct Reply {
+  std::string bytes;
+  bool last = false;  // Close the connection after it.
+};
+
+// A request that faults has changed nothing, and is to be executed again.
+using ReplyOrFault = std::variant<Reply, Fault>;
+
+ReplyOrFault execute(const Request& request, Mmu& memory);
+
+// The reply of a guest that is now at `address`.
+Reply redirect(const Request& request, Endpoint address);
+
+}  // namespace caravan

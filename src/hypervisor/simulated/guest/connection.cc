@@ -1,0 +1,55 @@
+#include "hypervisor/simulated/guest/connection.h"
+
+#include <utility>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 64 * kKiB;
+
+}  // namespace
+
+void Connection::receive(std::string_view bytes) {
+  if (input_ended_) return;
+  input_ += bytes;
+  if (!request_) parse_input();
+}
+
+void Connection::parse_input() {
+  std::string_view rest = std::string_view(input_).substr(input_parsed_);
+  request_ = parser_.parse(rest);
+  input_parsed_ = input_.size() - rest.size();
+  if (rest.empty()) {
+    std::string().swap(input_);  // An idle connection holds no buffer.
+    input_parsed_ = 0;
+  }
+}
+
+void Connection::answer(Reply reply, uint64_t checkpoint) {
+  unsent_bytes_ += reply.bytes.size();
+  if (!output_.empty() && output_.back().checkpoint == checkpoint &&
+      output_.back().bytes.size() + reply.bytes.size() <= kMaxBatchBytes) {
+    output_.back().bytes += reply.bytes;
+  } else {
+    output_.push_back({.bytes = std::move(reply.bytes), .checkpoint = checkpoint});
+  }
+  if (reply.last) {
+    input_ended_ = true;
+    input_parsed_ = input_.size();
+  }
+  parse_input();
+}
+
+std::string_view Connection::output() const {
+  if (output_.empty() || output_.front().checkpoint > acknowledged_) return {};
+  return output_.front().bytes;
+}
+
+void Connection::sent(size_t bytes) {
+  unsent_bytes_ -= bytes;
+  if (output_.front().bytes.erase(0, bytes).empty()) output_.pop_front();
+}
+
+}  // namespace caravan

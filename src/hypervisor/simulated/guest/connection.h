@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "hypervisor/simulated/guest/commands.h"
+#include "hypervisor/simulated/guest/request_parser.h"
+
+namespace caravan {
+
+// One client's requests and replies, with no socket. Replies leave in the order of their requests.
+class Connection {
+ public:
+  // The network's side. Memory is bounded if input is given only while it is wanted.
+
+  bool wants_input() const { return input_.empty() && !input_ended_; }
+  void receive(std::string_view bytes);
+  void end_input() { input_ended_ = true; }
+
+  std::string_view output() const;  // The next bytes that may leave, if any.
+  void sent(size_t bytes);
+  bool finished() const { return input_ended_ && !request_ && output_.empty(); }
+
+  // The guest's side.
+
+  const Request* request() const { return request_ ? &*request_ : nullptr; }
+  // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
+  void answer(Reply reply, uint64_t checkpoint);
+  void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
+  size_t unsent_bytes() const { return unsent_bytes_; }
+
+ private:
+  // Replies that wait for the same checkpoint, joined so that they leave in one write.
+  struct Batch {
+    std::string bytes;
+    uint64_t checkpoint = 0;
+  };
+
+  void parse_input();
+
+  RequestParser parser_;
+  std::optional<Request> request_;
+  std::string input_;  // Empty unless there is a request ahead of it.
+  size_t input_parsed_ = 0;
+  bool input_ended_ = false;
+
+  std::list<Batch> output_;
+  size_t unsent_bytes_ = 0;
+  uint64_t acknowledged_ = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,184 @@
+#include "hypervisor/simulated/guest/guest.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+// A batch lasts about 100 us, which is how long a client or the lease can go unnoticed.
+constexpr int kStepsPerBatch = 64;
+constexpr int kRequestsPerBatch = 64;
+
+// Past these, a client's requests wait until it has taken its replies.
+constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
+constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
+
+}  // namespace
+
+Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena) {
+  ASSIGN_OR_RETURN(const WorkloadSpec spec, parse_boot_string(region.boot()));
+  if (region.pages() < kMinGuestPages) {
+    return invalid("a guest needs at least {} pages, not {}: try a larger template", kMinGuestPages,
+                   region.pages());
+  }
+  return std::unique_ptr<Guest>(new Guest(region, arena, spec));
+}
+
+Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec)
+    : control_(region.control()),
+      memory_(region, arena),
+      workload_(spec, region.pages()),
+      pacer_(spec) {}
+
+Guest::Effects Guest::run(Instant now) {
+  now_ = now;
+  effects_ = {.retired = control_.retired};
+  if (!control_.booted) control_.booted = effects_.ring_agent = true;
+  if (control_.roll_call) effects_.ring_agent |= control_.roll_call.exchange(false);
+
+  const uint64_t moved_to = control_.moved_to;
+  if (moved_to != 0) {
+    answer_requests([&](Connection& client) {
+      client.answer(redirect(*client.request(), Endpoint::unpack(moved_to)), 0);
+      return true;
+    });
+  }
+  // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
+  if (!effects_.retired && control_.gate.try_enter()) {
+    if (now < control_.lease_end.load()) execute_batch(/*serve=*/moved_to == 0);
+    effects_.ring_agent |= control_.gate.leave_and_ring();
+  }
+
+  const uint64_t acknowledged = control_.checkpoints_acknowledged;
+  for (auto& [id, client] : connections_) client.release(acknowledged);
+
+  const Instant exit_at = control_.exit_at;
+  effects_.exit = now >= exit_at;
+  effects_.wake_at = std::min(effects_.wake_at, exit_at);
+  return effects_;
+}
+
+void Guest::execute_batch(bool serve) {
+  prepare();
+  if (workload_.pages_to_prepare(control_.cpu) > 0) return;
+  if (control_.started) {
+    if (serve) serve_clients();
+    take_steps();
+  }
+  control_.steps = control_.cpu.steps;
+  if (!control_.prepared) control_.prepared = effects_.ring_agent = true;
+}
+
+void Guest::prepare() {
+  if (control_.workload_faults.count != 0) return;
+  for (int done = 0; workload_.pages_to_prepare(control_.cpu) > 0; ++done) {
+    if (done == kStepsPerBatch || control_.gate.closing()) {
+      effects_.wake_at = now_;
+      return;
+    }
+    if (const std::optional<Fault> fault = workload_.prepare(control_.cpu, memory_)) {
+      if (fault->access == Access::kReplace) return post_pages_to_prepare();
+      return post(control_.workload_faults, fault->access, {&fault->page, 1});
+    }
+  }
+}
+
+void Guest::post_pages_to_prepare() {
+  std::vector<PageNumber> pages(
+      std::min(workload_.pages_to_prepare(control_.cpu), FaultLine::kMaxPages));
+  for (uint32_t i = 0; i < pages.size(); ++i) pages[i] = workload_.page_to_prepare(control_.cpu, i);
+  post(control_.workload_faults, Access::kReplace, pages);
+}
+
+void Guest::take_steps() {
+  // While a fault is out, the agent may be moving the very page that the next step needs.
+  if (control_.workload_faults.count != 0) return;
+  CpuState& cpu = control_.cpu;
+  double next = workload_.next_step_time(cpu);
+  if (std::isinf(next)) return;
+
+  pacer_.advance(now_, workload_.last_step_time(cpu), next);
+  for (int done = 0; done < kStepsPerBatch && pacer_.due(next) && !control_.gate.closing();
+       ++done) {
+    if (throttled()) return;
+    if (const std::optional<Fault> fault = workload_.step(cpu, memory_)) {
+      return post(control_.workload_faults, fault->access, {&fault->page, 1});
+    }
+    next = workload_.next_step_time(cpu);
+  }
+  if (!std::isinf(next)) effects_.wake_at = std::min(effects_.wake_at, pacer_.wake_for(next));
+}
+
+bool Guest::throttled() {
+  const uint64_t limit = control_.dirty_limit;
+  if (control_.pages_dirtied < limit) {
+    waiting_at_limit_.reset();
+    return false;
+  }
+  effects_.ring_agent |= waiting_at_limit_ != limit;
+  waiting_at_limit_ = limit;
+  return true;
+}
+
+void Guest::serve_clients() {
+  const uint64_t next_checkpoint = control_.checkpoints_taken + 1;
+  const uint64_t hold_for =
+      control_.checkpoints_acknowledged < next_checkpoint ? next_checkpoint : 0;
+  answer_requests([&](Connection& client) {
+    if (control_.gate.closing()) {
+      effects_.wake_at = now_;
+      return false;
+    }
+    ReplyOrFault result = execute(*client.request(), memory_);
+    if (const Fault* const fault = std::get_if<Fault>(&result)) {
+      post(control_.client_faults, fault->access, {&fault->page, 1});
+      return false;
+    }
+    client.answer(std::get<Reply>(std::move(result)), hold_for);
+    if (hold_for > control_.checkpoint_wanted) {
+      control_.checkpoint_wanted = hold_for;
+      effects_.ring_agent |= !control_.polled;
+    }
+    return true;
+  });
+}
+
+template <typename Answer>
+void Guest::answer_requests(Answer answer) {
+  size_t unsent = 0;
+  for (const auto& [id, client] : connections_) unsent += client.unsent_bytes();
+
+  int answered = 0;
+  auto turn = connections_.upper_bound(last_answered_);
+  for (size_t left = connections_.size(); left > 0; --left, ++turn) {
+    if (turn == connections_.end()) turn = connections_.begin();
+    auto& [id, client] = *turn;
+    const size_t others = unsent - client.unsent_bytes();
+    // A client that has taken all its replies is served whatever the others do.
+    const size_t room = std::min(kMaxUnsentBytesEach,
+                                 kMaxUnsentBytesInAll - std::min(others, kMaxUnsentBytesInAll));
+    while (client.request() != nullptr && client.unsent_bytes() <= room && answer(client)) {
+      last_answered_ = id;
+      if (++answered == kRequestsPerBatch) {
+        effects_.wake_at = now_;
+        return;
+      }
+    }
+    unsent = others + client.unsent_bytes();
+  }
+}
+
+// If the line is busy the access is simply tried again, when the agent rings for the earlier fault.
+void Guest::post(FaultLine& line, Access access, std::span<const PageNumber> pages) {
+  if (line.count != 0) return;
+  line.access = access;
+  std::ranges::copy(pages, line.pages.begin());
+  line.count = pages.size();
+  effects_.ring_agent = true;
+}
+
+}  // namespace caravan

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/simulated/abi/guest_region.h"
+#include "hypervisor/simulated/guest/connection.h"
+#include "hypervisor/simulated/guest/mmu.h"
+#include "hypervisor/simulated/guest/step_pacer.h"
+#include "hypervisor/simulated/guest/workload.h"
+
+namespace caravan {
+
+// A whole VM without its process: the guest's side of hypervisor/simulated/abi/control_block.h. It
+// does no I/O, reads no clock and never blocks, so the guest program and the simulator run the same
+// code.
+class Guest {
+ public:
+  // What the caller must do after run().
+  struct Effects {
+    bool ring_agent = false;
+    Instant wake_at = kNever;  // It is `now` when there is more to do at once.
+    bool retired = false;      // The Arena may be destroyed.
+    bool exit = false;
+  };
+
+  // The region must outlive the guest, and so must the arena unless the guest retires.
+  static Result<std::unique_ptr<Guest>> boot(const GuestRegion& region, const Arena& arena);
+
+  // The client that the caller knows as `id`. It connects on first mention.
+  Connection& connection(int id) { return connections_[id]; }
+  void disconnect(int id) { connections_.erase(id); }
+
+  // Does one short batch of whatever can be done. Call it after booting, at `wake_at`, when the
+  // agent rings, and after moving a connection's bytes. The lease is checked against `now`, so take
+  // that after the last Connection::receive.
+  Effects run(Instant now);
+
+ private:
+  Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec);
+
+  // These run inside the gate.
+  void execute_batch(bool serve);
+  void prepare();
+  void take_steps();
+  void serve_clients();
+  bool throttled();
+  void post(FaultLine& line, Access access, std::span<const PageNumber> pages);
+  void post_pages_to_prepare();
+
+  // Offers one batch of requests to `answer`, which returns false if a connection's must wait.
+  template <typename Answer>
+  void answer_requests(Answer answer);
+
+  ControlBlock& control_;
+  Mmu memory_;
+  Workload workload_;
+  StepPacer pacer_;
+  std::map<int, Connection> connections_;
+  int last_answered_ = 0;                     // The next batch starts with the connection after it.
+  std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
+
+  // Of the current run().
+  Instant now_;
+  Effects effects_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,108 @@
+// caravan-guest. It runs one of three things:
+//
+//   --vm      a guest (process.h)
+//   --replay  a guest's twin (replay.h)
+//   --tether  see tether.h
+//
+// The last is here because this program is tiny, and like a guest it outlives its agent.
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+
+#include "hypervisor/simulated/guest/process.h"
+#include "hypervisor/simulated/guest/tether.h"
+#include "hypervisor/simulated/guest/twin.h"
+
+namespace caravan {
+namespace {
+
+struct ReplayOptions {
+  std::string boot;
+  uint64_t steps = 0;
+  std::string origin_path;
+  uint32_t pages = 0;
+  uint64_t template_seed = 0;
+  double zero_fraction = 0;
+  uint32_t index = 0;
+  uint32_t count = 1;
+  std::string image_path;
+};
+
+CLI::Option* add_replay_options(CLI::App& app, ReplayOptions& options) {
+  CLI::Option* const replay = app.add_flag("--replay");
+  replay->description(
+      "Work out a guest's memory after some steps, with no agent. Prints two u64 a page: its XXH3, "
+      "and the step that first wrote it (0 while preparing, all ones if none did)");
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return app.add_option(name, value, help)->needs(replay)->group("Replay");
+  };
+  add("--boot", options.boot, "The guest's workload, such as \"name=web-0 set=web zipf=0\"");
+  add("--steps", options.steps, "The reads and writes to take after preparing");
+  add("--origin", options.origin_path, "The raw memory of its template or parent");
+  add("--pages", options.pages, "Or: the size of its generated template")
+      ->check(CLI::Range(kMinGuestPages, kMaxGuestPages));
+  add("--template-seed", options.template_seed, "That template's seed");
+  add("--zero-fraction", options.zero_fraction, "That template's share of zero pages");
+  add("--index", options.index, "Its place in its set, from 0");
+  add("--count", options.count, "The number of guests in its set");
+  add("--image", options.image_path, "Also write its memory to this file");
+  return replay;
+}
+
+Result<Origin> open_origin(const ReplayOptions& options) {
+  if (options.origin_path.empty() == (options.pages == 0)) {
+    return invalid("--replay needs one of --origin and --pages");
+  }
+  if (options.pages == 0) return Origin::from_file(options.origin_path);
+  return Origin::generated(options.pages, options.template_seed, options.zero_fraction);
+}
+
+Status replay(const ReplayOptions& options) {
+  if (options.index >= options.count) return invalid("--index must be below --count");
+  ASSIGN_OR_RETURN(const WorkloadSpec spec, parse_boot_string(options.boot));
+  ASSIGN_OR_RETURN(Origin origin, open_origin(options));
+  Twin twin(spec, std::move(origin), options.steps, options.index, options.count);
+
+  for (uint32_t page = 0; page < twin.pages(); ++page) {
+    const ReplayedPage record = twin.describe(PageNumber{page});
+    std::cout.write(reinterpret_cast<const char*>(&record), sizeof record);
+  }
+  if (!std::cout.flush()) return os_error("cannot write to standard output");
+  if (options.image_path.empty()) return ok();
+
+  std::ofstream image(options.image_path, std::ios::binary);
+  for (uint32_t page = 0; page < twin.pages(); ++page) {
+    image.write(reinterpret_cast<const char*>(twin.read(PageNumber{page}).data()), kPageBytes);
+  }
+  return image.flush() ? ok() : os_error("cannot write {}", options.image_path);
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
+  // These two only tell `ps`, and an agent that has restarted, whose process this is.
+  app.add_option("--agent", "The token of its host");
+  const CLI::Option* const vm = app.add_option("--vm", "Its name");
+  int tethered = 0;
+  app.add_option("--tether", tethered, "Only pass its group's signals on to so many processes");
+  ReplayOptions options;
+  const CLI::Option* const replaying = add_replay_options(app, options);
+  try {
+    app.parse(argc, argv);
+    if (!*vm && !*replaying && tethered == 0) throw CLI::RequiredError("--vm or --replay");
+  } catch (const CLI::ParseError& failure) {
+    return app.exit(failure) == 0 ? 0 : 2;
+  }
+
+  const Status status = *replaying     ? replay(options)
+                        : tethered > 0 ? run_tether(tethered)
+                                       : run_guest_process();
+  if (status.ok()) return 0;
+  std::cerr << "caravan-guest: " << status.message() << '\n';
+  return status.code() == Code::kInvalidArgument ? 2 : 1;
+}
+
+}  // namespace
+}  // namespace caravan
+
+int main(int argc, char** argv) { return caravan::run(argc, argv); }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/simulated/abi/guest_region.h"
+#include "hypervisor/simulated/guest/memory.h"
+
+namespace caravan {
+
+// A guest's memory through its page table, dirty log and read set. Use it only inside the gate.
+class Mmu final : public Memory {
+ public:
+  Mmu(const GuestRegion& region, const Arena& arena)
+      : arena_(arena),
+        table_(region.page_table()),
+        dirty_log_(region.dirty_log()),
+        read_set_(region.read_set()),
+        pages_dirtied_(region.control().pages_dirtied) {}
+
+  uint32_t pages() const { return table_.pages(); }
+
+  const std::byte* readable(PageNumber page) override;
+  std::byte* writable(PageNumber page) override;
+  void mark_written(PageNumber page) override;
+
+  // Reads a page that the agent may be moving this very moment, to answer a fault on the other
+  // FaultLine. False if the read faults.
+  [[nodiscard]] bool copy(PageNumber page, MutablePageView out) const;
+
+ private:
+  const Arena& arena_;
+  PageTable table_;
+  DirtyLog dirty_log_;
+  ReadSet read_set_;
+  std::atomic<uint64_t>& pages_dirtied_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,171 @@
+#include "hypervisor/simulated/guest/process.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <map>
+#include <optional>
+
+#include "base/process.h"
+#include "base/socket.h"
+#include "base/units.h"
+#include "hypervisor/simulated/abi/doorbell.h"
+#include "hypervisor/simulated/guest/guest.h"
+
+namespace caravan {
+namespace {
+
+// Further clients wait in the listener's backlog until one of these leaves.
+constexpr size_t kMaxClients = 4096;
+constexpr size_t kReadBytes = 16 * kKiB;
+
+// Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
+class EventLoop {
+ public:
+  EventLoop(Guest& guest, std::optional<Arena>& arena) : guest_(guest), arena_(arena) {}
+
+  Status run() {
+    if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
+      return os_error("cannot wait for the agent and for clients");
+    }
+    while (true) {
+      accept_clients();
+      for (auto& [id, client] : clients_) receive(client);
+
+      const Instant now = Clock::now();
+      Guest::Effects effects = guest_.run(now);
+      if (effects.ring_agent) agent_doorbell_.ring();
+      if (effects.exit) return ok();
+      if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
+
+      const bool more = send_and_close();
+      wait(more ? Duration::zero() : effects.wake_at - now);
+    }
+  }
+
+ private:
+  struct Client {
+    Fd socket;
+    Connection& connection;
+    bool readable = true;
+    bool writable = true;
+    bool hung_up = false;  // The end of its input is somewhere in the socket.
+    bool broken = false;
+
+    bool can_receive() const { return readable && connection.wants_input(); }
+  };
+
+  // Late clients still need their redirect, and a whole group retires at once, so this takes a
+  // small share of a processor. Returns when to go on.
+  Instant let_go_of_arena(Instant now) {
+    constexpr Duration kTurn = 200us;
+    constexpr Duration kRest = 1ms;
+    do {
+      if (!arena_->unmap_some()) arena_.reset();
+    } while (arena_ && Clock::now() - now < kTurn);
+    return now + kRest;
+  }
+
+  bool watch(int fd, uint32_t events) const {
+    epoll_event event{.events = events, .data = {.fd = fd}};
+    return ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) == 0;
+  }
+
+  void accept_clients() {
+    while (clients_waiting_ && clients_.size() < kMaxClients) {
+      Fd socket = accept_from(listener_);
+      const int id = socket.get();
+      if (!socket) {
+        clients_waiting_ = errno == ECONNABORTED;
+      } else if (watch(id, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET)) {
+        clients_.emplace(id, Client{std::move(socket), guest_.connection(id)});
+      }
+    }
+  }
+
+  static void receive(Client& client) {
+    if (!client.can_receive()) return;
+    std::array<char, kReadBytes> buffer;
+    const ssize_t bytes = ::recv(client.socket.get(), buffer.data(), buffer.size(), 0);
+    if (bytes > 0) client.connection.receive({buffer.data(), static_cast<size_t>(bytes)});
+    if (bytes == 0) client.connection.end_input();
+    client.broken |= bytes < 0 && errno != EAGAIN;
+    client.readable = bytes == std::ssize(buffer) || (bytes > 0 && client.hung_up);
+  }
+
+  // Returns whether it sent anything.
+  static bool send(Client& client) {
+    bool sent = false;
+    while (client.writable && !client.connection.output().empty()) {
+      const std::string_view output = client.connection.output();
+      const ssize_t bytes = ::send(client.socket.get(), output.data(), output.size(), 0);
+      client.broken |= bytes < 0 && errno != EAGAIN;
+      client.writable = bytes > 0;
+      if (bytes > 0) client.connection.sent(bytes);
+      sent |= bytes > 0;
+    }
+    return sent;
+  }
+
+  // Returns whether there is work that no event will announce.
+  bool send_and_close() {
+    bool more = false;
+    for (auto next = clients_.begin(); next != clients_.end();) {
+      auto& [id, client] = *next++;
+      more |= send(client) && client.connection.request() != nullptr;
+      more |= client.can_receive();
+      if (client.broken || client.connection.finished()) {
+        guest_.disconnect(id);
+        clients_.erase(int{id});
+        more = clients_waiting_ = true;  // Some may have been left for want of a descriptor.
+      }
+    }
+    return more;
+  }
+
+  void wait(Duration limit) {
+    const auto timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(limit, 1h));
+    std::array<epoll_event, 64> events;
+    const int count =
+        ::epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout.count()));
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+      if (event.data.fd == kGuestDoorbellFd) {
+        own_doorbell_.reset();
+      } else if (event.data.fd == kListenerFd) {
+        clients_waiting_ = true;
+      } else {
+        Client& client = clients_.at(event.data.fd);
+        client.readable |= (event.events & EPOLLIN) != 0;
+        client.writable |= (event.events & EPOLLOUT) != 0;
+        client.hung_up |= (event.events & EPOLLRDHUP) != 0;
+        client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+      }
+    }
+  }
+
+  Guest& guest_;
+  std::optional<Arena>& arena_;
+  const Doorbell own_doorbell_{Fd(kGuestDoorbellFd)};
+  const Doorbell agent_doorbell_{Fd(kAgentDoorbellFd)};
+  const Fd listener_{kListenerFd};
+  const Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
+  bool clients_waiting_ = false;
+  std::map<int, Client> clients_;  // By socket.
+};
+
+}  // namespace
+
+Status run_guest_process() {
+  std::signal(SIGPIPE, SIG_IGN);
+  allow_all_descriptors();
+  ASSIGN_OR_RETURN(const GuestRegion region, GuestRegion::map(Fd(kRegionFd)));
+  ASSIGN_OR_RETURN(std::optional<Arena> arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest, Guest::boot(region, *arena));
+  return EventLoop(*guest, arena).run();
+}
+
+}  // namespace caravan

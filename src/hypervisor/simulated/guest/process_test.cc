@@ -1,0 +1,119 @@
+// The real program, on real sockets, with real clients.
+
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/process.h"
+#include "base/random.h"
+#include "base/socket.h"
+#include "base/testing.h"
+#include "hypervisor/simulated/abi/doorbell.h"
+#include "hypervisor/simulated/guest/testing/fake_agent.h"
+
+namespace caravan {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr char kBoot[] = "max_steps=3000 writes_per_s=20000";
+constexpr uint32_t kPages = 1000;
+
+std::string shell(const std::string& command) { return must(output_of({"sh", "-c", command})); }
+
+class Process : public testing::Test, public FakeAgent {
+ protected:
+  Process() : FakeAgent(kPages, kBoot) {
+    control.started = true;
+    pid_ = must(spawn({CARAVAN_GUEST, "--agent", "127.0.0.1:1", "--vm", "a"},
+                      {{SpawnOptions::kDevNull, STDOUT_FILENO, STDERR_FILENO,
+                        arena.frames_file().fd(), arena.ledger_file().fd(), region.fd(),
+                        guest_doorbell_.fd(), agent_doorbell_.fd(), listener_.get()}}));
+  }
+
+  ~Process() override {
+    control.exit_at = Clock::now();
+    guest_doorbell_.ring();
+    EXPECT_EQ(wait_for_exit(pid_), 0);
+  }
+
+  std::string redis_cli(const std::string& arguments) const {
+    return shell(fmt::format("redis-cli -p {} {}", address_.port(), arguments));
+  }
+
+  static std::string read_to_end(const Fd& socket) {
+    std::string bytes;
+    std::array<char, 4096> buffer{};
+    for (ssize_t count = 0; wait_for(socket.get(), POLLIN, 1min) &&
+                            (count = ::read(socket.get(), buffer.data(), buffer.size())) > 0;) {
+      bytes.append(buffer.data(), count);
+    }
+    return bytes;
+  }
+
+  const Doorbell guest_doorbell_ = *Doorbell::create();
+  const Doorbell agent_doorbell_ = *Doorbell::create();
+  const Fd listener_ = *listen_on(*Endpoint::parse("127.0.0.1:0"));
+  const Endpoint address_ = Endpoint::of_socket(listener_);
+  pid_t pid_ = 0;
+
+ private:
+  std::jthread agent_{[this](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (!wait_for(agent_doorbell_.fd(), POLLIN, 10ms)) continue;
+      agent_doorbell_.reset();
+      if (answer_faults()) guest_doorbell_.ring();
+    }
+  }};
+};
+
+TEST_F(Process, EndsAsItsReplaySays) {
+  while (control.steps < 3000) std::this_thread::sleep_for(1ms);
+  const std::string output =
+      shell(fmt::format("{} --replay --boot '{}' --steps 3000 --pages {} --template-seed {}",
+                        CARAVAN_GUEST, kBoot, kPages, kTemplateSeed));
+  std::vector<ReplayedPage> replayed(kPages);
+  ASSERT_EQ(output.size(), kPages * sizeof(ReplayedPage));
+  output.copy(reinterpret_cast<char*>(replayed.data()), output.size());
+  for (uint32_t page = 0; page < kPages; ++page) {
+    ASSERT_EQ(replayed[page].digest, hash_bytes(read(PageNumber{page})));
+    ASSERT_EQ(replayed[page].first_write != ReplayedPage::kNeverWritten,
+              table.get(PageNumber{page}).writable);
+  }
+}
+
+TEST_F(Process, ServesRedisTools) {
+  EXPECT_EQ(redis_cli("-c SET 3 hello"), "OK\n");
+  EXPECT_EQ(redis_cli("GETRANGE 3 0 4"), "hello\n");
+  EXPECT_THAT(
+      shell(fmt::format("redis-benchmark -p {} -q -n 5000 -P 8 -r 16 SET __rand_int__ x 2>&1",
+                        address_.port())),
+      testing::AllOf(HasSubstr("requests per second"), Not(HasSubstr("WARN"))));
+}
+
+TEST_F(Process, AnswersALongPipelineFromAClientThatHasStoppedSending) {
+  const Fd socket = *connect_to(address_, 1min);
+  std::string requests;
+  for (int i = 0; i < 5000; ++i) requests += "GET 1\n";
+  ASSERT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
+  ::shutdown(socket.get(), SHUT_WR);
+  EXPECT_EQ(read_to_end(socket).size(), 5000 * (kPageBytes + 9));
+}
+
+TEST_F(Process, RetiredItLetsGoOfTheArenaAndRedirects) {
+  EXPECT_EQ(redis_cli("PING"), "PONG\n");
+  control.gate.close();
+  control.moved_to = Endpoint::parse("127.0.0.9:7000")->pack();
+  control.retired = true;
+  guest_doorbell_.ring();
+  EXPECT_THAT(redis_cli("PING"), HasSubstr("MOVED 0 127.0.0.9:7000"));
+  const std::string held =
+      shell(fmt::format("cat /proc/{0}/maps; ls -l /proc/{0}/fd 2>&1; :", pid_));
+  EXPECT_THAT(held, HasSubstr("memfd:caravan-guest"));
+  EXPECT_THAT(held, Not(HasSubstr("memfd:frames")));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,108 @@
+#include "lab/bench/delay_line.h"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <deque>
+#include <tuple>
+
+#include "base/random.h"
+#include "base/socket.h"
+#include "base/units.h"
+#include "lab/bench/packet_loss.h"
+
+namespace caravan {
+namespace {
+
+constexpr size_t kMaxBatchBytes = 65 * kKiB;
+constexpr size_t kMaxBytesInFlight = 512 * kMiB;  // 25 Gbit/s for 170 ms.
+constexpr Duration kStopCheckInterval = 20ms;
+
+class OneWay {
+ public:
+  OneWay(int from, int to, Impairment impairment)
+      : from_(from), to_(to), impairment_(impairment), buffer_(kMaxBatchBytes) {}
+
+  void run(const std::stop_token& stop) {
+    ::prctl(PR_SET_TIMERSLACK, 1);
+    while (!stop.stop_requested()) {
+      const bool took = take_one();
+      const bool delivered = deliver_one();
+      if (took || delivered) continue;
+      wait_for(from_, POLLIN,
+               in_flight_.empty() ? kStopCheckInterval : in_flight_.front().due - Clock::now());
+    }
+  }
+
+ private:
+  struct InFlight {
+    Instant due;
+    Batch batch;
+  };
+
+  bool take_one() {
+    const ssize_t size = ::read(from_, buffer_.data(), buffer_.size());
+    if (size <= 0) return false;
+    if (bytes_in_flight_ > kMaxBytesInFlight) return true;
+    const Instant due = Clock::now() + impairment_.round_trip / 2;
+    const auto is_lost = [&] {
+      return to_fraction(mix(++draws_)) * 100 < impairment_.loss_percent;
+    };
+    for (Batch& run : surviving_runs(Batch(buffer_.data(), buffer_.data() + size), is_lost)) {
+      bytes_in_flight_ += run.size();
+      in_flight_.push_back({due, std::move(run)});
+    }
+    return true;
+  }
+
+  bool deliver_one() {
+    if (in_flight_.empty() || in_flight_.front().due > Clock::now()) return false;
+    const Batch& batch = in_flight_.front().batch;
+    // This fails while the far device is down, which loses the packet just as it should.
+    std::ignore = ::write(to_, batch.data(), batch.size());
+    bytes_in_flight_ -= batch.size();
+    in_flight_.pop_front();
+    return true;
+  }
+
+  int from_;
+  int to_;
+  Impairment impairment_;
+  Batch buffer_;
+  std::deque<InFlight> in_flight_;
+  size_t bytes_in_flight_ = 0;
+  uint64_t draws_ = fresh_seed();
+};
+
+std::jthread carry(const Fd& from, const Fd& to, Impairment impairment) {
+  return std::jthread([way = OneWay(from.get(), to.get(), impairment)](
+                          const std::stop_token& stop) mutable { way.run(stop); });
+}
+
+}  // namespace
+
+Result<Fd> create_tap(const std::string& name) {
+  if (name.empty() || name.size() >= IFNAMSIZ) {
+    return invalid("'{}' cannot name a device: use 1 to {} characters", name, IFNAMSIZ - 1);
+  }
+  ASSIGN_OR_RETURN(Fd tap, open_file("/dev/net/tun", O_RDWR | O_NONBLOCK));
+  ifreq request{};
+  name.copy(request.ifr_name, name.size());
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
+  if (::ioctl(tap.get(), TUNSETIFF, &request) != 0 ||
+      ::ioctl(tap.get(), TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4) != 0) {
+    return os_error("cannot create the tap device {}", name);
+  }
+  return tap;
+}
+
+DelayLine::DelayLine(Fd one_tap, Fd other_tap, Impairment impairment)
+    : taps_{std::move(one_tap), std::move(other_tap)},
+      ways_{carry(taps_[0], taps_[1], impairment), carry(taps_[1], taps_[0], impairment)} {}
+
+}  // namespace caravan

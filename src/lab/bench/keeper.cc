@@ -1,0 +1,73 @@
+#include "lab/bench/keeper.h"
+
+#include <poll.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+
+#include "base/check.h"
+#include "base/file.h"
+#include "base/process.h"
+#include "lab/bench/process_stats.h"
+
+namespace caravan {
+namespace {
+
+// Gives /proc the numbers of the new PID namespace, which are those that the agents will report.
+bool mount_own_proc() {
+  return ::unshare(CLONE_NEWNS) == 0 &&
+         ::mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) == 0 &&
+         ::mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr) == 0;
+}
+
+// Orphans become the keeper's children, so each round reaches one generation further.
+void kill_descendants() {
+  do {
+    for (const pid_t child : children_of(::getpid())) ::kill(child, SIGKILL);
+  } while (::wait(nullptr) > 0);
+}
+
+int wait_for_either(const Fd& caller, pid_t worker) {
+  const Fd ended = watch_process(worker).value_or(Fd());
+  std::array<pollfd, 2> either{{{caller.get(), POLLIN}, {ended.get(), POLLIN}}};
+  while (::poll(either.data(), either.size(), -1) < 0) CHECK(errno == EINTR);
+  ::kill(worker, SIGKILL);
+  return wait_for_exit(worker);
+}
+
+// Returns only in the worker, or on failure.
+Status keep(const Fd& caller, const std::vector<std::filesystem::path>& scratch) {
+  ::setsid();
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (::getpid() == 1 && !mount_own_proc()) return os_error("cannot mount /proc");
+  const pid_t worker = ::fork();
+  if (worker < 0) return os_error("cannot start a process");
+  if (worker == 0) return ok();
+
+  const int code = wait_for_either(caller, worker);
+  kill_descendants();
+  std::error_code ignored;
+  for (const auto& directory : scratch) std::filesystem::remove_all(directory, ignored);
+  ::_exit(code);
+}
+
+}  // namespace
+
+Status continue_under_keeper(const std::vector<std::filesystem::path>& scratch) {
+  ASSIGN_OR_RETURN(const Fd caller, watch_process(::getpid()));
+  ::unshare(CLONE_NEWPID);  // Refused without the privilege, and the keeper manages without.
+
+  std::fflush(nullptr);
+  const pid_t keeper = ::fork();
+  if (keeper < 0) return os_error("cannot start a process");
+  if (keeper == 0) return keep(caller, scratch);
+  ::_exit(wait_for_exit(keeper));
+}
+
+}  // namespace caravan

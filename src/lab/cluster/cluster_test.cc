@@ -1,0 +1,39 @@
+#include "lab/cluster/cluster.h"
+
+#include <csignal>
+#include <fstream>
+
+#include "base/testing.h"
+
+namespace caravan {
+namespace {
+
+TEST(Cluster, OutlivesItsStarterUntilItIsDestroyed) {
+  const ScratchFolder folder;
+  const ClusterOptions options{folder.path() / "cluster"};
+  auto cluster = must(Cluster::start(options));
+  const pid_t etcd = cluster->etcd().pid();
+  must(cluster->detach());
+  cluster.reset();
+
+  EXPECT_THAT(Cluster::start(options), FailsWith(Code::kAlreadyExists, "caravan down"));
+  const Client client = must(Client::connect(must(complete_settings({}, options.directory))));
+  EXPECT_TRUE(client.registry().hosts().ok());
+
+  EXPECT_TRUE(must(Cluster::destroy(options.directory)));
+  EXPECT_NE(::kill(etcd, 0), 0);
+  EXPECT_FALSE(must(Cluster::destroy(options.directory)));
+}
+
+TEST(Cluster, QuotesAnAgentThatFailsAndLeavesNothingBehind) {
+  const ScratchFolder folder;
+  std::ofstream(folder.path() / "operator.toml") << "left by a cluster that died";
+  auto cluster = must(Cluster::start({.directory = folder.path(), .insecure = true}));
+  const Launch broken{.command_prefix = {"sh", "-c", "echo out of cheese"}};
+  EXPECT_THAT(cluster->add_hosts({{"h1", 4096, broken}}), FailsWith(Code::kAborted, "cheese"));
+  cluster.reset();
+  EXPECT_FALSE(exists(folder.path()));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,1 @@
+caravan_library(policy USES caravan::protocol caravan::transfer caravan::model_proto)

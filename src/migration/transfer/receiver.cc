@@ -1,0 +1,232 @@
+#include "migration/transfer/receiver.h"
+
+#include <algorithm>
+
+#include "base/prefault.h"
+#include "base/units.h"
+#include "migration/transfer/map_codec.h"
+
+namespace caravan {
+namespace {
+
+TemplateIdentity identity_of(const wire::Offer::Template& offered) {
+  return {offered.name(), offered.digest(), offered.pages()};
+}
+
+Status out_of_frames() {
+  return error(Code::kResourceExhausted, "the destination is out of frames");
+}
+
+}  // namespace
+
+Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
+  if (offer.guests().empty() || offer.guests_size() > Group::kMaxGuests) {
+    return protocol_error("a group of {} guests", offer.guests_size());
+  }
+  uint64_t entries = offer.share_numbers();
+  for (const wire::Offer::Guest& guest : offer.guests()) {
+    if (guest.pages() > kMaxGuestPages) return protocol_error("a guest of {} pages", guest.pages());
+    entries += guest.pages();
+  }
+  for (const wire::Offer::Template& offered : offer.templates()) {
+    RETURN_IF_ERROR(check_name("template", offered.name()));
+    if (offered.digest().size() > TemplateIdentity::kDigestBytes || offered.pages() == 0 ||
+        offered.pages() > kMaxGuestPages || !fits_bits(offered.mapped(), offered.pages()) ||
+        uint64_t{offered.first_share()} + offered.pages() > offer.share_numbers()) {
+      return protocol_error("template '{}' is malformed", offered.name());
+    }
+    entries += offered.pages();
+  }
+  if (!(offer.splits_per_s() >= 0 && offer.splits_per_s() < 1e12))
+    return protocol_error("bad growth");
+
+  // Tables are outside the cap, but they must not dwarf it, however much the guests share.
+  constexpr uint64_t kBytesPerEntry = 8;
+  const uint64_t allowed = std::max(store.capacity() * kPageBytes, 256 * kMiB);
+  if (entries * kBytesPerEntry > allowed) {
+    return error(Code::kResourceExhausted, "the group's page tables alone would take {} of {}",
+                 format_bytes(entries * kBytesPerEntry), format_frames(store.capacity()));
+  }
+  return ok();
+}
+
+Receiver::Receiver(Hypervisor& host, const Group& group, Reservation& reservation,
+                   wire::Offer offer)
+    : host_(host),
+      group_(group),
+      reservation_(reservation),
+      offer_(std::move(offer)),
+      shares_(offer_.share_numbers()),
+      arrived_shares_(offer_.share_numbers()),
+      to_place_(Bitmap::full(offer_.share_numbers())) {
+  pins_.reserve(std::min(offer_.share_numbers(), store_.capacity()));
+  for (const wire::Offer::Guest& guest : offer_.guests()) {
+    guests_.emplace_back(guest.pages());
+    pages_to_map_ += guest.pages();
+  }
+}
+
+wire::Accept Receiver::link() {
+  wire::Accept accept;
+  for (const wire::Offer::Template& offered : offer_.templates()) {
+    std::string& linked = *accept.add_linked() = make_bits(offered.pages());
+    for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
+      const TemplateIndex::Entry* const here = store_.templates().find(identity_of(offered));
+      for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
+        const FrameId frame = here != nullptr ? here->frames[PageNumber{page}] : kZeroFrame;
+        const uint32_t share = offered.first_share() + page;
+        const bool mapped = get_bit(offered.mapped(), page);
+        if (!mapped || frame != kZeroFrame) to_place_.erase(share);
+        if (!mapped || frame == kZeroFrame) continue;
+        pins_.add(frame);
+        shares_[ShareId{share}] = store_.identity(frame);
+        arrived_shares_.insert(share);
+        set_bit(linked, page);
+      }
+      host_.environment().yield();
+    }
+  }
+  accept.mutable_capacity()->set_linked_frames(pins_.size());
+  return accept;
+}
+
+Result<bool> Receiver::place_some() {
+  std::optional<uint32_t> share = 0;
+  for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
+    const std::optional<FrameId> frame = pins_.add_new(reservation_);
+    if (!frame) return out_of_frames();
+    store_.arena().set_absent(*frame, true);
+    shares_[ShareId{*share}] = store_.identity(*frame);
+  }
+  return !to_place_.empty();
+}
+
+void Receiver::prefault_tables(GuestIndex guest) {
+  host_.environment().unlocked(
+      [table = group_[guest]->region().page_table(), stamps = guests_[guest].stamps.slots()] {
+        prefault(table.entries());
+        prefault(stamps);
+      });
+}
+
+Status Receiver::install(const wire::Map& map) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(map.guest()));
+  AddressSpace& memory = group_[guest]->memory();
+  const uint32_t first = map.first_page();
+  const auto count = static_cast<uint32_t>(map.codes_size());
+  if (first >= memory.pages() || first % kSliceEntries != 0 ||
+      count != std::min(kSliceEntries, memory.pages() - first) ||
+      !guests_[guest].mapped_slices.insert(first / kSliceEntries)) {
+    return protocol_error("a map of {} pages from page {} is out of place", count, first);
+  }
+
+  MapCodec codec;
+  for (PageNumber page{first}; const uint64_t code : map.codes()) {
+    if (code == MapCodec::kPrivate) {
+      if (!memory.vacate(page, reservation_)) return out_of_frames();
+    } else if (code != MapCodec::kZero) {
+      const ShareId share = codec.decode(page, code);
+      RETURN_IF_ERROR(check(share));
+      memory.map(page, {shares_[share].frame});
+    }
+    page = PageNumber{raw(page) + 1};
+  }
+  pages_to_map_ -= count;
+  return ok();
+}
+
+Status Receiver::check(ShareId share) const {
+  if (raw(share) < shares_.size() && shares_[share].frame != kZeroFrame) return ok();
+  return protocol_error("there is no share {}", raw(share));
+}
+
+Status Receiver::forget(const wire::Stale& stale) {
+  for (const wire::Pages& list : stale.pages()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+    if (guests_[guest].sealed) return protocol_error("a page went stale after its handover");
+    for (const uint32_t page : list.pages()) {
+      RETURN_IF_ERROR(claim(guest, PageNumber{page}, stale.stamp()).status());
+    }
+  }
+  return ok();
+}
+
+Result<FrameId> Receiver::claim(GuestIndex guest, PageNumber page, uint32_t stamp) {
+  uint32_t& newest = guests_[guest].stamps[page];
+  if (stamp <= newest || guests_[guest].finished) return kZeroFrame;
+  AddressSpace& memory = group_[guest]->memory();
+  if (guests_[guest].sealed && !store_.arena().absent(memory.at(page).frame)) {
+    return protocol_error("a page was sent again after its handover");
+  }
+  // If an older copy is landing at this moment, its pin sends this one to a frame of its own.
+  const std::optional<FrameId> frame = memory.vacate(page, reservation_);
+  if (!frame) return out_of_frames();
+  newest = stamp;
+  return *frame;
+}
+
+FrameId Receiver::claim(ShareId share) {
+  if (!arrived_shares_.insert(raw(share))) {
+    ++shares_resent_;
+    return kZeroFrame;
+  }
+  // All of its pages may have split since it was sent.
+  return store_.current(shares_[share]) ? shares_[share].frame : kZeroFrame;
+}
+
+Status Receiver::land(const wire::Frames& frames, const Payload& payload,
+                      absl::FunctionRef<void(std::span<const FrameId>)> landed) {
+  size_t count = frames.shares_size();
+  for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
+  if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
+
+  if (!mapped() && !frames.private_pages().empty())
+    return protocol_error("pages came before their table");
+
+  Pins targets(store_);
+  for (const uint32_t share : frames.shares()) {
+    RETURN_IF_ERROR(check(ShareId{share}));
+    targets.add(claim(ShareId{share}));
+  }
+  for (const wire::Pages& list : frames.private_pages()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+    for (const uint32_t page : list.pages()) {
+      ASSIGN_OR_RETURN(const FrameId frame, claim(guest, PageNumber{page}, frames.stamp()));
+      targets.add(frame);
+    }
+  }
+
+  host_.environment().unlocked([&] { copy_in(store_.arena(), targets.frames(), payload.bytes()); });
+
+  // A page that went stale meanwhile has moved to another frame, so these are all good.
+  for (const FrameId frame : targets.frames()) {
+    if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
+  }
+  landed(targets.frames());
+  return ok();
+}
+
+void Receiver::unprotect(GuestIndex guest, PageNumber page) {
+  AddressSpace& memory = group_[guest]->memory();
+  const FrameId frame = memory.at(page).frame;
+  if (guests_[guest].stamps[page] != 0 && store_.take_over(frame)) memory.map(page, {frame, true});
+}
+
+void Receiver::index_templates() {
+  for (const wire::Offer::Template& offered : offer_.templates()) {
+    for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
+      const std::optional<TemplateSlot> slot = store_.templates().open(identity_of(offered));
+      if (!slot) break;
+      for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
+        const FrameIdentity share = shares_[ShareId{offered.first_share() + page}];
+        if (share.frame != kZeroFrame && store_.current(share) &&
+            !store_.arena().absent(share.frame)) {
+          store_.templates().insert({*slot, PageNumber{page}}, share.frame);
+        }
+      }
+      host_.environment().yield();
+    }
+  }
+}
+
+}  // namespace caravan

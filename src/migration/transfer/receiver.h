@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bitmap.h"
+#include "base/sparse_array.h"
+#include "hypervisor/hypervisor.h"
+#include "migration/transfer/group.h"
+#include "migration/transfer/message.h"
+
+namespace caravan {
+
+// The destination's half of a transfer.
+//
+// Every page table is built in full before any guest's own bytes arrive, over frames that are
+// allocated but absent. So a reference cannot overtake its frame, the first guest to arrive never
+// looks like a shared frame's only user, and there are no half-built share groups: the tables hold
+// all of the references, and destroying the VMs frees everything.
+//
+// Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
+class Receiver {
+ public:
+  static Status validate(const wire::Offer& offer, const FrameStore& store);
+  // The offer must be valid. `group` may be filled in later, before the first Map.
+  Receiver(Hypervisor& host, const Group& group, Reservation& reservation, wire::Offer offer);
+
+  // Finds the template frames that are here already. It yields.
+  wire::Accept link();
+  // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
+  // whether there are more. Once there are none, shares may land and Maps may be installed.
+  Result<bool> place_some();
+  // Makes `install` and `land` quicker for this guest. It releases the lock.
+  void prefault_tables(GuestIndex guest);
+  Status install(const wire::Map& map);
+  bool mapped() const { return pages_to_map_ == 0; }
+  // Shares are pinned until the tables hold them. This drops a slice of those pins.
+  void unpin_some() { pins_.drop(kSliceEntries); }
+  bool pins_shares() const { return pins_.size() > 0; }
+
+  Status forget(const wire::Stale& stale);
+  // Releases the lock for the copy, then calls `landed` with the frames that are no longer absent.
+  // The zero frame may be among them.
+  Status land(const wire::Frames& frames, const Payload& payload,
+              absl::FunctionRef<void(std::span<const FrameId>)> landed);
+  // The guest is about to run: from now on, its pages that are present are final.
+  void seal(GuestIndex guest) { guests_[guest].sealed = true; }
+  // The guest has committed: nothing more may be done to it.
+  void finish(GuestIndex guest) { guests_[guest].finished = true; }
+  // Makes a page that arrived as private writable, to save the guest a fault.
+  void unprotect(GuestIndex guest, PageNumber page);
+
+  // After the commit: indexes the template frames that arrived, for later groups to link. It
+  // yields.
+  void index_templates();
+
+  const wire::Offer& offer() const { return offer_; }
+  uint64_t shares_resent() const { return shares_resent_; }
+
+ private:
+  struct Guest {
+    explicit Guest(uint32_t pages) : stamps(pages), mapped_slices(pages / kSliceEntries + 1) {}
+
+    SparseArray<PageNumber, uint32_t> stamps;  // Of the newest word on each page. 0 is the Map.
+    Bitmap mapped_slices;
+    bool sealed = false;
+    bool finished = false;
+  };
+
+  Status check(ShareId share) const;
+  // The frame that the bytes with this stamp belong in, or the zero frame if they are old news.
+  Result<FrameId> claim(GuestIndex guest, PageNumber page, uint32_t stamp);
+  FrameId claim(ShareId share);
+
+  Hypervisor& host_;
+  FrameStore& store_ = host_.store();
+  const Group& group_;
+  Reservation& reservation_;
+  const wire::Offer offer_;
+
+  SparseArray<ShareId, FrameIdentity> shares_;
+  Bitmap arrived_shares_;
+  Bitmap to_place_;
+  Pins pins_{store_};
+  PerGuest<Guest> guests_;
+  uint64_t pages_to_map_ = 0;
+  uint64_t shares_resent_ = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/status.h"
+#include "migration/transfer/message.h"
+
+namespace caravan {
+
+// Whatever carries one end's messages: a Link for the agent, a model of one for the simulator.
+class Carrier {
+ public:
+  // Called from the streams' threads.
+  struct Ports {
+    std::function<bool(Lane, Message&)> produce;
+    std::function<void(Lane, const Message&)> consume;
+    std::function<void(const Status&)> failed;
+  };
+
+  virtual ~Carrier() = default;
+
+  virtual void start(Ports ports) = 0;
+  // There may be something new to produce.
+  virtual void wake(Lane lane) = 0;
+  // How many bytes have really crossed, each way, if that is not just the sum of the messages.
+  struct Traffic {
+    uint64_t sent;
+    uint64_t received;
+  };
+  virtual std::optional<Traffic> traffic() const { return std::nullopt; }
+  // How long the quietest incoming stream has brought nothing. Not with the lock that ports take.
+  virtual Duration longest_silence() = 0;
+  // Once this returns, the ports are not called again. It may be called more than once.
+  virtual void close() = 0;
+};
+
+}  // namespace caravan

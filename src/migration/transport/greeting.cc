@@ -1,0 +1,122 @@
+#include "migration/transport/greeting.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <future>
+#include <vector>
+
+namespace caravan {
+namespace {
+
+bool is_forward(wire::Hello::Stream kind) {
+  return kind == wire::Hello::CONTROL_FORWARD || kind == wire::Hello::BULK_FORWARD;
+}
+
+Status add_stream(Link& link, std::unique_ptr<Stream> stream, wire::Hello::Stream kind,
+                  Stream::Role role) {
+  const bool bulk = kind == wire::Hello::BULK_FORWARD || kind == wire::Hello::BULK_BACK;
+  const bool sends = is_forward(kind) == (role == Stream::Role::kDialled);
+  // Checkpoints must arrive in order, so the way back is a single stream.
+  return link.add(std::move(stream), bulk ? Lane::kBulk : Lane::kControl,
+                  sends ? Link::Direction::kSend : Link::Direction::kReceive,
+                  kind == wire::Hello::BULK_FORWARD ? Link::kMaxBulkStreams : 1);
+}
+
+Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const TlsContext& tls,
+                Duration patience) {
+  ASSIGN_OR_RETURN(Fd socket, connect_to(peer.address, patience));
+  ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
+                   Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
+  if (stream->peer_host().value_or(peer.host) != peer.host) {
+    return error(Code::kPermissionDenied, "{} is the address of {}", peer.address.to_string(),
+                 *stream->peer_host());
+  }
+  RETURN_IF_ERROR(stream->write(hello));
+  RETURN_IF_ERROR(stream->flush());
+  wire::Welcome welcome;
+  RETURN_IF_ERROR(stream->read(welcome));
+  if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
+  return add_stream(link, std::move(stream), hello.stream(), Stream::Role::kDialled);
+}
+
+// Cuts a connection off if it is still there when time is up. A stream's patience is only for each
+// read, which a caller could satisfy with a byte at a time.
+class Deadline {
+ public:
+  Deadline(const Fd& socket, Duration limit)
+      : socket_(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), thread_([this, limit] {
+          if (met_.wait(limit)) ::shutdown(socket_.get(), SHUT_RDWR);
+        }) {}
+  ~Deadline() { met_.close(); }
+
+ private:
+  Fd socket_;
+  Notifier met_;
+  std::jthread thread_;
+};
+
+Status vet(const Caller& caller) {
+  const wire::Hello& hello = caller.hello;
+  if (hello.version() != kWireVersion) {
+    return error(Code::kFailedPrecondition,
+                 "the source speaks version {} of the wire protocol and the destination version "
+                 "{}; upgrade the older agent",
+                 hello.version(), kWireVersion);
+  }
+  RETURN_IF_ERROR(check_name("host", hello.source()));
+  RETURN_IF_ERROR(check_name("migration", hello.migration()));
+  // The ids of its rounds are longer, and must be names too.
+  if (hello.migration().size() > kMaxNameBytes / 2)
+    return protocol_error("the migration's id is too long");
+  if (!wire::Hello::Stream_IsValid(hello.stream()))
+    return protocol_error("an unknown kind of stream");
+  if (caller.stream->peer_host().value_or(hello.source()) != hello.source()) {
+    return error(Code::kPermissionDenied, "{} cannot speak for {}", *caller.stream->peer_host(),
+                 hello.source());
+  }
+  return ok();
+}
+
+}  // namespace
+
+Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_streams,
+            const TlsContext& tls, Duration patience) {
+  std::vector kinds = {wire::Hello::CONTROL_FORWARD, wire::Hello::CONTROL_BACK,
+                       wire::Hello::BULK_BACK};
+  kinds.insert(kinds.end(), bulk_streams, wire::Hello::BULK_FORWARD);
+
+  std::vector<std::future<Status>> calls;
+  for (const wire::Hello::Stream kind : kinds) {
+    calls.push_back(std::async(std::launch::async, [&, kind] {
+      wire::Hello mine = hello;
+      mine.set_version(kWireVersion);
+      mine.set_stream(kind);
+      return dial_one(link, peer, mine, tls, patience);
+    }));
+  }
+  Status first_failure;
+  for (std::future<Status>& call : calls) first_failure.Update(call.get());
+  return first_failure;
+}
+
+Result<Caller> answer(Fd socket, const TlsContext& tls, Duration patience) {
+  const Deadline deadline(socket, patience);
+  Caller caller;
+  ASSIGN_OR_RETURN(caller.stream,
+                   Stream::open(std::move(socket), Stream::Role::kAccepted, tls, patience));
+  RETURN_IF_ERROR(caller.stream->read(caller.hello));
+  const Status vetted = vet(caller);
+  wire::Welcome welcome;
+  welcome.set_refusal(message_of(vetted));
+  RETURN_IF_ERROR(caller.stream->write(welcome));
+  RETURN_IF_ERROR(caller.stream->flush());
+  RETURN_IF_ERROR(vetted);
+  return caller;
+}
+
+Status Caller::join(Link& link) {
+  return add_stream(link, std::move(stream), hello.stream(), Stream::Role::kAccepted);
+}
+
+}  // namespace caravan

@@ -1,0 +1,101 @@
+#include "migration/transport/greeting.h"
+
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "migration/transport/testing.h"
+
+namespace caravan {
+namespace {
+
+class Greeting : public testing::Test {
+ protected:
+  Greeting() {
+    hello_.set_version(kWireVersion);
+    hello_.set_migration("m-1");
+    hello_.set_source("a");
+  }
+
+  // Host b's verdict on a caller that says `hello_`. What the caller is told goes into `welcome_`.
+  Status call_as(const Security& identity) {
+    auto answered = std::async(std::launch::async, [&] {
+      return answer(port_.accept(), tls_of_b_, kTestPatience).status();
+    });
+    const auto stream = Stream::open(port_.connect(), Stream::Role::kDialled,
+                                     must(make_tls_context(identity)), kTestPatience);
+    if (stream.ok() && (*stream)->write(hello_).ok() && (*stream)->flush().ok()) {
+      (*stream)->read(welcome_).IgnoreError();
+    }
+    return answered.get();
+  }
+
+  TestAuthority authority_;
+  TlsContext tls_of_b_ = must(make_tls_context(authority_.of_host("b")));
+  LoopbackPort port_;
+  wire::Hello hello_;
+  wire::Welcome welcome_;
+};
+
+TEST_F(Greeting, AHostSpeaksForItselfAlone) {
+  EXPECT_EQ(call_as(authority_.of_host("a")), ok());
+  EXPECT_THAT(call_as(authority_.of_host("c")),
+              FailsWith(Code::kPermissionDenied, "c cannot speak for a"));
+  EXPECT_EQ(welcome_.refusal(), "c cannot speak for a");
+}
+
+TEST_F(Greeting, OnlyTheClustersHostsAreHeard) {
+  Credentials foreign = TestAuthority().of_host("a");
+  foreign.authority = authority_.of_operator().authority;
+  EXPECT_THAT(call_as(foreign), FailsWith(Code::kUnavailable, "certificate verify failed"));
+  EXPECT_THAT(call_as(std::nullopt), FailsWith(Code::kUnavailable, "TLS failed"));
+  EXPECT_THAT(call_as(authority_.of_operator()),
+              FailsWith(Code::kPermissionDenied, "not a host's identity"));
+}
+
+TEST_F(Greeting, AnotherVersionIsToldWhatToDo) {
+  hello_.set_version(kWireVersion + 1);
+  EXPECT_THAT(call_as(authority_.of_host("a")), FailsWith(Code::kFailedPrecondition, "version"));
+  EXPECT_THAT(welcome_.refusal(), testing::HasSubstr("upgrade the older agent"));
+}
+
+TEST_F(Greeting, AnIdThatIsNotANameNeverReachesEtcd) {
+  hello_.set_migration("m-1/outcome");
+  EXPECT_THAT(call_as(authority_.of_host("a")), FailsWith(Code::kInvalidArgument, "migration"));
+}
+
+TEST_F(Greeting, AnIdLeavesRoomForTheNumberOfARound) {
+  hello_.set_migration(std::string(kMaxNameBytes, 'm'));
+  EXPECT_THAT(call_as(authority_.of_host("a")), FailsWith(Code::kInvalidArgument, "too long"));
+}
+
+TEST_F(Greeting, TheSourceChecksWhoAnswers) {
+  constexpr int kStreams = 4;
+  const std::jthread answering([&] {
+    for (int i = 0; i < kStreams; ++i) {
+      EXPECT_FALSE(answer(port_.accept(), tls_of_b_, kTestPatience).ok());
+    }
+  });
+  Link link(0);
+  EXPECT_THAT(dial(link, {"c", port_.address()}, hello_, /*bulk_streams=*/1,
+                   must(make_tls_context(authority_.of_host("a"))), kTestPatience),
+              FailsWith(Code::kPermissionDenied, "is the address of b"));
+}
+
+TEST_F(Greeting, ACallerThatTricklesIsCutOff) {
+  constexpr uint64_t kAnnounced = 4000;  // As a prefix: a message of so many bytes, no payload.
+  const Fd caller = port_.connect();
+  auto answered =
+      std::async(std::launch::async, [&] { return answer(port_.accept(), nullptr, 200ms).ok(); });
+  CHECK(::write(caller.get(), &kAnnounced, sizeof kAnnounced) == sizeof kAnnounced);
+  uint64_t sent = 0;
+  while (answered.wait_for(10ms) != std::future_status::ready) {
+    if (::write(caller.get(), "x", 1) == 1) ++sent;
+  }
+  EXPECT_FALSE(answered.get());
+  EXPECT_LT(sent, kAnnounced);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,176 @@
+#include "migration/transport/link.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+#include "base/socket.h"
+#include "migration/transport/path.h"
+#include "migration/transport/window_limiter.h"
+
+namespace caravan {
+namespace {
+
+// An idle stream carries an empty message this often, so that silence means something.
+constexpr Duration kKeepAliveInterval = 500ms;
+
+// Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
+constexpr Duration kLinger = 1ms;
+
+}  // namespace
+
+Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most) {
+  const std::lock_guard lock(mutex_);
+  const size_t rank = std::ranges::count_if(
+      pumps_, [&](const Pump& pump) { return pump.lane == lane && pump.direction == direction; });
+  if (closed_) return error(Code::kAborted, "the migration is over");
+  if (rank >= most) return protocol_error("a stream too many");
+  if (lane == Lane::kBulk && direction == Direction::kSend) ++bulk_senders_;
+  stream->draw_on(allowance_);
+  Pump& pump = pumps_.emplace_back(Pump{std::move(stream), lane, direction, rank});
+  if (started_) run(pump);
+  return ok();
+}
+
+void Link::start(Ports ports) {
+  const std::lock_guard lock(mutex_);
+  if (closed_) return;
+  ports_ = std::move(ports);
+  started_ = true;
+  for (Pump& pump : pumps_) run(pump);
+}
+
+void Link::run(Pump& pump) {
+  pump.thread = std::thread([this, &pump] {
+    ::pthread_setname_np(::pthread_self(),
+                         fmt::format("{}-{}", pump.lane == Lane::kBulk ? "bulk" : "control",
+                                     pump.direction == Direction::kSend ? "out" : "in")
+                             .c_str());
+    ports_.failed(pump.direction == Direction::kSend ? send(pump) : receive(pump));
+  });
+}
+
+Duration Link::longest_silence() {
+  const std::lock_guard lock(mutex_);
+  Duration longest{};
+  for (const Pump& pump : pumps_) {
+    if (pump.direction == Direction::kSend) continue;
+    longest = std::max<Duration>(longest, info_of(pump.stream->fd()).tcpi_last_data_recv * 1ms);
+  }
+  return longest;
+}
+
+void Link::close() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
+  for (const Pump& pump : pumps_) pump.stream->shut_down();
+  for (Pump& pump : pumps_) {
+    if (pump.thread.joinable()) pump.thread.join();
+  }
+  pumps_.clear();
+}
+
+Status Link::receive(const Pump& pump) {
+  Stream& stream = *pump.stream;
+  std::optional<WindowLimiter> limiter;
+  if (pump.lane == Lane::kBulk) limiter.emplace(stream.fd());
+  Message message;
+  while (true) {
+    const uint64_t before = stream.bytes_read();
+    RETURN_IF_ERROR(stream.read(message.header, &message.payload));
+    bytes_received_ += stream.bytes_read() - before;
+    if (limiter) limiter->received(sending_bytes_per_s_, Clock::now());
+    if (message.header.lossy_path()) lossy_path_ = true;
+    if (message.header.kind_case() != wire::Header::KIND_NOT_SET)
+      ports_.consume(pump.lane, message);
+  }
+}
+
+Status Link::send(const Pump& pump) {
+  const bool bulk = pump.lane == Lane::kBulk;
+  Notifier& wanted = bulk ? bulk_wanted_ : control_wanted_;
+  Outflow outflow(pump.stream->fd());
+  Compressor compressor;
+  Message message;
+  for (Instant last_sent = Clock::now(); !closing_.closed();) {
+    outflow.tend(Clock::now(), lossy_path_);
+    if (bulk) tend_bulk(pump, outflow);
+    const Turn turn = wait_for_turn(pump);
+    const bool produced = turn != Turn::kNotYet && ports_.produce(pump.lane, message);
+    if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
+    if (!produced) {
+      if (turn != Turn::kNotYet) wanted.wait(kKeepAliveInterval);
+      if (Clock::now() - last_sent < kKeepAliveInterval) continue;
+      message.clear();
+    }
+    last_sent = Clock::now();
+    if (bulk && width_ > 1) wanted.signal();
+    if (!bulk) message.header.set_lossy_path(lossy_path_);
+
+    // While the link waits for us, compressing would only make it wait longer.
+    const bool compress = compress_ && bulk && !message.header.has_padding() &&
+                          (turn == Turn::kLinkBusy || outflow.backed_up());
+    RETURN_IF_ERROR(transmit(pump, message, compress ? &compressor : nullptr));
+    if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
+  }
+  return error(Code::kCancelled, "the link was closed");
+}
+
+void Link::tend_bulk(const Pump& pump, Outflow& outflow) {
+  outflow.limit_unsent(sending_bytes_per_s_ / static_cast<double>(width_));
+  if (pump.rank > 0) return;
+  // The busier direction is taken to show what the other could carry.
+  receiving_rate_.sample(bytes_received_, Clock::now());
+  if (receiving_rate_.per_second() > 1.1 * sending_bytes_per_s_)
+    outflow.catch_up(receiving_rate_.per_second(), Clock::now());
+}
+
+Status Link::transmit(const Pump& pump, const Message& message, Compressor* compressor) {
+  const std::span<const std::byte> plain = message.payload.bytes();
+  const auto packed = compressor != nullptr ? compressor->compress(plain) : std::nullopt;
+  const size_t bytes = message.wire_bytes() - plain.size() + packed.value_or(plain).size();
+  pacer_.charge(bytes, Clock::now());
+  bytes_sent_ += bytes;
+  payload_bytes_ += plain.size();
+  RETURN_IF_ERROR(pump.stream->write(message.header, packed.value_or(plain), packed.has_value()));
+  return pump.stream->flush();
+}
+
+Link::Turn Link::wait_for_turn(const Pump& pump) {
+  // What is urgent may run up a debt, which bulk then waits out.
+  constexpr Duration kUrgentCredit = 20ms;
+  constexpr Duration kRecheck = 10ms;
+  const bool bulk = pump.lane == Lane::kBulk;
+  if (bulk && pump.rank == 0) choose_width(pump);
+
+  const Duration debt = pacer_.debt(Clock::now()) - (bulk ? 0ms : kUrgentCredit);
+  if (pump.rank >= width_ || debt > kRecheck) {
+    std::this_thread::sleep_for(kRecheck);
+    return Turn::kNotYet;
+  }
+  if (debt > 0s) std::this_thread::sleep_for(debt);
+  if (bulk && !wait_for(pump.stream->fd(), POLLOUT, kRecheck)) return Turn::kNotYet;
+  return debt > -1ms ? Turn::kLinkBusy : Turn::kLinkIdle;
+}
+
+void Link::choose_width(const Pump& first) {
+  // Well under what one stream can do, so that using all of it leads to another.
+  constexpr double kStreamBytesPerS = 150e6;
+  constexpr double kStreamWindowBytes = 1e6;
+
+  const Instant now = Clock::now();
+  if (now - width_chosen_at_ < 5ms) return;
+  width_chosen_at_ = now;
+  payload_rate_.sample(payload_bytes_, now);
+  sending_rate_.sample(bytes_sent_, now);
+  sending_bytes_per_s_ = sending_rate_.per_second();
+  const double for_processors = payload_rate_.per_second() / kStreamBytesPerS;
+  const double for_windows = sending_rate_.per_second() *
+                             to_seconds(shortest_round_trip(first.stream->fd())) /
+                             kStreamWindowBytes;
+  width_ = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
+                    bulk_senders_.load());
+}
+
+}  // namespace caravan

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/meters.h"
+#include "base/notifier.h"
+#include "migration/transfer/message.h"
+#include "migration/transport/carrier.h"
+#include "migration/transport/outflow.h"
+#include "migration/transport/pacer.h"
+#include "migration/transport/stream.h"
+
+namespace caravan {
+
+// The streams of one migration, with a thread for each. Thread-safe.
+//
+// Senders pull: a message is asked for only when its stream has room, so nothing waits in a queue
+// of ours, and little in the kernel's. If any stream breaks or falls silent, the link has failed.
+class Link final : public Carrier {
+ public:
+  static constexpr size_t kMaxBulkStreams = 16;
+
+  enum class Direction { kSend, kReceive };
+
+  explicit Link(uint64_t bandwidth_bits_per_s, bool compress = false,
+                std::shared_ptr<Allowance> allowance = std::make_shared<Allowance>())
+      : pacer_(bandwidth_bits_per_s), compress_(compress), allowance_(std::move(allowance)) {}
+  ~Link() override { close(); }
+
+  // Streams may be added before or after the start. It takes at `most` so many of a kind.
+  Status add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most);
+  void start(Ports ports) override;
+  void wake(Lane lane) override {
+    (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal();
+  }
+  std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
+  Duration longest_silence() override;
+  void close() override;
+
+ private:
+  struct Pump {
+    std::unique_ptr<Stream> stream;
+    Lane lane;
+    Direction direction;
+    size_t rank;  // Among those of its lane and direction.
+    std::thread thread;
+  };
+
+  void run(Pump& pump);
+  Status receive(const Pump& pump);
+  Status send(const Pump& pump);
+  // Waits until the stream should carry more, unless that is not soon.
+  enum class Turn { kNotYet, kLinkIdle, kLinkBusy };
+  Turn wait_for_turn(const Pump& pump);
+  void tend_bulk(const Pump& pump, Outflow& outflow);
+  Status transmit(const Pump& pump, const Message& message, Compressor* compressor);
+  void choose_width(const Pump& first);
+
+  Ports ports_;
+  Pacer pacer_;
+  const bool compress_;
+  const std::shared_ptr<Allowance> allowance_;
+  std::atomic<uint64_t> bytes_sent_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
+  std::atomic<bool> lossy_path_ = false;
+  Notifier control_wanted_;
+  Notifier bulk_wanted_;
+  Notifier closing_;
+
+  // How many of the bulk streams are in use. More of them than the link needs only add queueing.
+  std::atomic<size_t> width_ = 1;
+  std::atomic<size_t> bulk_senders_ = 0;
+  std::atomic<uint64_t> payload_bytes_ = 0;  // Before compression.
+  std::atomic<double> sending_bytes_per_s_ = 0;
+  RateMeter payload_rate_{20ms};  // These four belong to the first bulk stream's thread.
+  RateMeter sending_rate_{20ms};
+  RateMeter receiving_rate_{500ms};
+  Instant width_chosen_at_{};
+
+  std::mutex mutex_;
+  std::list<Pump> pumps_;  // Guarded by mutex_, as are the two below.
+  bool started_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace caravan

@@ -1,0 +1,151 @@
+#include "migration/transport/link.h"
+
+#include <algorithm>
+#include <array>
+#include <latch>
+#include <numeric>
+#include <thread>
+
+#include "migration/transport/greeting.h"
+#include "migration/transport/testing.h"
+
+namespace caravan {
+namespace {
+
+constexpr uint32_t kMessages = 500;  // On each lane, each way.
+constexpr size_t kBulkStreams = 3;
+
+bool eventually(const std::atomic<bool>& flag) {
+  for (const Instant start = Clock::now(); !flag && Clock::now() - start < kTestPatience / 2;) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return flag;
+}
+
+// Sends numbered messages on both lanes, and notes those that it gets.
+struct End {
+  void start() {
+    link.start({.produce = [this](Lane lane, Message& message) { return produce(lane, message); },
+                .consume = [this](Lane lane, const Message& message) { consume(lane, message); },
+                .failed = [this](const Status&) { failed = true; }});
+  }
+
+  bool produce(Lane lane, Message& message) {
+    const std::lock_guard lock(mutex);
+    if (sent[raw(lane)] == kMessages) return false;
+    message.header.mutable_frames()->set_stamp(sent[raw(lane)]++);
+    return true;
+  }
+
+  void consume(Lane lane, const Message& message) {
+    const std::lock_guard lock(mutex);
+    received[raw(lane)].push_back(message.header.frames().stamp());
+    all_received.count_down();
+  }
+
+  std::array<std::vector<uint32_t>, 2> received;  // By lane.
+  std::latch all_received{std::ptrdiff_t{2} * kMessages};
+  std::atomic<bool> failed = false;
+  std::mutex mutex;
+  std::array<uint32_t, 2> sent{};
+  Link link{0};  // Last, so that its threads end first.
+};
+
+class Links : public testing::Test {
+ protected:
+  // Returns what the destination made of the streams.
+  Status connect(Duration patience, size_t bulk_streams = kBulkStreams) {
+    Status joined;
+    std::jthread answering([&] {
+      for (size_t i = 0; i < 3 + bulk_streams; ++i) {
+        joined.Update(must(answer(port_.accept(), nullptr, patience)).join(destination_.link));
+      }
+    });
+    wire::Hello hello;
+    hello.set_migration("m-1");
+    hello.set_source("a");
+    dial(source_.link, {"b", port_.address()}, hello, bulk_streams, nullptr, patience)
+        .IgnoreError();
+    answering.join();
+    return joined;
+  }
+
+  LoopbackPort port_;
+  End source_;
+  End destination_;
+};
+
+TEST_F(Links, DeliverEverythingOnceAndInOrderOnAllButTheForwardBulkLane) {
+  must(connect(kTestPatience));
+  for (End* end : {&source_, &destination_}) end->start();
+  for (End* end : {&source_, &destination_}) end->all_received.wait();
+  for (End* end : {&source_, &destination_}) end->link.close();
+
+  std::vector<uint32_t> expected(kMessages);
+  std::iota(expected.begin(), expected.end(), 0);
+  std::ranges::sort(destination_.received[raw(Lane::kBulk)]);
+  EXPECT_THAT(source_.received, testing::Each(expected));
+  EXPECT_THAT(destination_.received, testing::Each(expected));
+}
+
+TEST_F(Links, FailWhenThePeerHangsUp) {
+  must(connect(kTestPatience));
+  source_.start();
+  destination_.link.close();
+  EXPECT_TRUE(eventually(source_.failed));
+}
+
+TEST_F(Links, FailWhenThePeerIsSilent) {
+  must(connect(2s));
+  source_.start();
+  EXPECT_TRUE(eventually(source_.failed));
+}
+
+TEST_F(Links, SayHowLongAStreamHasBroughtNothing) {
+  must(connect(kTestPatience));
+  destination_.start();
+  std::this_thread::sleep_for(100ms);
+  EXPECT_GE(destination_.link.longest_silence(), 50ms);
+}
+
+TEST_F(Links, TakeOnlySoManyStreams) {
+  EXPECT_THAT(connect(kTestPatience, Link::kMaxBulkStreams + 1),
+              FailsWith(Code::kInvalidArgument, "a stream too many"));
+}
+
+TEST_F(Links, TakeNoStreamOnceClosed) {
+  destination_.link.close();
+  EXPECT_THAT(connect(kTestPatience), FailsWith(Code::kAborted, "over"));
+}
+
+TEST(Pacer, ChargesForBytesAndSavesUpOnlyALittle) {
+  Pacer pacer(8'000'000);
+  const Instant start{1h};
+  pacer.charge(1'000'000, start);
+  EXPECT_NEAR(to_seconds(pacer.debt(start)), 1, 0.01);
+  pacer.charge(500'000, start + 500ms);
+  EXPECT_NEAR(to_seconds(pacer.debt(start + 500ms)), 1, 0.01);
+  pacer.charge(1'000'000, start + 1min);
+  EXPECT_NEAR(to_seconds(pacer.debt(start + 1min)), 1, 0.01);
+}
+
+TEST(Pacer, LetsASenderWithABacklogMakeUpForALateWakeUp) {
+  Pacer pacer(8'000'000);
+  const Instant start{1h};
+  pacer.charge(10'000, start);
+  pacer.note_backlog(true);
+  pacer.charge(10'000, start + 40ms);
+  EXPECT_NEAR(to_milliseconds(pacer.debt(start + 40ms)), -20, 4);
+  pacer.note_backlog(false);
+  pacer.charge(10'000, start + 80ms);
+  EXPECT_NEAR(to_milliseconds(pacer.debt(start + 80ms)), 10, 4);
+}
+
+TEST(Pacer, WithoutALimitHasNoDebt) {
+  Pacer pacer(0);
+  pacer.charge(1'000'000'000, Instant{1h});
+  EXPECT_LT(pacer.debt(Instant{1h}), 0s);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,110 @@
+#include "migration/transport/outflow.h"
+
+#include <linux/inet_diag.h>
+
+#include <cstdlib>
+#include <limits>
+#include <string_view>
+
+#include "migration/transport/path.h"
+
+namespace caravan {
+namespace {
+
+constexpr Duration kRestartInterval = 9s;
+
+// If the system does not allow it, what the socket has will do.
+bool use_congestion_control(int socket, std::string_view name) {
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+uint64_t bbr_bytes_per_s(int socket) {
+  tcp_bbr_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_CC_INFO, &info, &size);
+  return uint64_t{info.bbr_bw_hi} << 32 | info.bbr_bw_lo;
+}
+
+// Packets that were only overtaken are sent again too, but the receiver reports those.
+bool lossy(const tcp_info& info) {
+  constexpr uint32_t kOneIn = 2000;
+  const uint32_t lost =
+      info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  return lost > 8 + info.tcpi_data_segs_out / kOneIn;
+}
+
+void limit_rate(int socket, uint64_t bytes_per_s) {
+  ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
+}
+
+}  // namespace
+
+Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(socket)) {
+  // A lost packet with none behind it waits for a timer, which by default is longer than any stall
+  // that we allow. Linux before 6.15 does not have this option.
+  constexpr int kRtoMinOption = 45;
+  // It must still outlast an ordinary repair, which takes up to two round trips.
+  const auto least_timeout_us =
+      static_cast<int>(std::min<Duration>(20ms + 4 * round_trip_, 200ms) / 1us);
+  ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
+
+  if (round_trip_ < kShortPath) {
+    use_congestion_control(socket, "cubic");
+    look_for_loss_at_ = Clock::now();
+  } else {
+    use_bbr(Clock::now() - 3s);  // The connection is older than this is.
+  }
+}
+
+void Outflow::use_bbr(Instant since) {
+  look_for_loss_at_ = kNever;
+  if (use_congestion_control(socket_, "bbr")) restart_at_ = since + kRestartInterval;
+}
+
+void Outflow::tend(Instant now, std::atomic<bool>& lossy_path) {
+  constexpr uint64_t kLeastBytesPerS = 4'000'000;
+  if (now >= look_for_loss_at_) {
+    look_for_loss_at_ = now + 50ms;
+    if (lossy(info_of(socket_))) lossy_path = true;
+    if (lossy_path) use_bbr(now);
+  }
+  if (now >= restart_at_) {
+    restart_bbr(std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20), now);
+  } else if (now >= release_at_) {
+    limit_rate(socket_, std::numeric_limits<uint64_t>::max());
+    release_at_ = kNever;
+  }
+}
+
+void Outflow::catch_up(double link_bytes_per_s, Instant now) {
+  constexpr double kFarBelow = 0.8;
+  if (restart_at_ == kNever) return;
+  if (!backed_up()) clear_at_ = now;
+  if (now - clear_at_ < 5ms + round_trip_ / 2 || now - caught_up_at_ < 100ms + 10 * round_trip_ ||
+      static_cast<double>(bbr_bytes_per_s(socket_)) > kFarBelow * link_bytes_per_s) {
+    return;
+  }
+  caught_up_at_ = now;
+  restart_bbr(static_cast<uint64_t>(link_bytes_per_s), now);
+}
+
+void Outflow::restart_bbr(uint64_t most_bytes_per_s, Instant now) {
+  limit_rate(socket_, most_bytes_per_s);
+  use_congestion_control(socket_, "reno");
+  use_congestion_control(socket_, "bbr");
+  restart_at_ = now + kRestartInterval;
+  release_at_ = now + 8 * round_trip_;
+}
+
+void Outflow::limit_unsent(double bytes_per_s) {
+  // The socket asks for more when half of this is left.
+  constexpr Duration kUnsent = 8ms;
+  const auto limit = static_cast<int>(std::clamp(bytes_per_s * to_seconds(kUnsent), 64e3, 4e6));
+  if (std::abs(limit - unsent_limit_) < unsent_limit_ / 4) return;
+  unsent_limit_ = limit;
+  ::setsockopt(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
+}
+
+bool Outflow::backed_up() const { return info_of(socket_).tcpi_notsent_bytes > 0; }
+
+}  // namespace caravan

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace caravan {
+
+// Looks after the sending end of one connection.
+//
+// On a short path it uses CUBIC, and leaves the queue to the receiver's WindowLimiter. On a long or
+// lossy one it uses BBR, which shrugs off random loss. But BBR all but stops for 200 ms whenever it
+// has not seen its shortest round trip for 10 s, and every lent guest would stall with it. So it is
+// started afresh before then, held to the rate that it had found. And a BBR that has had little to
+// send learns of a faster link only slowly, so it is started afresh when it falls behind, too.
+class Outflow {
+ public:
+  explicit Outflow(int socket);
+
+  // Call at least twice a second. A stream that carries little would be slow to find out that the
+  // path is lossy, so whichever does sets `lossy_path` for the rest.
+  void tend(Instant now, std::atomic<bool>& lossy_path);
+  // The link probably carries this much. Call it before each message.
+  void catch_up(double link_bytes_per_s, Instant now);
+  // Keeps only a few milliseconds of bytes waiting in the socket, at this rate.
+  void limit_unsent(double bytes_per_s);
+  // Whether bytes are waiting for the link.
+  bool backed_up() const;
+
+ private:
+  void use_bbr(Instant since);
+  void restart_bbr(uint64_t most_bytes_per_s, Instant now);
+
+  int socket_;
+  Duration round_trip_;
+  int unsent_limit_ = 0;
+  Instant look_for_loss_at_ = kNever;
+  Instant restart_at_ = kNever;
+  Instant release_at_ = kNever;
+  Instant clear_at_{};  // When nothing was last seen waiting.
+  Instant caught_up_at_{};
+};
+
+}  // namespace caravan

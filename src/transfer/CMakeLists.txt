@@ -1,1 +1,0 @@
-caravan_library(transfer USES caravan::vm caravan::wire_proto)

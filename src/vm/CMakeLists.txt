@@ -1,1 +1,0 @@
-caravan_library(vm USES caravan::memory)

@@ -84,6 +84,7 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   EXPECT_FALSE(read(busy, 0));
   // It had no leave, so it goes home without waiting for the round.
   release();
+  AWAIT(copy(busy, source).is(Standing::kResident));
   EXPECT_TRUE(read(busy, 0));
   --etcd_cuts(full);
   EXPECT_EQ(finish(), api::Migration::ABORTED);

@@ -140,7 +140,9 @@ Next on(const S& state, const Returned&, GuestIndex guest, Turn& turn) {
   return returned;
 }
 
-Next on(Recalling, const Returned&, GuestIndex guest, Turn& turn) { return resume(guest, turn); }
+Next on(const In<Pausing, Recalling> auto&, const Returned&, GuestIndex guest, Turn& turn) {
+  return resume(guest, turn);
+}
 
 Next on(Recalling state, Tick, GuestIndex guest, Turn& turn) {
   if (turn.now < state.lease_over_at) return kStay;

@@ -41,6 +41,7 @@ TEST(SourceLoan, Rules) {
       {Lent{at(10s)}, Ended{}, "Stayed, Resume(0)"},
       {lent, LinkLost{}, "Recalling(11000ms), HoldClients(0)"},
       {with_leave, LinkLost{}, ""},
+      {Pausing{}, Returned{kA}, "Stayed, Resume(0)"},
       {lent, Returned{kA}, "Stayed, Resume(0)"},
       {with_leave, Returned{kA}, "Lent(10000ms yes 0)"},
       {Recalling{at(11s)}, Tick{}, ""},

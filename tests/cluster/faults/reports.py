@@ -54,7 +54,9 @@ def assert_status_true(status, vms):
     named = set(status["committed_vms"]).intersection(group)
     assert named <= moved, f"P9: only {sorted(moved)} moved: {status}"
     if status["state"] in FINAL:
-        assert named == moved, f"P9: {sorted(moved)} moved: {status}"
+        # A VM whose commit won stays the destination's if it is lost before it is confirmed.
+        arrived = {name for name in moved if vms[name]["state"] != "lost"}
+        assert arrived <= named, f"P9: {sorted(arrived)} moved: {status}"
         assert {vms[name]["host"] for name in set(group) - moved} <= {status["source"]}
         whole = status["committed_vms"] == status["vms"]
         assert whole == (status["state"] == "committed"), f"P9: {status}"

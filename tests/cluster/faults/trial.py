@@ -138,7 +138,12 @@ class Trial:
         roles = {host.name: role for role, host in drain.hosts.items()}
         movers = drain.wait_until_settled()
         for name, vm in movers.items():
-            assert roles[vm["host"]] == (DESTINATION if name in status["committed_vms"] else SOURCE)
+            if name in status["committed_vms"]:
+                assert roles[vm["host"]] == DESTINATION
+            elif roles[vm["host"]] != SOURCE:
+                # Its commit won, and nobody was left to confirm it or to take it back.
+                assert (roles[vm["host"]], vm["state"]) == (DESTINATION, "lost")
+                assert self._killings(name, SOURCE) and self._killings(name, DESTINATION), vm
 
         vms = drain.rig.vms()
         assert set(vms) == set(drain.witnesses)
@@ -149,15 +154,17 @@ class Trial:
                 assert vm["state"] == "lost", f"{name} has outlived its host"
             assert vm["state"] == "running" or self._may_be_lost(name, role), vm
 
+    def _killings(self, name, role):
+        """The strikes that ended this mover's process on that role's host."""
+        drain = self._drain
+        return [each for each in drain.strikes if each.fault.kills(role, name == drain.victim)]
+
     def _may_be_lost(self, name, owner):
         """Only if a fault has destroyed the last copy."""
         drain = self._drain
         if name in drain.residents:
             return self._any(lambda fault: fault.destroys == owner)
-        on_source, on_destination = (
-            [strike for strike in drain.strikes if strike.fault.kills(role, name == drain.victim)]
-            for role in (SOURCE, DESTINATION)
-        )
+        on_source, on_destination = self._killings(name, SOURCE), self._killings(name, DESTINATION)
         if owner == DESTINATION:
             # The source keeps its copies until the destination has confirmed.
             return any(

@@ -181,14 +181,15 @@ def test_a_destination_in_doubt_waits_and_says_so(drain):
     [
         ("lent", DESTINATION, SOURCE),
         ("committing", DESTINATION, SOURCE),
-        ("proposing", DESTINATION, SOURCE),
+        ("proposing", DESTINATION, DESTINATION),
+        ("proposing", SOURCE, SOURCE),
         ("won", DESTINATION, DESTINATION),
         ("won", SOURCE, SOURCE),
         ("confirmed", SOURCE, DESTINATION),
     ],
 )
 def test_both_agents_die_at_once(drain, moment, first, owner):
-    """A commit that has won and is not confirmed goes to the one that is back first."""
+    """From leave until the destination confirms, the guests go to the one that is back first."""
     strike(drain, moment, "kill-source-agent")
     drain.strike(FAULTS["kill-destination-agent"])
     drain.hosts[first].start()

@@ -89,6 +89,9 @@ has a scripted test instead.
 At 35d7533, 52,000 new seeds from 20,000,000 passed. Then a fault was added that kills both agents and one guest,
 because no seed had caught the planted bug `ceded-counts-as-arrived`. With it, 7 of CI's seeds failed: six by two false
 reports of a restarted source (see `bugs.md`), and one because the judge expected a frozen guest to have paused.
+At bb0e9d5 CI's seeds passed, and 1 of 12,000 new ones failed, which is **not yet mended**. In seed 21009816, a `--commit each`
+drain loses one stream while a round is unconfirmed. Its lent guests outside that round wait for the round to be taken back, and
+so miss P4's 5 s.
 The nine planted bugs of the new rules are each caught by one of the first 3,400 seeds.
 
 A seed takes about 40 ms of processor time, against 24 ms under the earlier judge.

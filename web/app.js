@@ -26,7 +26,7 @@ function report(error) {
   trouble.hidden = !error;
   trouble.textContent = error?.message ?? "";
   document.body.classList.toggle("stale", Boolean(error));
-  document.querySelector("#pulse").textContent = error ? "retrying" : "live";
+  document.querySelector("#liveness").textContent = error ? "retrying" : "live";
 }
 
 function route() {

@@ -31,9 +31,9 @@ function summary(host, census) {
   const saved = Math.max(0, pages - host.frames_used);
   const share = Math.round((100 * saved) / (pages || 1));
   return stats(
-    ["VMs", number(host.vms), `with ${frames(pages)} of guest memory`],
+    ["VMs", number(host.vms), `with ${frames(pages)} of VM memory`],
     ["In use", frames(host.frames_used), `of ${bytes(host.memory_cap_bytes)}`],
-    ["Saved by sharing", frames(saved), `${share}% of guest memory`],
+    ["Saved by sharing", frames(saved), `${share}% of VM memory`],
     ["Peak", frames(host.frames_peak), "used and reserved"],
   );
 }

@@ -54,7 +54,7 @@ export function draw({ status, ends }) {
     h(
       "div.columns",
       samples.length > 0 ? throughput(status, samples) : account(status),
-      card("Guests", null, guests(status)),
+      card("VMs", null, guests(status)),
       ends.map(hostCard),
       samples.length > 0 && !isRunning(status) && account(status),
     ),
@@ -69,7 +69,7 @@ function summary(status) {
   const stalled =
     stall.max > 0
       ? [duration(stall.max / 1000), `${duration(stall.median / 1000)} at the median`]
-      : ["–", "no guest has been handed over"];
+      : ["–", "no VM has been handed over"];
   return stats(
     clock,
     ["Footprint", bytes(status.footprint_bytes), `${bytes(status.unshared_bytes)} without sharing`],
@@ -93,7 +93,7 @@ const progress = (status) => [
   h(
     "div.caption",
     h("span", status.strategy),
-    h("span", status.vms_throttled > 0 && `${count(status.vms_throttled, "guest")} slowed`),
+    h("span", status.vms_throttled > 0 && `${count(status.vms_throttled, "VM")} slowed`),
     h("span", `${bytes(status.remaining_bytes)} to go`),
   ),
 ];
@@ -105,7 +105,7 @@ const throughput = (status, samples) =>
     throughputChart(samples),
     legend([
       ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
-      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by guests' writes"]],
+      ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by VMs' writes"]],
     ]),
   );
 

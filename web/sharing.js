@@ -23,7 +23,7 @@ export function sharingPicture({ pools, guests }) {
   const placed = place(pools, rows);
   const height = Math.max(rows.length * rowHeight, placed.at(-1).y + POOL_HEIGHT / 2);
   const perPage = BAR_WIDTH / Math.max(1, ...guests.map((guest) => guest.pages));
-  const label = "Which guests map which shared frames";
+  const label = "Which VMs map which shared frames";
   return [
     h(
       "svg.sharing",
@@ -69,7 +69,7 @@ function drawPool({ index, name, is_template, frames: held, users, y }, rowHeigh
     users.map(tie),
     h("rect", { x: POOL_X - 8, y: y - 17, width: 8, height: 34, rx: 3 }),
     h("text.name", { x, y: y - 3 }, is_template ? `template ${name}` : `family of ${name}`),
-    h("text", { x, y: y + 13 }, `${frames(held)} once, for ${count(users.length, "guest")}`),
+    h("text", { x, y: y + 13 }, `${frames(held)} once, for ${count(users.length, "VM")}`),
   );
 }
 

@@ -14,9 +14,9 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach etcd, so its guests cannot move."
+          summary: "{{ $labels.instance }} cannot reach etcd, so its VMs cannot move."
 
-      # Either nothing is being sent, or the guests write as fast as the link carries.
+      # Either nothing is being sent, or the VMs write as fast as the link carries.
       - alert: CaravanDrainStuck
         expr: |
           min_over_time(caravan_migration_remaining_bytes[5m])
@@ -31,7 +31,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has stopped guests until etcd says whose they are."
+          summary: "{{ $labels.instance }} has stopped VMs until etcd says whose they are."
 
       - alert: CaravanCopiesKept
         expr: caravan_kept_copies > 0
@@ -60,4 +60,4 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is full, and {{ $value }} guests cannot write."
+          summary: "{{ $labels.instance }} is full, and {{ $value }} VMs cannot write."

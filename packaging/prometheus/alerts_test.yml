@@ -55,12 +55,12 @@ tests:
         alertname: CaravanEtcdDown
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a cannot reach etcd, so its guests cannot move."}
+            exp_annotations: {summary: "a cannot reach etcd, so its VMs cannot move."}
       - eval_time: 10m
         alertname: CaravanMigrationInDoubt
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: a has stopped guests until etcd says whose they are.}
+            exp_annotations: {summary: a has stopped VMs until etcd says whose they are.}
       - eval_time: 10m
         alertname: CaravanCopiesKept
         exp_alerts:
@@ -80,4 +80,4 @@ tests:
         alertname: CaravanGuestsWaitForMemory
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "a is full, and 2 guests cannot write."}
+            exp_annotations: {summary: "a is full, and 2 VMs cannot write."}

@@ -38,7 +38,7 @@ void add_agent_command(Program& program) {
              "The API's address; every other port is on the same IP")
       ->required();
   add_parsed(command, "--guest-ports", "FIRST-LAST", options.guest_ports, PortRange::parse,
-             "The ports that guests listen on (default: 16384-32767)");
+             "The ports that VMs listen on (default: 16384-32767)");
   command.add_option("--state-dir", options.state_dir, "A folder of its own")
       ->type_name("DIR")
       ->required();

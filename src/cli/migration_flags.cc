@@ -46,7 +46,7 @@ void add_migration_flags(CLI::App& command, Options& options) {
   add_choice(
       command, "--mode", {"auto", "precopy", "postcopy", "relay"},
       [&](const std::string& mode) { options.set_mode(mode_named(mode)); },
-      "When guests are handed over (default: auto)");
+      "When VMs are handed over (default: auto)");
   add_choice(
       command, "--commit", {"group", "each"},
       [&](const std::string& unit) { options.set_commit_each(unit == "each"); },
@@ -58,7 +58,7 @@ void add_migration_flags(CLI::App& command, Options& options) {
   add_amount(
       command, "--max-stall", "TIME", parse_in<std::chrono::microseconds>,
       [&](uint64_t stall) { options.set_max_stall_us(stall); },
-      "The longest that a guest should stop for, such as 50ms");
+      "The longest that a VM should stop for, such as 50ms");
   add_amount(
       command, "--timeout", "TIME", parse_in<std::chrono::milliseconds>,
       [&](uint64_t timeout) { options.set_timeout_ms(timeout); },

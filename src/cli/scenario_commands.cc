@@ -18,7 +18,7 @@ struct ApplyFlags {
 };
 
 std::string format_sets(const Scenario& scenario, const ApplyOptions& options) {
-  std::vector<Row> rows = {{"GUESTS", "COUNT", "SIZE", "FROM", "HOST"}};
+  std::vector<Row> rows = {{"VMS", "COUNT", "SIZE", "FROM", "HOST"}};
   for (const GuestSet& set : scenario.sets) {
     rows.push_back({set.name, std::to_string(set.count), format_frames(set.pages),
                     set.clone_of.empty() ? set.template_name : "clone of " + set.clone_of,
@@ -58,7 +58,7 @@ Result<Report> apply(const Program& program, ApplyFlags flags) {
 void add_scenario_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "scenario", "Set hosts up as a scenario describes");
   CLI::App& command = add_command(
-      group, "apply", "Make its templates and guests; caps and link are up to you",
+      group, "apply", "Make its templates and VMs; caps and link are up to you",
       "caravan scenario apply scenarios/lumenfield.toml --source h1 --destination h2 --scale 1/64");
   ApplyFlags& flags = program.on<ApplyFlags>(
       command, [&](const ApplyFlags& given) { return apply(program, given); });
@@ -66,7 +66,7 @@ void add_scenario_commands(Program& program) {
   add_name(command, "--source", "host", flags.options.source, "The host to be drained")->required();
   add_name(command, "--destination", "host", flags.options.destination, "Its neighbour")
       ->required();
-  command.add_flag("--paused", flags.options.paused, "Do not start the guests");
+  command.add_flag("--paused", flags.options.paused, "Do not start the VMs");
 }
 
 }  // namespace caravan

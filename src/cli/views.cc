@@ -87,7 +87,7 @@ std::string format_details(const api::Host& host) {
                            {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},
                            {"agent's pid", to_string(host.pid())}});
-  for (const std::string& vm : host.vms_set_aside()) rows.push_back({"set aside", vm});
+  for (const std::string& vm : host.vms_set_aside()) rows.push_back({"quarantined", vm});
   return format_table(rows);
 }
 

@@ -31,7 +31,7 @@ struct DeleteFlags {
   bool force = false;
 };
 
-struct SetAsideFlags {
+struct QuarantineFlags {
   std::string name;
   std::string host;
   bool force = false;
@@ -111,12 +111,12 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
                 fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"))};
 }
 
-Result<Report> revive(const Client& client, const SetAsideFlags& flags) {
+Result<Report> revive(const Client& client, const QuarantineFlags& flags) {
   RETURN_IF_ERROR(revive_vm(client, flags.name, flags.host, flags.force));
   return report_one(show_vms(client, {flags.name}));
 }
 
-Result<Report> discard(const Client& client, const SetAsideFlags& flags) {
+Result<Report> discard(const Client& client, const QuarantineFlags& flags) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
   RETURN_IF_ERROR(agent.discard_vm(flags.name));
   return Report{Json{{"discarded", flags.name}},
@@ -177,18 +177,18 @@ void add_create_and_clone(Program& program, CLI::App& group) {
 }
 
 void add_revive_and_discard(Program& program, CLI::App& group) {
-  const auto bind = [&](CLI::App& command, auto action) -> SetAsideFlags& {
-    SetAsideFlags& flags = program.on<SetAsideFlags>(command, action);
+  const auto bind = [&](CLI::App& command, auto action) -> QuarantineFlags& {
+    QuarantineFlags& flags = program.on<QuarantineFlags>(command, action);
     add_name(command, "vm", "VM", flags.name, "")->required();
     add_name(command, "--host", "host", flags.host, "The host that has the copy")->required();
     return flags;
   };
   CLI::App& revival =
-      add_command(group, "revive", "Run a copy that was set aside when etcd lost data",
+      add_command(group, "revive", "Run a copy that was quarantined when etcd lost data",
                   "caravan vm revive web-0 --host h1");
   revival.add_flag("--force", bind(revival, revive).force,
                    "Take the hosts that do not answer to be gone for good");
-  bind(add_command(group, "discard", "Free a copy that was set aside when etcd lost data",
+  bind(add_command(group, "discard", "Free a copy that was quarantined when etcd lost data",
                    "caravan vm discard web-0 --host h1"),
        discard);
 }

@@ -156,7 +156,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   *checkpoint.mutable_found() =
       to_wire(read_set.take([&](PageNumber page) { checkpoint.add_read(raw(page)); }));
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
-    return error(Code::kInternal, "guest {} wrote past its limit", vm.name());
+    return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   const bool holds_reply = control.checkpoint_wanted > control.checkpoints_taken;
   checkpoint.set_number(++control.checkpoints_taken);

@@ -15,7 +15,7 @@ Result<protocol::Guests> check(const Numbers& numbers, size_t group_size) {
   protocol::Guests guests;
   for (const uint32_t number : numbers) {
     if (number >= group_size || (!guests.empty() && number <= raw(guests.back())))
-      return protocol_error("guest {} is out of place", number);
+      return protocol_error("VM {} is out of place", number);
     guests.push_back(GuestIndex{number});
   }
   return guests;
@@ -61,7 +61,7 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
     case wire::Header::kGrant:
       return protocol::Grant{Instant{Duration(in.grant().asked_ns())}};
     case wire::Header::kReturned:
-      if (in.returned().guest() >= guests) return protocol_error("an unknown guest was returned");
+      if (in.returned().guest() >= guests) return protocol_error("an unknown VM was returned");
       return protocol::Returned{GuestIndex{in.returned().guest()},
                                 tidy_text(in.returned().reason())};
     case wire::Header::kLeave: {

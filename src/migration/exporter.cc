@@ -144,7 +144,7 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
     // Each guest has two lines to fault on, but the answer may come by the other lane first.
     if (protocol::is<Home, Pausing>(protocol_.loan(guest)) ||
         fetched_.size() + list.pages_size() > 1'000'000) {
-      return protocol_error("a fetch that no guest can be waiting for");
+      return protocol_error("a fetch that no VM can be waiting for");
     }
     if (at_end(protocol_.loan(guest))) continue;
     for (const uint32_t number : list.pages()) {

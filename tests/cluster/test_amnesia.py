@@ -101,7 +101,7 @@ def test_a_guest_whose_name_is_taken_runs_on_until_the_name_is_free(cluster):
     b.start()
     second = create(cluster, "twin", "b", seed=2)
     a.start()
-    assert "guest twin runs on" in a.log() and "template small is kept" in a.log()
+    assert "VM twin runs on" in a.log() and "template small is kept" in a.log()
     assert GuestClient(first["address"])("SET", 0, "still here")
     assert cluster.vms()["twin"]["pid"] == second["pid"]
 
@@ -111,18 +111,18 @@ def test_a_guest_whose_name_is_taken_runs_on_until_the_name_is_free(cluster):
     cluster.assert_no_leaks()
 
 
-def test_a_lent_copy_whose_migration_is_forgotten_is_set_aside(cluster, herd):
+def test_a_lent_copy_whose_migration_is_forgotten_is_quarantined(cluster, herd):
     a = cluster.hosts["a"]
     home = cluster.vms()[herd[0]]
     cluster.begin_slow_drain("--mode", "postcopy")
     restore(cluster)
     start_agents(cluster)
-    assert f"guest {herd[0]} is kept, stopped" in a.log()
+    assert f"VM {herd[0]} is kept, stopped" in a.log()
     assert process_state(home["pid"]) not in (None, "Z")
     assert "etcd has forgotten" in cluster.cli.error("drain", "a", "--to", "b", expect=FAILED)
 
 
-def test_a_copy_that_was_set_aside_is_revived_unless_a_host_is_silent(cluster, herd):
+def test_a_copy_in_quarantine_is_revived_unless_a_host_is_silent(cluster, herd):
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     home = GuestClient(cluster.vms()[herd[0]]["address"])
     assert home("SET", 0, "before")
@@ -142,7 +142,7 @@ def test_a_copy_that_was_set_aside_is_revived_unless_a_host_is_silent(cluster, h
 
 
 @pytest.mark.parametrize("chosen, other", ["ab", "ba"])
-def test_of_two_copies_that_were_set_aside_either_will_do(cluster, chosen, other):
+def test_of_two_copies_in_quarantine_either_will_do(cluster, chosen, other):
     cluster.add_host("a")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     (name,) = apply_herd(cluster, count=1)
@@ -188,11 +188,13 @@ def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, s
     if not source_knows:
         forget_migrations(cluster)
     start_agents(cluster)
-    assert f"guest {herd[0]} is kept, stopped" in a.log()
+    assert f"VM {herd[0]} is kept, stopped" in a.log()
     assert a.show()["vms_set_aside"] == herd
     assert cluster.placement() == {("b", "running")}
     assert "host b has" in cluster.cli.error("vm", "revive", herd[0], "--host", "a", expect=FAILED)
-    assert "set aside" in cluster.cli.error("vm", "discard", herd[0], "--host", "b", expect=FAILED)
+    assert "in quarantine" in cluster.cli.error(
+        "vm", "discard", herd[0], "--host", "b", expect=FAILED
+    )
     for vm in herd:
         cluster.cli("vm", "discard", vm, "--host", "a")
     assert a.show()["vms"] == 0

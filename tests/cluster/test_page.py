@@ -91,7 +91,7 @@ def test_a_host_shows_who_shares_what(cluster, web, browser):
     browser.find(".host").click()
     pools = browser.wait_for(".pool .name")
     assert set(pools) == {"template web", "template db", "family of db-0", "family of web-0"}
-    browser.wait_for(".pool", "4 MiB once, for 18 guests")
+    browser.wait_for(".pool", "4 MiB once, for 18 VMs")
     assert len(browser.texts(".guest-row")) == len(browser.texts("tbody tr")) == 38
     uses = [text.split()[-1] for text in browser.texts(".bar + .legend li")]
     assert uses == ["shared", "private", "reserved", "free"]

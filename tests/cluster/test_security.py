@@ -121,7 +121,9 @@ def test_a_third_host_has_no_part_in_a_migration(cluster, herd, intrusion):
         forward, back = call(cluster, host), call(cluster, host)
         assert forward.greet("c", id) == back.greet("c", id, "CONTROL_BACK") == ""
         forward.send(message.replace("GUESTS", guests), bytes(payload_bytes))
-        text, payload = next(each for each in back.messages() if not re.match("$|pulse", each[0]))
+        text, payload = next(
+            each for each in back.messages() if not re.match("$|heartbeat", each[0])
+        )
         assert answer in text and not payload
 
     assert cluster.migration(id)["state"] == "lent"
@@ -137,10 +139,10 @@ def test_a_host_cannot_open_migrations_without_limit(cluster):
         streams.append(WireStream(connect(address, cluster.certs / "host-c")))
         streams[-1].greet("c", f"m-{len(streams)}")
         # Only an echo keeps a migration alive, and on one machine the agent's clock is ours.
-        pulse = f"pulse {{ echo_ns: {time.clock_gettime_ns(time.CLOCK_BOOTTIME)} }}"
+        heartbeat = f"heartbeat {{ echo_ns: {time.clock_gettime_ns(time.CLOCK_BOOTTIME)} }}"
         for stream in streams:
             with contextlib.suppress(OSError):
-                stream.send(pulse)
+                stream.send(heartbeat)
     assert a.show()["state"] == "ready"
 
 

@@ -112,7 +112,7 @@ TEST_F(HostilePeer, CannotPileUpFetches) {
   wire::Header fetch;
   fetch.mutable_fetch()->add_pages()->mutable_pages()->Resize(2'000'000, 0);
   forge(Exchange::kControlBack, fetch);
-  EXPECT_THAT(outcome().reason(), HasSubstr("a fetch that no guest can be waiting for"));
+  EXPECT_THAT(outcome().reason(), HasSubstr("a fetch that no VM can be waiting for"));
 }
 
 TEST_F(HostilePeer, CannotPutAnythingItLikesInLogsAndRecords) {

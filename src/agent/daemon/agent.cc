@@ -84,7 +84,7 @@ Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orph
   std::optional<Arena> left = std::move(orphans.arena);
   if (!left) return FrameStore::create(capacity, options.store_file);
   if (left->capacity() != capacity) {
-    spdlog::warn("the cap stays at {} while the host has guests", format_frames(left->capacity()));
+    spdlog::warn("the cap stays at {} while the host has VMs", format_frames(left->capacity()));
   }
   return FrameStore::adopt(*std::move(left));
 }
@@ -97,7 +97,7 @@ std::filesystem::path guest_log(const AgentOptions& options) {
 Result<Fd> open_guest_log(const AgentOptions& options) {
   Result<Fd> log = open_file(guest_log(options), O_WRONLY | O_CREAT | O_APPEND);
   if (log.ok()) return log;
-  spdlog::warn("{}; what new guests print is discarded", message_of(log.status()));
+  spdlog::warn("{}; what new VMs print is discarded", message_of(log.status()));
   return open_file("/dev/null", O_WRONLY);
 }
 
@@ -114,7 +114,7 @@ void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProc
     const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
     if (vm) vm->attach(processes.adopt(vm, std::move(guest.handles)));
   }
-  if (!guests.empty()) spdlog::info("adopted {} guests", hypervisor.vms().size());
+  if (!guests.empty()) spdlog::info("adopted {} VMs", hypervisor.vms().size());
   hypervisor.finish_adoption();
 }
 
@@ -173,7 +173,7 @@ Cached<api::Census> census_of(Host& host) {
     monitor.note_registry(alive.ok());
     if (alive.ok()) reconciler.attend();
   }
-  spdlog::info("stopping; the guests run on");
+  spdlog::info("stopping; the VMs run on");
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
   host.registry.sign_off(host.self).IgnoreError();
   host.lock.lock();

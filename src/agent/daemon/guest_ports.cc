@@ -37,7 +37,7 @@ Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
   if (!listener.ok()) listener = scarce ? listen_at_next() : listen_at_own(vm);
   if (!listener.ok()) {
     return error(Code::kResourceExhausted,
-                 "no port for a guest can be opened on {}: each is in use, or was another guest's "
+                 "no port for a VM can be opened on {}: each is in use, or was another VM's "
                  "less than {} ago; wait, or widen --guest-ports",
                  host_.ip(), format_duration(quarantine_));
   }
@@ -140,7 +140,7 @@ void GuestPorts::save() {
   const bool written = (std::ofstream(draft) << saved_ << std::flush) &&
                        std::rename(draft.c_str(), file_.c_str()) == 0;
   if (!written && !std::exchange(warned_, true)) {
-    spdlog::warn("cannot write {}, so the next agent may reuse a guest's port too soon",
+    spdlog::warn("cannot write {}, so the next agent may reuse a VM's port too soon",
                  file_.string());
   }
 }

@@ -123,7 +123,7 @@ void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
   handles->process.reap();
   if (!vm) return;
   if (vm->notes().standing != Standing::kGone)
-    spdlog::warn("the process of guest {} has died", vm->name());
+    spdlog::warn("the process of VM {} has died", vm->name());
   hypervisor.guest_exited(*vm);
 }
 

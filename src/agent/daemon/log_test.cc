@@ -6,8 +6,8 @@ namespace caravan {
 namespace {
 
 TEST(LogTest, LeadingFieldsStayFields) {
-  EXPECT_EQ(to_logfmt("migration=m-1 operator=ada moves 3 guests "),
-            R"(migration=m-1 operator=ada msg="moves 3 guests")");
+  EXPECT_EQ(to_logfmt("migration=m-1 operator=ada moves 3 VMs "),
+            R"(migration=m-1 operator=ada msg="moves 3 VMs")");
   EXPECT_EQ(to_logfmt("state=copying "), "state=copying");
   EXPECT_EQ(to_logfmt("it said x=1 twice"), R"(msg="it said x=1 twice")");
 }

@@ -86,7 +86,7 @@ void add_direction(Scrape& scrape, const std::string& role, const MigrationTotal
 
 // The source keeps the full account of a migration, so these are counted there alone.
 void add_guests_costs(Scrape& scrape, const MigrationTotals& totals) {
-  scrape.counter("faults_total", "Accesses by lent guests to pages not yet sent.", totals.faults);
+  scrape.counter("faults_total", "Accesses by lent VMs to pages not yet sent.", totals.faults);
   scrape.counter("fault_requests_total", "Frames that were asked for because of those faults.",
                  totals.fault_requests);
   scrape.counter("shared_frames_resent_total", "Shared frames that arrived twice. Always 0.",
@@ -113,9 +113,9 @@ void add_progress(Scrape& scrape, const api::Migration& status) {
   gauge("footprint_bytes", "What its group takes at the destination.", status.footprint_bytes());
   gauge("remaining_bytes", "What the destination still lacks.", status.remaining_bytes());
   gauge("send_bytes_per_second", "What the link carries.", status.rate_bytes_per_s());
-  gauge("dirty_bytes_per_second", "What guests add to the remainder.", status.dirty_bytes_per_s());
-  gauge("vms_lent", "Guests that run on the destination, on loan.", status.vms_lent());
-  gauge("vms_throttled", "Guests that are being slowed.", status.vms_throttled());
+  gauge("dirty_bytes_per_second", "What VMs add to the remainder.", status.dirty_bytes_per_s());
+  gauge("vms_lent", "VMs that run on the destination, on loan.", status.vms_lent());
+  gauge("vms_throttled", "VMs that are being slowed.", status.vms_throttled());
 }
 
 void add_migrations(Scrape& scrape, const std::string& host, const Migrations::History& history) {

@@ -37,7 +37,7 @@ Result<HttpReply> Monitor::health() const {
 Result<HttpReply> Monitor::readiness() const {
   RETURN_IF_ERROR(check_open());
   if (registry_answers_) return health();
-  return error(Code::kUnavailable, "etcd does not answer: guests run on, but none can move");
+  return error(Code::kUnavailable, "etcd does not answer: VMs run on, but none can move");
 }
 
 Result<HttpReply> Monitor::metrics() const {

@@ -78,7 +78,7 @@ Result<Orphans> find_orphans(const std::string& token) {
     // One that has just exited is no loss. To miss one that lives would be to free its frames.
     std::this_thread::sleep_for(100ms);
     if (!role_of(pid, token).empty()) {
-      return error(Code::kInternal, "cannot adopt the guest in process {}: {}", pid,
+      return error(Code::kInternal, "cannot adopt the VM in process {}: {}", pid,
                    message_of(added));
     }
   }

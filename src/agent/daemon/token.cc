@@ -27,7 +27,7 @@ std::optional<std::string> remembered_token(const AgentOptions& options) {
 void remember_token(const AgentOptions& options, const std::string& token) {
   if (remembered_token(options) == token) return;
   if (std::ofstream(token_file(options)) << token << '\n' << std::flush) return;
-  spdlog::warn("cannot write {}, so the next agent will need etcd to find its guests",
+  spdlog::warn("cannot write {}, so the next agent will need etcd to find its VMs",
                token_file(options).string());
 }
 
@@ -45,7 +45,7 @@ Status confirm_token(Registry& registry, const AgentOptions& options, const std:
   if (others.guests.empty()) return ok();
   remember_token(options, recorded);
   return error(Code::kFailedPrecondition,
-               "the state folder was out of date: etcd gives host {} other guests than those whose "
+               "the state folder was out of date: etcd gives host {} other VMs than those whose "
                "command lines say {}, which are left running; start the agent again",
                options.name, token);
 }

@@ -13,7 +13,7 @@ Inbound::Inbound(Host& host, std::string id, std::string source)
 
 void Inbound::run(std::shared_ptr<Carrier> link) {
   Destination::Ticket ticket = fetch_ticket();
-  spdlog::info("migration={} source={} is offered {} guests", id_, source_, ticket.guests.size());
+  spdlog::info("migration={} source={} is offered {} VMs", id_, source_, ticket.guests.size());
   {
     const Locked locked(host_.lock);
     destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());

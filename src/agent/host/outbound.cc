@@ -67,7 +67,7 @@ void Outbound::defer_to_destination() {
   const std::string& destination = record_.status().destination();
   {
     const std::lock_guard lock(mutex_);
-    status_.set_reason(fmt::format("{} has lost the guests, and waits to hear whether {} has them",
+    status_.set_reason(fmt::format("{} has lost the VMs, and waits to hear whether {} has them",
                                    host_.name(), destination));
   }
   for (Duration present{}; present < kDestinationsTurn; host_.platform.sleep(kPollInterval)) {

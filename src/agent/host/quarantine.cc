@@ -9,13 +9,13 @@ namespace caravan {
 namespace {
 
 constexpr const char* kQuarantined =
-    "set aside from a migration that etcd has forgotten (see `caravan vm revive`)";
+    "in quarantine since etcd forgot its migration (see `caravan vm revive`)";
 
 Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name) {
   const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
   if (vm && is_quarantined(*vm)) return vm;
   return error(Code::kFailedPrecondition,
-               "host {0} has no copy of {1} that is set aside; see `caravan host show {0}`",
+               "host {0} has no copy of {1} in quarantine; see `caravan host show {0}`",
                host.name(), name);
 }
 
@@ -23,8 +23,8 @@ Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string
 
 void quarantine(Vm& vm) {
   vm.busy = kQuarantined;
-  spdlog::warn("migration={} guest {} is kept, stopped, because it is {}",
-               vm.notes().migration.str(), vm.name(), vm.busy);
+  spdlog::warn("migration={} VM {} is kept, stopped, because it is {}", vm.notes().migration.str(),
+               vm.name(), vm.busy);
 }
 
 bool is_quarantined(const Vm& vm) { return vm.busy == kQuarantined; }

@@ -40,7 +40,7 @@ Status Reconciler::end_struck() {
     };
     for (const auto& vm : host_.hypervisor.select(is_struck)) {
       if (vm->busy.empty() || is_quarantined(*vm)) {
-        spdlog::warn("guest {} is ended, because it has been deleted", vm->name());
+        spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
         host_.hypervisor.destroy(*vm);
       } else {
         std::erase(struck, vm->notes().id);  // Its migration, or whatever has it, ends first.
@@ -94,12 +94,12 @@ Status Reconciler::reinstate(const std::vector<records::Vm>& records) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> refused, unlisted(records));
   for (const records::Vm& vm : records) {
     if (std::ranges::count(refused, vm.uid(), &records::Vm::uid) == 0) {
-      spdlog::warn("guest {} is recorded again, because etcd had forgotten that it is here",
+      spdlog::warn("VM {} is recorded again, because etcd had forgotten that it is here",
                    vm.name());
     } else {
       spdlog::warn(
-          "guest {0} runs on, but etcd gives its name to another, so no command can reach it; see "
-          "`caravan vm show {0}`, and delete that VM or kill this guest's process",
+          "VM {0} runs on, but etcd gives its name to another, so no command can reach it; see "
+          "`caravan vm show {0}`, and delete that other VM or kill this one's process",
           vm.name());
     }
   }

@@ -135,13 +135,13 @@ class Litter {
               return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);
             },
             1h)) {
-      return error(Code::kDeadlineExceeded, "the guests have not finished preparing after an hour");
+      return error(Code::kDeadlineExceeded, "the VMs have not finished preparing after an hour");
     }
     const auto failure = std::ranges::find_if(vms_, failed);
     if (failure == vms_.end()) return ok();
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
-    return error(Code::kInternal, "guest {} exited as it started; see {}", (*failure)->name(),
+    return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
                  host_.guest_log.string());
   }
 

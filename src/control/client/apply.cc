@@ -98,7 +98,7 @@ Status Builder::make_guests() {
     const auto ready = std::ranges::stable_partition(waiting, [&](const GuestSet* set) {
       return !set->clone_of.empty() && !vms_.contains(set->clone_of);
     });
-    if (ready.empty()) return invalid("there is no guest {} to clone", waiting[0]->clone_of);
+    if (ready.empty()) return invalid("there is no VM {} to clone", waiting[0]->clone_of);
     RETURN_IF_ERROR(make_sets({ready.begin(), ready.end()}));
     waiting.erase(ready.begin(), ready.end());
   }
@@ -153,7 +153,7 @@ Status check_names_are_free(const Client& client, const AgentClient::Names& name
   for (const records::Vm& vm : existing) {
     if (!wanted.contains(vm.name())) continue;
     return error(Code::kAlreadyExists,
-                 "there is a VM {} already, on {}: delete it, or rename the scenario's guests",
+                 "there is a VM {} already, on {}: delete it, or rename the scenario's VMs",
                  vm.name(), vm.host());
   }
   return ok();

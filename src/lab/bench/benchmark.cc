@@ -194,7 +194,7 @@ Status check_feasible(const BenchOptions& options) {
 
 Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserver& observer) {
   allow_all_descriptors();  // Each client has two, and a group may have a thousand guests.
-  observer.on_stage("Starting the hosts and their guests");
+  observer.on_stage("Starting the hosts and their VMs");
   ASSIGN_OR_RETURN(const std::unique_ptr<Testbed> testbed, Testbed::start(options));
   ASSIGN_OR_RETURN(const Baseline baseline, take_baseline(*testbed));
   observer.on_stage("Measuring at rest");

@@ -80,7 +80,7 @@ Status ClientCrowd::warm_up(Duration timeout) {
   const absl::MutexLock lock(&mutex_);
   if (mutex_.AwaitWithTimeout(absl::Condition(&settled), absl::FromChrono(timeout)))
     return failure_;
-  return error(Code::kDeadlineExceeded, "{} guests did not take their clients' first writes in {}",
+  return error(Code::kDeadlineExceeded, "{} VMs did not take their clients' first writes in {}",
                cold_, format_duration(timeout));
 }
 

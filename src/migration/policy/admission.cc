@@ -56,7 +56,7 @@ double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
 uint64_t headroom(double frames_per_s) { return static_cast<uint64_t>(2 * frames_per_s) + 64; }
 
 std::string reason_for_giving_way(const std::string& host) {
-  return fmt::format("{} is full, and the drain gave way to the growth of its own guests", host);
+  return fmt::format("{} is full, and the drain gave way to the growth of its own VMs", host);
 }
 
 // Much of what a guest shares is code and data that it never writes, and nothing tells how much. So
@@ -92,7 +92,7 @@ Status check_growth(const Prospect& prospect, const std::string& host) {
                "choose a host with more room",
                host, format_frames(prospect.spare_frames), format_rate(prospect.group),
                residents > 0
-                   ? fmt::format(", and its own guests' of {},", format_rate(prospect.residents))
+                   ? fmt::format(", and its own VMs' of {},", format_rate(prospect.residents))
                    : "",
                format_frames(group + residents), prospect.seconds);
 }

@@ -249,13 +249,13 @@ double Planner::rate_of(const Guests& guests, RateMeter Guest::*meter) const {
 
 std::string Planner::strategy() const {
   if (!conditions_.can_lend) {
-    return "the source has no frames to spare for a loan, so guests stop for the audit and the "
+    return "the source has no frames to spare for a loan, so VMs stop for the audit and the "
            "commit";
   }
-  if (mode_ == Options::POSTCOPY) return "guests run on loan while their memory follows";
+  if (mode_ == Options::POSTCOPY) return "VMs run on loan while their memory follows";
   double writes = 0;
   for (const Guest& guest : guests_) writes += guest.writes.per_second();
-  const std::string load = fmt::format("guests write {:.0f}% of what the link carries",
+  const std::string load = fmt::format("VMs write {:.0f}% of what the link carries",
                                        100 * writes / conditions_.link_pages_per_s);
   if (mode_ == Options::RELAY) {
     return load + (last_wave_ ? ": the busiest are lent last and briefly, after their cold pages"

@@ -52,7 +52,7 @@ class Group : public PerGuest<std::shared_ptr<Vm>> {
 
   // These turn a peer's numbers into ones that can be trusted.
   Result<GuestIndex> check(uint32_t guest) const {
-    if (guest >= size()) return protocol_error("there is no guest {}", guest);
+    if (guest >= size()) return protocol_error("there is no VM {}", guest);
     return GuestIndex{guest};
   }
   Result<GuestIndex> check(const wire::Pages& list) const {

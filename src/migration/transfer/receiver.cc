@@ -21,11 +21,11 @@ Status out_of_frames() {
 
 Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
   if (offer.guests().empty() || offer.guests_size() > Group::kMaxGuests) {
-    return protocol_error("a group of {} guests", offer.guests_size());
+    return protocol_error("a group of {} VMs", offer.guests_size());
   }
   uint64_t entries = offer.share_numbers();
   for (const wire::Offer::Guest& guest : offer.guests()) {
-    if (guest.pages() > kMaxGuestPages) return protocol_error("a guest of {} pages", guest.pages());
+    if (guest.pages() > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
     entries += guest.pages();
   }
   for (const wire::Offer::Template& offered : offer.templates()) {

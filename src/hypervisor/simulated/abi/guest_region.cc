@@ -29,10 +29,10 @@ constexpr size_t region_bytes(uint32_t pages) {
 
 Result<GuestRegion> GuestRegion::create(uint32_t pages, std::string_view boot) {
   if (pages == 0 || pages > kMaxGuestPages) {
-    return invalid("a guest has 1 to {} pages, not {}", kMaxGuestPages, pages);
+    return invalid("a VM has 1 to {} pages, not {}", kMaxGuestPages, pages);
   }
   if (boot.size() > ControlBlock::kMaxBootBytes) {
-    return invalid("a guest's command line has at most {} bytes", ControlBlock::kMaxBootBytes);
+    return invalid("a VM's command line has at most {} bytes", ControlBlock::kMaxBootBytes);
   }
   ASSIGN_OR_RETURN(Fd fd, create_memory_file("caravan-guest", region_bytes(pages)));
   ASSIGN_OR_RETURN(SharedFile file, SharedFile::map(std::move(fd)));
@@ -47,7 +47,7 @@ Result<GuestRegion> GuestRegion::map(Fd fd) {
   if (file.size() < sizeof(ControlBlock) ||
       control->layout_version != ControlBlock::kLayoutVersion ||
       file.size() != region_bytes(control->pages)) {
-    return invalid("the guest's shared memory was laid out by an incompatible version of Caravan");
+    return invalid("the VM's shared memory was laid out by an incompatible version of Caravan");
   }
   const uint32_t pages = control->pages;
   return GuestRegion(std::move(file), pages);

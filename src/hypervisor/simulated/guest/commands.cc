@@ -100,7 +100,7 @@ ReplyOrFault quit(Words, Mmu&) { return Reply{.bytes = kOk, .last = true}; }
 // Redis' tools and libraries send the rest when they connect.
 
 ReplyOrFault select(Words words, Mmu&) {
-  return words[1] == "0" ? Reply{kOk} : refusal("a guest has only database 0");
+  return words[1] == "0" ? Reply{kOk} : refusal("a VM has only database 0");
 }
 
 ReplyOrFault client(Words words, Mmu&) {
@@ -109,7 +109,7 @@ ReplyOrFault client(Words words, Mmu&) {
 }
 
 ReplyOrFault config(Words words, Mmu&) {
-  if (!is_word(words[1], "GET")) return refusal("a guest has no settings");
+  if (!is_word(words[1], "GET")) return refusal("a VM has no settings");
   return Reply{"*2\r\n" + bulk(words[2]).bytes + bulk("").bytes};
 }
 

@@ -22,7 +22,7 @@ constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena) {
   ASSIGN_OR_RETURN(const WorkloadSpec spec, parse_boot_string(region.boot()));
   if (region.pages() < kMinGuestPages) {
-    return invalid("a guest needs at least {} pages, not {}: try a larger template", kMinGuestPages,
+    return invalid("a VM needs at least {} pages, not {}: try a larger template", kMinGuestPages,
                    region.pages());
   }
   return std::unique_ptr<Guest>(new Guest(region, arena, spec));

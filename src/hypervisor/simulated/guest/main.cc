@@ -32,12 +32,12 @@ struct ReplayOptions {
 CLI::Option* add_replay_options(CLI::App& app, ReplayOptions& options) {
   CLI::Option* const replay = app.add_flag("--replay");
   replay->description(
-      "Work out a guest's memory after some steps, with no agent. Prints two u64 a page: its XXH3, "
+      "Work out a VM's memory after some steps, with no agent. Prints two u64 a page: its XXH3, "
       "and the step that first wrote it (0 while preparing, all ones if none did)");
   const auto add = [&](const char* name, auto& value, const char* help) {
     return app.add_option(name, value, help)->needs(replay)->group("Replay");
   };
-  add("--boot", options.boot, "The guest's workload, such as \"name=web-0 set=web zipf=0\"");
+  add("--boot", options.boot, "The VM's workload, such as \"name=web-0 set=web zipf=0\"");
   add("--steps", options.steps, "The reads and writes to take after preparing");
   add("--origin", options.origin_path, "The raw memory of its template or parent");
   add("--pages", options.pages, "Or: the size of its generated template")
@@ -45,7 +45,7 @@ CLI::Option* add_replay_options(CLI::App& app, ReplayOptions& options) {
   add("--template-seed", options.template_seed, "That template's seed");
   add("--zero-fraction", options.zero_fraction, "That template's share of zero pages");
   add("--index", options.index, "Its place in its set, from 0");
-  add("--count", options.count, "The number of guests in its set");
+  add("--count", options.count, "The number of VMs in its set");
   add("--image", options.image_path, "Also write its memory to this file");
   return replay;
 }

@@ -98,15 +98,15 @@ class ScenarioReader {
     GuestSet set{.name = read_name(table, "set", scenario_.sets)};
     table.require("count");
     set.count = table.integer("count", 1, 1, kMaxGuests);
-    table.check("name", check_name("guest", set.guest_name(set.count - 1)));
+    table.check("name", check_name("VM", set.guest_name(set.count - 1)));
     guests_ += set.count;
     if (guests_ > kMaxGuests) {
-      table.check("count", invalid("this makes {} guests; the most is {}", guests_, kMaxGuests));
+      table.check("count", invalid("this makes {} VMs; the most is {}", guests_, kMaxGuests));
     }
     set.on_destination = table.choice("host", {"source", "destination"}) == 1;
     set.stays = table.boolean("stays", false);
     if (set.stays && set.on_destination) {
-      table.check("stays", invalid("only guests on the source can stay: remove stays or host"));
+      table.check("stays", invalid("only VMs on the source can stay: remove stays or host"));
     }
     set.workload = {.seed = scenario_.seed, .name = set.guest_name(0), .set = set.name};
     read_origin(table, set);
@@ -139,7 +139,7 @@ class ScenarioReader {
     const GuestSet* const parent = find_named(scenario_.sets, name.substr(0, dash));
     const std::optional<uint32_t> index = parse_number<uint32_t>(name.substr(dash + 1));
     if (!parent || !index || *index >= parent->count || parent->guest_name(*index) != name) {
-      return invalid("no earlier guest is named '{}': guests are named like \"db-0\"", name);
+      return invalid("no earlier VM is named '{}': VMs are named like \"db-0\"", name);
     }
     if (parent->on_destination != clone.on_destination) {
       return invalid("a clone starts on its parent's host: set host = \"{}\", as for {}",

@@ -84,7 +84,7 @@ TEST(Scenario, ErrorsSayWhereAndWhat) {
       {"max_steps = 1e300", "line 8: max_steps must be a whole number"},
       {"stays = 1", "line 8: stays must be true or false"},
       {"host = 'x'", R"(line 8: host must be "source" or "destination")"},
-      {"stays = true\nhost = 'destination'", "line 8: only guests on the source can stay"},
+      {"stays = true\nhost = 'destination'", "line 8: only VMs on the source can stay"},
       {"burst = 3", "line 8: burst must be a table"},
       {"burst = { every_s = 1 }", "line 8: [burst] needs the key 'for_s'"},
       {"burst = { every_s = 1, for_s = 2, factor = 3 }", "line 8: burst must be like"},
@@ -99,8 +99,8 @@ TEST(Scenario, ErrorsSayWhereAndWhat) {
       {"[[guests]]\nname = 'a'", "line 9: an earlier set is already named 'a'"},
       {"[[guests]]\nname = 'b'\ncount = 99999", "line 10: this makes 100001 guests"},
       {second + "template = 'u'", "line 11: no [[template]] is named 'u'"},
-      {second + "clone_of = 'a-2'", "line 11: no earlier guest is named 'a-2'"},
-      {second + "clone_of = 'b-0'", "line 11: no earlier guest"},
+      {second + "clone_of = 'a-2'", "line 11: no earlier VM is named 'a-2'"},
+      {second + "clone_of = 'b-0'", "line 11: no earlier VM"},
       {second + "clone_of = 'a-0'\nhost = 'destination'", "line 11: a clone starts on its parent"},
   };
   for (const auto& [extra, message] : cases) {

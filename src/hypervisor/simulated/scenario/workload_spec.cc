@@ -26,7 +26,7 @@ constexpr WorkloadKey kKeys[] = {
 
     {"private_fraction", "Share of its pages that it overwrites before it starts",
      &Spec::private_fraction},
-    {"private_overlap", "Share of the private pages that every guest of the set has in common",
+    {"private_overlap", "Share of the private pages that every VM of the set has in common",
      &Spec::private_overlap},
     {"merged_fraction", "Share of its pages that map a pool of frames common to the set",
      &Spec::merged_fraction},

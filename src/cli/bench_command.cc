@@ -11,7 +11,7 @@
 #include "cli/scenario_flags.h"
 #include "control/client/migrations.h"
 #include "lab/bench/benchmark.h"
-#include "lab/bench/keeper.h"
+#include "lab/bench/reaper.h"
 
 namespace caravan {
 namespace {
@@ -53,7 +53,7 @@ Status move_in(BenchOptions& options) {
     ASSIGN_OR_RETURN(options.store, make_unique_folder(options.store, kPrefix));
     scratch.push_back(options.store);
   }
-  return continue_under_keeper(scratch);
+  return continue_under_reaper(scratch);
 }
 
 Result<Report> bench(const Program& program, const BenchFlags& flags) {

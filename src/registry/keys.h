@@ -6,7 +6,7 @@
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it
-//   hosts/HOST/struck/UID     the name of a VM that was deleted, until the agent has seen it ended
+//   hosts/HOST/struck/UID     a tombstone: the name of a deleted VM, until its agent has ended it
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
@@ -45,7 +45,7 @@ inline std::string host_record(Name name) { return host(name) + "record"; }
 inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
-inline std::string struck(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
+inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
 

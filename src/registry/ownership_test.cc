@@ -189,19 +189,19 @@ TEST_P(OwnershipTest, OnlyTheTrueOwnersRemovalCounts) {
 
 TEST_P(OwnershipTest, StrikingLeavesWordOfExactlyTheVmsThatItRemoved) {
   commit(a_, to_b_, b_);
-  must(registry_.strike_vms(vms_));  // All but the last have moved away.
+  must(registry_.tombstone_vms(vms_));  // All but the last have moved away.
   const VmId stayer{vms_.back().uid()};
-  EXPECT_EQ(must(registry_.vms_struck_from("a")), std::vector{stayer});
+  EXPECT_EQ(must(registry_.tombstones_of("a")), std::vector{stayer});
 
   std::vector<records::Vm> many = group_on(a_, Registry::kMaxGroup, "many");
   for (uint64_t uid = 100; records::Vm & vm : many) vm.set_uid(++uid);
   must(registry_.add_vms(a_, many));
-  must(registry_.strike_vms(many));
+  must(registry_.tombstone_vms(many));
   EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(0));
-  const std::vector<VmId> struck = must(registry_.vms_struck_from("a"));
-  EXPECT_THAT(struck, SizeIs(many.size() + 1));
-  must(registry_.forget_struck_vms("a", struck));
-  EXPECT_THAT(must(registry_.vms_struck_from("a")), SizeIs(0));
+  const std::vector<VmId> deleted = must(registry_.tombstones_of("a"));
+  EXPECT_THAT(deleted, SizeIs(many.size() + 1));
+  must(registry_.clear_tombstones("a", deleted));
+  EXPECT_THAT(must(registry_.tombstones_of("a")), SizeIs(0));
 }
 
 TEST_P(OwnershipTest, ReinstatingYieldsToADeletionANamesakeAndALaterEpoch) {
@@ -212,7 +212,7 @@ TEST_P(OwnershipTest, ReinstatingYieldsToADeletionANamesakeAndALaterEpoch) {
   EXPECT_EQ(place_of("vm0") + place_of("vm1") + place_of("vm2"), "b@2a@0a@0");
   EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(vms_.size() - 1));
 
-  must(registry_.strike_vms({&running[0], 1}));
+  must(registry_.tombstone_vms({&running[0], 1}));
   must(registry_.reinstate_vms(b_, running));
   EXPECT_EQ(place_of("vm0"), "nowhere");
 

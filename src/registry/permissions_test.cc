@@ -74,11 +74,11 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   must(as_b.close_migration(move.status(), /*overwrite=*/false));
   must(as_a.expire_migrations(a, 1, [](const std::string&) { return false; }));
   must(as_b.expire_migrations(b, 1, [](const std::string&) { return false; }));
-  must(as_a.strike_vms(back));
-  must(as_a.forget_struck_vms("a", must(as_a.vms_struck_from("a"))));
+  must(as_a.tombstone_vms(back));
+  must(as_a.clear_tombstones("a", must(as_a.tombstones_of("a"))));
 
   const auto denied = FailsWith(Code::kPermissionDenied, "denied");
-  EXPECT_THAT(as_a.strike_vms(must(as_b.vms_on(b.host))), denied);
+  EXPECT_THAT(as_a.tombstone_vms(must(as_b.vms_on(b.host))), denied);
   EXPECT_THAT(as_a.cordon(b.host, "a"), denied);
   EXPECT_THAT(as_a.drop_template(b, "web"), denied);
   EXPECT_THAT(as_a.publish_figures(b, {}), denied);

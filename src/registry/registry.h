@@ -102,13 +102,13 @@ class Registry {
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
-  // The same, and leaves word for the owner, which is all that it ends a guest on. A uid is never
-  // used again, so that word is true however late it is read.
-  Status strike_vms(std::span<const records::Vm> vms);
-  Result<std::vector<VmId>> vms_struck_from(const std::string& host);
-  Status forget_struck_vms(const std::string& host, std::span<const VmId> ids);
-  // Records VMs that run on `self`, after etcd has lost data. It passes over one that has been
-  // struck, or whose name stands for another VM on another host, or for itself at a later epoch.
+  // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. A uid is
+  // never used again, so a tombstone is true however late it is read.
+  Status tombstone_vms(std::span<const records::Vm> vms);
+  Result<std::vector<VmId>> tombstones_of(const std::string& host);
+  Status clear_tombstones(const std::string& host, std::span<const VmId> ids);
+  // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
+  // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
   Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Records a copy that an operator revives, unless the VM's record has left the epoch at which
   // they saw it. That is 0 if there was none. So of two revivals, only one succeeds.

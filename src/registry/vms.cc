@@ -65,7 +65,7 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
 Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
-    if (snapshot.has(keys::struck(vm.host(), std::to_string(vm.uid())))) continue;
+    if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid())))) continue;
     const std::string key = keys::vm(vm.name());
     const Snapshot::Entry* const entry = snapshot.find(key);
     const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
@@ -100,7 +100,7 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
            .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
       if (leave_word) {
         parts.back().writes.push_back(
-            {keys::struck(vm.host(), std::to_string(vm.uid())), vm.name()});
+            {keys::tombstone(vm.host(), std::to_string(vm.uid())), vm.name()});
       }
     }
   }
@@ -139,24 +139,24 @@ Status Registry::remove_vms(std::span<const records::Vm> vms) {
   return remove_in_groups(*store_, vms, /*leave_word=*/false);
 }
 
-Status Registry::strike_vms(std::span<const records::Vm> vms) {
+Status Registry::tombstone_vms(std::span<const records::Vm> vms) {
   return remove_in_groups(*store_, vms, /*leave_word=*/true);
 }
 
-Result<std::vector<VmId>> Registry::vms_struck_from(const std::string& host) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::struck(host))}));
+Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host))}));
   std::vector<VmId> ids;
-  for (const std::string& text : names_under(snapshot, keys::struck(host))) {
+  for (const std::string& text : names_under(snapshot, keys::tombstone(host))) {
     if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.push_back(VmId{uid});
   }
   return ids;
 }
 
-Status Registry::forget_struck_vms(const std::string& host, std::span<const VmId> ids) {
+Status Registry::clear_tombstones(const std::string& host, std::span<const VmId> ids) {
   for (const auto batch : batches_of(ids, Transaction::kMaxOperations)) {
     Transaction erasure;
     for (const VmId id : batch) {
-      erasure.writes.push_back(Write::erase(keys::struck(host, std::to_string(raw(id)))));
+      erasure.writes.push_back(Write::erase(keys::tombstone(host, std::to_string(raw(id)))));
     }
     RETURN_IF_ERROR(store_->transact(erasure).status());
   }
@@ -167,7 +167,7 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
   for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
     std::vector<KeyRange> ranges = own_keys(group);
-    ranges.push_back(KeyRange::under(keys::struck(self.host)));
+    ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
       return plan_reinstatement(snapshot, group);
     }));

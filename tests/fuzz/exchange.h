@@ -12,7 +12,7 @@
 namespace caravan {
 
 // One migration of two guests between two victims, with every message held where a test can alter
-// it. To each party, the other is then a hostile peer that holds a good certificate.
+// it. To each end, the other is then a hostile peer that holds a good certificate.
 class Exchange {
  public:
   // One direction of one lane.

@@ -68,7 +68,7 @@ class Script {
     }
   }
 
-  // What other threads can do while a party has released the lock. Only bulk on its way to the
+  // What other threads can do while one end has released the lock. Only bulk on its way to the
   // destination has several threads to a stream.
   void interrupt() {
     if (std::exchange(interrupted_, true)) return;

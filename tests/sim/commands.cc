@@ -133,7 +133,7 @@ void remove_by_force(World& world, const std::string& vm) {
   if (!life.record) return;
   world.chronicle.trace("operator: delete {} by force", vm);
   life.promised = false;
-  CHECK(world.etcd.truth().strike_vms({&*life.record, 1}).ok());
+  CHECK(world.etcd.truth().tombstone_vms({&*life.record, 1}).ok());
   world.etcd.on_change({});
 }
 

@@ -74,7 +74,7 @@ void Deadlines::patrol() {
   for (const Move& move : world_.oracle.moves()) watch_move(move);
   for (Machine& machine : world_.machines) {
     if (!machine.healthy()) continue;
-    check_books(machine);
+    check_accounting(machine);
     watch_host(machine);
     watch_residents(machine);
   }
@@ -227,7 +227,7 @@ void Deadlines::watch_residents(Machine& machine) {
   }
 }
 
-void Deadlines::check_books(Machine& machine) {
+void Deadlines::check_accounting(Machine& machine) {
   Hypervisor& hypervisor = machine.agent().hypervisor();
   const FrameStore& store = hypervisor.store();
   if (uint64_t{store.used()} + store.reserved() > machine.capacity() ||

@@ -12,7 +12,7 @@ namespace caravan::sim {
 class Machine;
 struct World;
 
-// Checks what must happen in time, and the hosts' books: P4 to P6.
+// Checks what must happen in time, and the hosts' accounting of frames: P4 to P6.
 //
 // A deadline is a state that may last only so long. Its clock starts again whenever the promise
 // has an excuse, so call `patrol` after every change of the faults. It also runs on its own.
@@ -38,7 +38,7 @@ class Deadlines final : Tap {
   void watch_ending(const Move& move);
   void watch_host(Machine& machine);
   void watch_residents(Machine& machine);
-  void check_books(Machine& machine);
+  void check_accounting(Machine& machine);
   // Call it on each patrol that finds `state`. The time counts from the latest of `faults`.
   bool has_lasted(const std::string& state, Duration limit, uint32_t faults = 0);
 

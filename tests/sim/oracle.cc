@@ -114,7 +114,7 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   life.struck = false;
   check_owner(life);
   if (life.erased &&
-      std::ranges::count(*world_.etcd.truth().vms_struck_from(host), copy.notes().id) == 0) {
+      std::ranges::count(*world_.etcd.truth().tombstones_of(host), copy.notes().id) == 0) {
     world_.chronicle.violation("{} was deleted, but lives on {}, which has no word of that",
                                copy.name(), host);
   }

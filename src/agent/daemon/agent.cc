@@ -132,8 +132,8 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
 // longer than it does.
-Result<Incarnation> enrol(Registry& registry, const AgentOptions& options,
-                          const records::Host& record, const sigset_t& endings) {
+Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
+                               const records::Host& record, const sigset_t& endings) {
   RETURN_IF_ERROR(
       once_etcd_answers(endings, [&] { return confirm_token(registry, options, record.token()); }));
   const Instant deadline = Clock::now() + 7s;
@@ -193,7 +193,7 @@ Cached<api::Census> census_of(Host& host) {
   };
   catch_up([&] { return migrations.recover(); });
   catch_up([&] { return reconciler.reconcile(); });
-  orphans.dismiss_tethers();
+  orphans.end_forwarders();
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
   host.platform.spawn("templates", [&] {
@@ -228,10 +228,10 @@ Status run_agent(const AgentOptions& options) {
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
   if (orphans.guests.empty()) {
-    ASSIGN_OR_RETURN(self, enrol(registry, options, record, endings));
+    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, endings));
   }
 
-  RETURN_IF_ERROR(tether(spawner, orphans.guests));
+  RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports,
@@ -242,7 +242,7 @@ Status run_agent(const AgentOptions& options) {
   std::thread([&] { processes.serve(hypervisor); }).detach();
 
   // The residents are served from here on. All else waits for etcd.
-  if (!self.ok()) self = enrol(registry, options, record, endings);
+  if (!self.ok()) self = join_fleet(registry, options, record, endings);
   if (!self.ok()) quit(self.status());
   Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
   serve(options, host, ports, orphans, endings);

@@ -25,7 +25,7 @@ class Walk {
     std::map<TemplateSlot, uint64_t> template_pages;
     uint64_t family_pages = 0;
     uint64_t family_frames = 0;  // Those that it was the first to be seen with.
-    uint32_t elder;              // Following these leads to the first of its family.
+    uint32_t parent;             // Following these leads to the first of its family.
   };
 
   void count(uint32_t index, FrameId frame);
@@ -40,7 +40,7 @@ class Walk {
 
 void Walk::visit(const Vm& vm) {
   const auto index = static_cast<uint32_t>(guests_.size());
-  guests_.push_back({.gone = vm.notes().standing == Standing::kGone, .elder = index});
+  guests_.push_back({.gone = vm.notes().standing == Standing::kGone, .parent = index});
   guests_.back().counts.set_name(vm.name());
   guests_.back().counts.set_pages(vm.memory().pages());
   for (uint32_t page = 0; page < vm.memory().pages_held();) {
@@ -66,14 +66,14 @@ void Walk::count(uint32_t index, FrameId frame) {
     if (first) ++guest.family_frames;
     const uint32_t mine = eldest(index);
     const uint32_t theirs = eldest(first_user_[frame] - 1);
-    guests_[std::max(mine, theirs)].elder = std::min(mine, theirs);
+    guests_[std::max(mine, theirs)].parent = std::min(mine, theirs);
   }
 }
 
 uint32_t Walk::eldest(uint32_t index) {
-  uint32_t& elder = guests_[index].elder;
-  while (elder != guests_[elder].elder) elder = guests_[elder].elder;
-  return elder;
+  uint32_t& parent = guests_[index].parent;
+  while (parent != guests_[parent].parent) parent = guests_[parent].parent;
+  return parent;
 }
 
 std::vector<FrameIdentity> Walk::find_unmapped() {

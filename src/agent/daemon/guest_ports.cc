@@ -16,12 +16,12 @@ constexpr int64_t kInUse = 0;  // In the file, in place of a time.
 }  // namespace
 
 GuestPorts::GuestPorts(Endpoint host, PortRange range, std::filesystem::path file,
-                       Duration quarantine)
+                       Duration cooldown)
     : host_(host),
       first_port_(first_of_block(range.first + kBlockPorts - 1)),
       blocks_in_range_(std::max(0, (range.last + 1 - first_port_) / kBlockPorts)),
       file_(std::move(file)),
-      quarantine_(quarantine),
+      cooldown_(cooldown),
       cursor_(first_port_ +
               static_cast<int>(to_range(fresh_seed(), blocks_in_range_)) * kBlockPorts) {
   load();
@@ -29,7 +29,7 @@ GuestPorts::GuestPorts(Endpoint host, PortRange range, std::filesystem::path fil
 
 Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
   const std::lock_guard lock(mutex_);
-  end_quarantines();
+  end_cooldowns();
   // A port for each copy lets a client tell them apart, but retries of a large group would use up
   // the range. So once half of it is taken, a VM gets its own port again.
   const bool scarce = 2 * std::ssize(blocks_) > blocks_in_range_;
@@ -39,7 +39,7 @@ Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
     return error(Code::kResourceExhausted,
                  "no port for a VM can be opened on {}: each is in use, or was another VM's "
                  "less than {} ago; wait, or widen --guest-ports",
-                 host_.ip(), format_duration(quarantine_));
+                 host_.ip(), format_duration(cooldown_));
   }
   latest_ports_[vm] = Endpoint::of_socket(listener->socket).port();
   save();
@@ -109,8 +109,8 @@ bool GuestPorts::claim_next_block() {
   return false;
 }
 
-void GuestPorts::end_quarantines() {
-  const int64_t limit = unix_ms() - quarantine_ / 1ms;
+void GuestPorts::end_cooldowns() {
+  const int64_t limit = unix_ms() - cooldown_ / 1ms;
   const auto over = [&](const auto& entry) {
     return entry.second->leases == 0 && entry.second->used_unix_ms <= limit;
   };

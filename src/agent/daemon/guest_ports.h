@@ -19,14 +19,14 @@ namespace caravan {
 //
 // Ports go round a range in order, from a random start. The range should be one that the kernel
 // does not choose from. It is taken in blocks, and a block is given up only when the last guest
-// that listened in it has been gone for the quarantine. Until then its first port stays bound,
+// that listened in it has been gone for a cooldown period. Until then its first port stays bound,
 // which keeps other agents on this IP out of it, and a file tells the next agent to do the same.
 class GuestPorts {
  public:
   static constexpr int kBlockPorts = 16;
-  static constexpr Duration kQuarantine = 10min;
+  static constexpr Duration kCooldown = 10min;
 
-  // Keeps a port from its quarantine, for as long as a process listens on it.
+  // Puts off a port's cooldown, for as long as a process listens on it.
   using Lease = std::shared_ptr<void>;
   struct Listener {
     Fd socket;
@@ -35,7 +35,7 @@ class GuestPorts {
 
   // The port of `host` is ignored. A `file` that cannot be read or written is done without.
   GuestPorts(Endpoint host, PortRange range, std::filesystem::path file,
-             Duration quarantine = kQuarantine);
+             Duration cooldown = kCooldown);
 
   // For a new copy of `vm`. It writes the file, so do not call it with the host's lock.
   Result<Listener> listen(VmId vm);
@@ -58,7 +58,7 @@ class GuestPorts {
   Result<Listener> listen_at_own(VmId vm);
   Result<Listener> listen_at_next();
   bool claim_next_block();
-  void end_quarantines();
+  void end_cooldowns();
   void load();
   void save();
 
@@ -66,10 +66,10 @@ class GuestPorts {
   const int first_port_;  // Of the range's whole blocks.
   const int blocks_in_range_;
   const std::filesystem::path file_;
-  const Duration quarantine_;
+  const Duration cooldown_;
 
   std::mutex mutex_;                              // Guards the rest.
-  std::map<int, std::shared_ptr<Block>> blocks_;  // In use or in quarantine, by first port.
+  std::map<int, std::shared_ptr<Block>> blocks_;  // In use or in cooldown, by first port.
   std::map<VmId, int> latest_ports_;              // As long as they are in those blocks.
   int cursor_;                                    // The port that was given last.
   Lease open_block_;  // That of the cursor, while it has ports that nobody has had.

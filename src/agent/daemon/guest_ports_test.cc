@@ -15,8 +15,8 @@ class GuestPortsTest : public testing::Test {
 
   ~GuestPortsTest() override { std::filesystem::remove_all(folder_); }
 
-  GuestPorts agent(const std::string& name, Duration quarantine = 1h) const {
-    return {host_, kRange, folder_ / name, quarantine};
+  GuestPorts agent(const std::string& name, Duration cooldown = 1h) const {
+    return {host_, kRange, folder_ / name, cooldown};
   }
 
   // Starts a copy that ends at once, and fails the test if its port was ever another VM's.
@@ -35,7 +35,7 @@ class GuestPortsTest : public testing::Test {
   std::map<uint16_t, uint64_t> owners_;
 };
 
-TEST_F(GuestPortsTest, RunsOutRatherThanReuseAPortInQuarantine) {
+TEST_F(GuestPortsTest, RunsOutRatherThanReuseAPortInCooldown) {
   GuestPorts ports = agent("a");
   for (int vm = 0; vm < kUsable; ++vm) ASSERT_TRUE(visit(ports, vm));
   EXPECT_FALSE(visit(ports, kUsable));
@@ -58,7 +58,7 @@ TEST_F(GuestPortsTest, AgentsOnOneAddressKeepApart) {
   EXPECT_EQ(served, kUsable);
 }
 
-TEST_F(GuestPortsTest, TheNextAgentKeepsTheQuarantine) {
+TEST_F(GuestPortsTest, TheNextAgentKeepsTheCooldown) {
   for (int vm = 0; vm < 20; ++vm) {
     GuestPorts ports = agent("a");
     EXPECT_EQ(visit(ports, vm).has_value(), vm < 8);

@@ -61,8 +61,8 @@ Status add_guest(ProcessHandle process, Orphans& orphans) {
 Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
   ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
   if (role == "--vm") return add_guest(std::move(process), orphans);
-  // A tether is ended by its upper half. To kill the lower would be to kill the guests.
-  if (::getsid(pid) == pid) orphans.tethers.push_back(std::move(process));
+  // A forwarder is ended by its upper half. To kill the lower would be to kill the guests.
+  if (::getsid(pid) == pid) orphans.forwarders.push_back(std::move(process));
   return ok();
 }
 
@@ -85,14 +85,14 @@ Result<Orphans> find_orphans(const std::string& token) {
   return orphans;
 }
 
-void Orphans::dismiss_tethers() {
-  for (const ProcessHandle& tether : std::exchange(tethers, {})) {
-    tether.kill();
-    tether.reap();
+void Orphans::end_forwarders() {
+  for (const ProcessHandle& forwarder : std::exchange(forwarders, {})) {
+    forwarder.kill();
+    forwarder.reap();
   }
 }
 
-Status tether(const Spawner& spawner, const std::vector<Orphans::Guest>& guests) {
+Status forward_signals(const Spawner& spawner, const std::vector<Orphans::Guest>& guests) {
   if (guests.empty()) return ok();
   std::vector<int> processes;
   for (const Orphans::Guest& guest : guests) processes.push_back(guest.handles.process.fd());

@@ -24,17 +24,17 @@ struct Orphans {
   std::string token;  // That they were found by.
   std::optional<Arena> arena;
   std::vector<Guest> guests;
-  std::vector<ProcessHandle> tethers;
+  std::vector<ProcessHandle> forwarders;
 
-  // Ends the tethers, once this agent has its own or needs none.
-  void dismiss_tethers();
+  // Ends the forwarders, once this agent has its own or needs none.
+  void end_forwarders();
 };
 
 Result<Orphans> find_orphans(const std::string& token);
 
 // A process cannot change to a group of another session. So guests that are adopted stay in their
-// first agent's group, and a tether passes on to them what happens to ours.
-Status tether(const Spawner& spawner, const std::vector<Orphans::Guest>& guests);
+// first agent's group, and a forwarder process passes on the signals that ours is sent.
+Status forward_signals(const Spawner& spawner, const std::vector<Orphans::Guest>& guests);
 
 // Only the holder of this may change an arena. It fails while an earlier agent exists, however
 // frozen that is.

@@ -14,7 +14,7 @@
 
 namespace caravan {
 
-// Every migration that this host is party to, each with a thread of its own. Thread-safe; unless
+// Every migration that this host takes part in, each with a thread of its own. Thread-safe; unless
 // they say otherwise, call its methods without the lock.
 class Migrations {
  public:

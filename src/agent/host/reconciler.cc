@@ -27,28 +27,28 @@ void Reconciler::attend() {
 
 Status Reconciler::reconcile() {
   next_look_ = host_.lock.now() + kLookInterval;
-  RETURN_IF_ERROR(end_struck());
+  RETURN_IF_ERROR(end_deleted());
   return reinstate_forgotten();
 }
 
-Status Reconciler::end_struck() {
-  ASSIGN_OR_RETURN(std::vector<VmId> struck, host_.registry.vms_struck_from(host_.name()));
+Status Reconciler::end_deleted() {
+  ASSIGN_OR_RETURN(std::vector<VmId> deleted, host_.registry.tombstones_of(host_.name()));
   {
     const Locked locked(host_.lock);
-    const auto is_struck = [&](const Vm& vm) {
-      return std::ranges::count(struck, vm.notes().id) > 0;
+    const auto is_deleted = [&](const Vm& vm) {
+      return std::ranges::count(deleted, vm.notes().id) > 0;
     };
-    for (const auto& vm : host_.hypervisor.select(is_struck)) {
+    for (const auto& vm : host_.hypervisor.select(is_deleted)) {
       if (vm->busy.empty() || is_quarantined(*vm)) {
         spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
         host_.hypervisor.destroy(*vm);
       } else {
-        std::erase(struck, vm->notes().id);  // Its migration, or whatever has it, ends first.
+        std::erase(deleted, vm->notes().id);  // Its migration, or whatever has it, ends first.
         next_look_ = host_.lock.now();
       }
     }
   }
-  return host_.registry.forget_struck_vms(host_.name(), struck);
+  return host_.registry.clear_tombstones(host_.name(), deleted);
 }
 
 // Only a guest that is at rest both before and after the list is read, with one epoch, should be on
@@ -77,7 +77,7 @@ Status Reconciler::reinstate_forgotten() {
   for (const auto& vm : held) vm->busy.clear();
   locked.unlock();
   // One may be missing because it has been deleted since the look for those.
-  return status.ok() && !held.empty() ? end_struck() : status;
+  return status.ok() && !held.empty() ? end_deleted() : status;
 }
 
 Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> records) const {

@@ -8,9 +8,9 @@ namespace caravan {
 
 // Keeps this host's guests and the registry's list of them in agreement.
 //
-// A guest is ended only on the word that its deletion left, and never for its absence from a list:
-// an etcd that has lost its data, or was restored from a backup, must not cost a running guest its
-// life. Such a guest is recorded again. Call everything here without the lock.
+// A guest is ended only on the tombstone that its deletion left, and never for its absence from a
+// list: an etcd that has lost its data, or was restored from a backup, must not cost a running
+// guest its life. Such a guest is recorded again. Call everything here without the lock.
 class Reconciler {
  public:
   explicit Reconciler(Host& host) : host_(host) {}
@@ -21,7 +21,7 @@ class Reconciler {
   void attend();
 
  private:
-  Status end_struck();
+  Status end_deleted();
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;

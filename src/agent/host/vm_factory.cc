@@ -9,12 +9,12 @@ namespace caravan {
 namespace {
 
 // The VMs of one request, until they are delivered. Everything here needs the lock.
-class Litter {
+class VmBatch {
  public:
-  Litter(Host& host, const api::CreateVmsRequest& request) : host_(host), request_(request) {}
-  Litter(const Litter&) = delete;
-  Litter& operator=(const Litter&) = delete;
-  ~Litter() {
+  VmBatch(Host& host, const api::CreateVmsRequest& request) : host_(host), request_(request) {}
+  VmBatch(const VmBatch&) = delete;
+  VmBatch& operator=(const VmBatch&) = delete;
+  ~VmBatch() {
     for (const auto& vm : vms_) host_.hypervisor.destroy(*vm);
     if (!vms_.empty()) wait_for_frames(host_);
   }
@@ -27,7 +27,7 @@ class Litter {
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare());
-    RETURN_IF_ERROR(enrol());
+    RETURN_IF_ERROR(record_owners());
     for (const auto& vm : vms_) {
       vm->notes().standing = Standing::kResident;
       vm->set_paused(request_.paused());
@@ -145,7 +145,7 @@ class Litter {
                  host_.guest_log.string());
   }
 
-  Status enrol() {
+  Status record_owners() {
     std::vector<records::Vm> records;
     for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
     Status added;
@@ -174,7 +174,7 @@ Status create_vms(Host& host, const api::CreateVmsRequest& request) {
   }
   RETURN_IF_ERROR(host.check_open());
   const Locked locked(host.lock);
-  return Litter(host, request).make();
+  return VmBatch(host, request).make();
 }
 
 }  // namespace caravan

@@ -113,7 +113,7 @@ Status delete_vms(Host& host, const api::Names& names) {
   for (const auto& vm : vms) vm->busy = "being deleted";
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
-  host.lock.unlocked([&] { removed = host.registry.strike_vms(records); });
+  host.lock.unlocked([&] { removed = host.registry.tombstone_vms(records); });
   for (const auto& vm : vms) {
     vm->busy.clear();
     if (removed.ok()) host.hypervisor.destroy(*vm);

@@ -149,7 +149,7 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
   EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
 }
 
-TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItIsStruck) {
+TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
   open_migration();
   a_.silent = true;
   int looks = 0;

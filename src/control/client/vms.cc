@@ -197,10 +197,10 @@ Result<Vms> change_state(const Client& client, const Names& names,
   return after;
 }
 
-// A record is struck only as it was read, so one that a commit has changed since is still there.
-Result<Names> still_recorded(const Client& client, const std::vector<records::Vm>& struck) {
+// A record is removed only as it was read, so one that a commit has changed since is still there.
+Result<Names> still_recorded(const Client& client, const std::vector<records::Vm>& removed) {
   Names names;
-  for (const records::Vm& before : struck) {
+  for (const records::Vm& before : removed) {
     const Result<records::Vm> now = client.registry().vm(before.name());
     if (absl::IsNotFound(now.status())) continue;
     RETURN_IF_ERROR(now.status());
@@ -255,13 +255,13 @@ Result<Vms> resume_vms(const Client& client, const Names& names) {
 Status delete_vms(const Client& client, const Names& names, bool force) {
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
   NamesByHost by_host;
-  std::vector<records::Vm> struck;
+  std::vector<records::Vm> removed;
   for (const auto& [record, owner, vm] : sightings) {
     RETURN_IF_ERROR(check_not_migrating(vm));
     if (owner != Sighting::Owner::kSilent) {
       by_host[record.host()].push_back(record.name());
     } else if (force) {
-      struck.push_back(record);
+      removed.push_back(record);
     } else {
       return error(Code::kUnavailable,
                    "VM {} is on host {}, which does not answer: if the host is gone for good, "
@@ -272,9 +272,9 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
     RETURN_IF_ERROR(deleted);
   }
-  if (struck.empty()) return ok();
-  RETURN_IF_ERROR(client.registry().strike_vms(struck));
-  ASSIGN_OR_RETURN(const Names moved, still_recorded(client, struck));
+  if (removed.empty()) return ok();
+  RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
+  ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
   return delete_vms(client, moved, force);
 }
 
@@ -296,7 +296,7 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
           "it is gone for good",
           other, name);
     }
-    // An agent says UNKNOWN only of a copy that it has set aside.
+    // An agent says UNKNOWN only of a copy that it has quarantined.
     if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::UNKNOWN) {
       return error(Code::kFailedPrecondition,
                    "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,

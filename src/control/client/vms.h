@@ -30,10 +30,10 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<std::string>& names);
 Result<std::vector<api::Vm>> resume_vms(const Client& client,
                                         const std::vector<std::string>& names);
-// With `force`, a VM whose host does not answer is struck from the registry.
+// With `force`, a VM whose host does not answer is removed from the registry.
 Status delete_vms(const Client& client, const std::vector<std::string>& names, bool force);
-// Runs the copy that `host` has set aside, unless another host has the VM or, without `force`, does
-// not answer.
+// Runs the copy that `host` has quarantined, unless another host has the VM or, without `force`,
+// does not answer.
 Status revive_vm(const Client& client, const std::string& name, const std::string& host,
                  bool force);
 

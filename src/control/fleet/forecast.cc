@@ -33,9 +33,9 @@ void move_vms(api::Host& from, api::Host& to) {
   }
 }
 
-class Rehearsal {
+class DryRun {
  public:
-  Rehearsal(api::Roll roll, Fleet fleet, Duration service_time)
+  DryRun(api::Roll roll, Fleet fleet, Duration service_time)
       : roll_(std::move(roll)), fleet_(std::move(fleet)), service_ms_(service_time / 1ms) {
     roll_.mutable_options()->set_retries(0);
     roll_.mutable_options()->set_max_failures(roll_.hosts_size());
@@ -149,7 +149,7 @@ class Rehearsal {
 }  // namespace
 
 api::RollForecast forecast(api::Roll roll, Fleet fleet, Duration service_time) {
-  return Rehearsal(std::move(roll), std::move(fleet), service_time).play();
+  return DryRun(std::move(roll), std::move(fleet), service_time).play();
 }
 
 }  // namespace caravan

@@ -12,8 +12,8 @@
 
 #include "base/random.h"
 #include "control/client/hosts.h"
-#include "control/fleet/errand.h"
 #include "control/fleet/hook.h"
+#include "control/fleet/host_task.h"
 #include "control/fleet/roll_store.h"
 #include "registry/access.h"
 
@@ -25,7 +25,7 @@ using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kFleetInterval = 2s;
-// What an errand saw of a host is newer than what the registry says, for about this long.
+// What a task saw of a host is newer than what the registry says, for about this long.
 constexpr Duration kFiguresLag = 2s;
 constexpr Duration kLivenessLag = 6s;
 
@@ -56,14 +56,14 @@ Status check_ready_for_hook(const std::string& name, const std::vector<api::Host
   return ok();
 }
 
-// One process's spell as the runner. Each host that is under way has a thread for its errand; all
+// One process's term as the runner. Each host that is under way has a thread for its task; all
 // else happens in the thread that calls `run`.
 class Runner {
  public:
   Runner(const Client& client, const RunnerOptions& options) : client_(client), options_(options) {}
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;
-  ~Runner() { wish_ = Wish::kLeave; }
+  ~Runner() { directive_ = Directive::kLeave; }
 
   // Until the roll is over, another runner has it, or this one has left. It outlasts etcd's
   // outages.
@@ -101,9 +101,9 @@ class Runner {
     RETURN_IF_ERROR(refresh_fleet());
 
     const bool leaving = options_.leaving;
-    wish_ = leaving                                 ? Wish::kLeave
-            : roll.state() == api::Roll::CANCELLING ? Wish::kCancel
-                                                    : Wish::kGoOn;
+    directive_ = leaving                                 ? Directive::kLeave
+                 : roll.state() == api::Roll::CANCELLING ? Directive::kCancel
+                                                         : Directive::kGoOn;
     std::unique_lock lock(mutex_);
     const std::map<std::string, Ending> endings = endings_;
     lock.unlock();
@@ -114,15 +114,15 @@ class Runner {
     // Hosts whose own agents have just said, under their certificates, that they are empty.
     std::set<std::string> emptied;
     for (const auto& [host, ending] : endings) {
-      errands_.erase(host);
+      tasks_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
       const std::lock_guard locked(mutex_);
       endings_.erase(host);
     }
-    if (leaving) return !errands_.empty();
+    if (leaving) return !tasks_.empty();
     for (const RollHost& host : roll.hosts()) {
-      if (is_under_way(host) && !errands_.contains(host.name()))
-        send_errand(host, emptied.contains(host.name()));
+      if (is_under_way(host) && !tasks_.contains(host.name()))
+        start_task(host, emptied.contains(host.name()));
     }
     return !is_over(roll);
   }
@@ -217,12 +217,12 @@ class Runner {
     return read_roll(client_.store());
   }
 
-  void send_errand(const RollHost& host, bool emptied) {
-    const Errand errand{client_, name_, stored_.roll.options(), host, wish_};
-    errands_[host.name()] = std::jthread([this, errand, emptied] {
-      Ending ending = perform(errand, emptied);
+  void start_task(const RollHost& host, bool emptied) {
+    const HostTask task{client_, name_, stored_.roll.options(), host, directive_};
+    tasks_[host.name()] = std::jthread([this, task, emptied] {
+      Ending ending = perform(task, emptied);
       const std::lock_guard lock(mutex_);
-      endings_[errand.host.name()] = std::move(ending);
+      endings_[task.host.name()] = std::move(ending);
       ended_.signal();
     });
   }
@@ -234,19 +234,19 @@ class Runner {
     return error(Code::kDataLoss, "etcd says that it is drained, but this runner did not drain it");
   }
 
-  Ending perform(const Errand& errand, bool emptied) const {
-    const RollHost& host = errand.host;
+  Ending perform(const HostTask& task, bool emptied) const {
+    const RollHost& host = task.host;
     if (host.step() == RollHost::SERVICING) return {host.step(), service(host.name(), emptied)};
-    // Kept so that all of the errand's calls share a connection.
+    // Kept so that all of the task's calls share a connection.
     const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
-    Ending ending{host.step(), draining ? errand.empty_host() : errand.await_return()};
+    Ending ending{host.step(), draining ? task.empty_host() : task.await_return()};
     for (const std::string& name : {host.name(), draining ? host.destination() : ""}) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
     }
-    if (draining && ending.result.ok() && !errand.options.exec().empty())
+    if (draining && ending.result.ok() && !task.options.exec().empty())
       ending.result = check_ready_for_hook(host.name(), ending.seen);
     return ending;
   }
@@ -261,11 +261,11 @@ class Runner {
   std::map<std::string, Instant> seen_until_;
   Instant next_refresh_{};
 
-  std::atomic<Wish> wish_ = Wish::kGoOn;
+  std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
   std::mutex mutex_;
   std::map<std::string, Ending> endings_;  // Guarded by `mutex_`. Kept until they are stored.
-  std::map<std::string, std::jthread> errands_;
+  std::map<std::string, std::jthread> tasks_;
 };
 
 }  // namespace

@@ -18,7 +18,7 @@ struct BenchObserver {
 // Whether the options make sense, and the machine has the memory. It starts nothing.
 Status check_feasible(const BenchOptions& options);
 
-// An error means that there are no figures. Call it from a process's only thread, under a keeper.
+// An error means that there are no figures. Call it from a process's only thread, under a reaper.
 Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserver& observer);
 
 }  // namespace caravan

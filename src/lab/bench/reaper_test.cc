@@ -1,4 +1,4 @@
-#include "lab/bench/keeper.h"
+#include "lab/bench/reaper.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 constexpr uid_t kNobody = 65534;
 
 // The parameter says whether to give up root, and with it the PID namespace.
-class Keeper : public testing::TestWithParam<bool> {
+class Reaper : public testing::TestWithParam<bool> {
  protected:
   // Starts a caller whose worker leaves a daemon behind, and then ends with `finish`. Returns once
   // the daemon runs. Every one of these processes holds the pipe open.
@@ -31,7 +31,7 @@ class Keeper : public testing::TestWithParam<bool> {
     if (caller == 0) {
       CHECK(!GetParam() || ::getuid() != 0 || ::setuid(kNobody) == 0);
       fs::create_directories(scratch_ / "inner");
-      CHECK(continue_under_keeper({scratch_}).ok());
+      CHECK(continue_under_reaper({scratch_}).ok());
       if (::fork() == 0) ::_exit(::setsid() + ::pause());
       CHECK(::write(lifeline.get(), "!", 1) == 1);
       ::_exit(finish());
@@ -46,16 +46,16 @@ class Keeper : public testing::TestWithParam<bool> {
     EXPECT_FALSE(fs::exists(scratch_));
   }
 
-  fs::path scratch_ = fmt::format("/tmp/caravan-keeper-test-{}", ::getpid());
+  fs::path scratch_ = fmt::format("/tmp/caravan-reaper-test-{}", ::getpid());
   Fd pipe_;
 };
 
-TEST_P(Keeper, PassesOnTheExitCodeAndClearsUp) {
+TEST_P(Reaper, PassesOnTheExitCodeAndClearsUp) {
   EXPECT_EQ(wait_for_exit(start([] { return 3; })), 3);
   expect_nothing_left();
 }
 
-TEST_P(Keeper, ClearsUpWhenTheCallerIsKilled) {
+TEST_P(Reaper, ClearsUpWhenTheCallerIsKilled) {
   const pid_t caller = start(::pause);
   ASSERT_TRUE(fs::exists(scratch_));
   ::kill(caller, SIGKILL);
@@ -63,7 +63,7 @@ TEST_P(Keeper, ClearsUpWhenTheCallerIsKilled) {
   expect_nothing_left();
 }
 
-INSTANTIATE_TEST_SUITE_P(Unprivileged, Keeper, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Unprivileged, Reaper, testing::Bool());
 
 }  // namespace
 }  // namespace caravan

@@ -1,4 +1,4 @@
-#include "control/fleet/errand.h"
+#include "control/fleet/host_task.h"
 
 #include <fmt/format.h>
 
@@ -43,7 +43,7 @@ Status check_templates_survive(const Client& client, const api::RollHost& host) 
 
 }  // namespace
 
-Status Errand::empty_host() const {
+Status HostTask::empty_host() const {
   ASSIGN_OR_RETURN(uint32_t vms, count_vms_when_quiet());
   if (vms == 0) return ok();
   RETURN_IF_ERROR(drain());
@@ -56,8 +56,8 @@ Status Errand::empty_host() const {
 
 // Waits out the host's migrations, such as an earlier runner's drain. A migration is opened before
 // its destination looks at its own cordon, so one that is not open by now will be refused.
-Result<uint32_t> Errand::count_vms_when_quiet() const {
-  for (Poll poll; wish != Wish::kLeave; poll.pause()) {
+Result<uint32_t> HostTask::count_vms_when_quiet() const {
+  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
     ASSIGN_OR_RETURN(auto open, client.registry().open_migrations_of(host.name()));
     // Such a record is open only until its source has taken back what did not arrive here.
     std::erase_if(open, [&](const MigrationEntry& entry) {
@@ -68,7 +68,7 @@ Result<uint32_t> Errand::count_vms_when_quiet() const {
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");
     if (open.empty()) return now.vms();
-    if (wish != Wish::kCancel) continue;
+    if (directive != Directive::kCancel) continue;
     const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().source() == host.name();
     });
@@ -78,10 +78,10 @@ Result<uint32_t> Errand::count_vms_when_quiet() const {
   return called_off();
 }
 
-Status Errand::drain() const {
+Status HostTask::drain() const {
   // This process may have been frozen for long enough to be replaced.
   ASSIGN_OR_RETURN(const api::Roll roll, read_roll_head(client.store()));
-  if (roll.runner() != runner || wish != Wish::kGoOn) return called_off();
+  if (roll.runner() != runner || directive != Directive::kGoOn) return called_off();
 
   const DrainOrder order{.source = host.name(), .options = options.migration()};
   api::Migration status;
@@ -92,24 +92,24 @@ Status Errand::drain() const {
     ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
   }
   ASSIGN_OR_RETURN(status, watch_migration(client, status, [&](const api::Migration& latest) {
-                     if (wish == Wish::kCancel && !is_final(latest)) cancel(latest);
-                     return wish != Wish::kLeave;
+                     if (directive == Directive::kCancel && !is_final(latest)) cancel(latest);
+                     return directive != Directive::kLeave;
                    }));
   if (status.state() == api::Migration::COMMITTED) return ok();
   return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());
 }
 
 // The callers go on watching, and ask again.
-void Errand::cancel(const api::Migration& migration) const {
+void HostTask::cancel(const api::Migration& migration) const {
   if (const Result<AgentClient> source = client.agent(host.name()); source.ok()) {
     source->cancel_migration(migration.id()).IgnoreError();
   }
 }
 
-Status Errand::await_return() const {
+Status HostTask::await_return() const {
   const Duration limit = options.return_timeout_ms() * 1ms;
   const Instant deadline = Clock::now() + limit;
-  for (Poll poll; wish != Wish::kLeave; poll.pause()) {
+  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
     const Result<api::Host> now = show_host(client, host.name());
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {

@@ -9,19 +9,19 @@
 
 namespace caravan {
 
-// What the runner wants of the errands that are under way.
-enum class Wish {
+// What the runner wants of the tasks that are under way.
+enum class Directive {
   kGoOn,
   kCancel,  // Abort drains.
   kLeave,   // Return soon, and leave drains running for the next runner.
 };
 
-struct Errand {
+struct HostTask {
   Client client;
   std::string runner;
   api::RollOptions options;
   api::RollHost host;  // Cordoned.
-  const std::atomic<Wish>& wish;
+  const std::atomic<Directive>& directive;
 
   // OK once the host has no VM and no copy of one, and none can arrive.
   Status empty_host() const;

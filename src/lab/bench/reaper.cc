@@ -1,4 +1,4 @@
-#include "lab/bench/keeper.h"
+#include "lab/bench/reaper.h"
 
 #include <poll.h>
 #include <sched.h>
@@ -26,7 +26,7 @@ bool mount_own_proc() {
          ::mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr) == 0;
 }
 
-// Orphans become the keeper's children, so each round reaches one generation further.
+// Orphans become the reaper's children, so each round reaches one generation further.
 void kill_descendants() {
   do {
     for (const pid_t child : children_of(::getpid())) ::kill(child, SIGKILL);
@@ -42,7 +42,7 @@ int wait_for_either(const Fd& caller, pid_t worker) {
 }
 
 // Returns only in the worker, or on failure.
-Status keep(const Fd& caller, const std::vector<std::filesystem::path>& scratch) {
+Status run_reaper(const Fd& caller, const std::vector<std::filesystem::path>& scratch) {
   ::setsid();
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   if (::getpid() == 1 && !mount_own_proc()) return os_error("cannot mount /proc");
@@ -59,15 +59,15 @@ Status keep(const Fd& caller, const std::vector<std::filesystem::path>& scratch)
 
 }  // namespace
 
-Status continue_under_keeper(const std::vector<std::filesystem::path>& scratch) {
+Status continue_under_reaper(const std::vector<std::filesystem::path>& scratch) {
   ASSIGN_OR_RETURN(const Fd caller, watch_process(::getpid()));
-  ::unshare(CLONE_NEWPID);  // Refused without the privilege, and the keeper manages without.
+  ::unshare(CLONE_NEWPID);  // Refused without the privilege, and the reaper manages without.
 
   std::fflush(nullptr);
-  const pid_t keeper = ::fork();
-  if (keeper < 0) return os_error("cannot start a process");
-  if (keeper == 0) return keep(caller, scratch);
-  ::_exit(wait_for_exit(keeper));
+  const pid_t reaper = ::fork();
+  if (reaper < 0) return os_error("cannot start a process");
+  if (reaper == 0) return run_reaper(caller, scratch);
+  ::_exit(wait_for_exit(reaper));
 }
 
 }  // namespace caravan

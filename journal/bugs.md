@@ -412,7 +412,7 @@ Each one that a test or a check found in code that had landed.
 ## The fault point `won` came too late to test what it was for
 
 - **Symptom:** A guest that was killed on the destination at `won` was confirmed all the same, and was lost.
-- **Found:** By `test_a_guest_that_dies_as_its_commit_wins_comes_back_alone`.
+- **Found:** By `test_a_group_comes_back_whole_if_a_guest_dies_as_its_commit_wins`.
 - **Cause:** The point lay after the destination had asked its guests whether they were alive, and not just
   after the commit as documented. So no trial had struck between the commit and that question.
 - **Fix:** `won` is now just after the commit, and the later point is called `confirming`. Trials strike at both.

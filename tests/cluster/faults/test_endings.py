@@ -106,15 +106,12 @@ def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):
     drain.finish()
 
 
-def test_a_guest_that_dies_as_its_commit_wins_comes_back_alone(drain):
+def test_a_group_comes_back_whole_if_a_guest_dies_as_its_commit_wins(drain):
     struck_at = strike(drain, "won", "kill-destination-guest")
     drain.points[DESTINATION].release()
     assert drain.wait_for_exit() in (UNSETTLED, ABORTED)
     assert drain.longest_silence(struck_at) <= RESUME_S
-    status = drain.wait_for_end()
-    others = [name for name in drain.movers if name != drain.victim]
-    assert (status["state"], status["committed_vms"]) == ("aborted", others)
-    assert placement(drain) == {(SOURCE, "running"), (DESTINATION, "running")}
+    assert_taken_back(drain)
     drain.finish()
 
 

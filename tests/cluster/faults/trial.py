@@ -112,8 +112,8 @@ class Trial:
     def _check_outcome(self, status):
         drain, moved = self._drain, status["committed_vms"]
         if moved and not drain.commits_each:
-            # The one way to part a group: the source takes back a guest that died as it won.
-            excused = any(
+            # The one way to part a group: a guest dies as it wins, with the source out of reach.
+            excused = self._any(lambda fault: fault.severs) and any(
                 strike.fault.kills(DESTINATION, is_victim=True) and strike.may_have_asked
                 for strike in drain.strikes
             )

@@ -6,16 +6,13 @@
 #include <vector>
 
 #include "migration/participant.h"
+#include "migration/policy/credit.h"
 
 namespace caravan {
 
 // The destination's side of the loans. It takes checkpoints of what the guests write, and lets
 // their replies out when the protocol says that the source has them.
-//
-// A reply waits for every page that is ahead of its checkpoint, so the stall is bounded by bounding
-// the *debt*: pages that were written and are not acknowledged yet. All guests draw on one credit
-// line, and each may owe a fixed part of what is left of it. That is how a switch shares its buffer
-// among ports: a lone writer may take much, and many writers get equal shares.
+// The Credit says how far they may write ahead of that.
 class Borrower {
  public:
   Borrower(Participant& destination, const wire::Offer& offer);
@@ -71,7 +68,6 @@ class Borrower {
   bool needs_checkpoint(GuestIndex guest) const;
   void set_polled(bool polled);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
-  void adapt(Duration wait_in_line);
 
   Participant& destination_;
   Hypervisor& host_ = destination_.host();
@@ -85,11 +81,8 @@ class Borrower {
 
   Instant warm_up_until_{};
   uint32_t checkpoint_pages_ = 0;
-  double credit_pages_ = 0;
-  double least_credit_pages_ = 0;
+  std::optional<policy::Credit> credit_;  // From the first handover on.
   uint32_t slowed_ = 0;
-  Instant adapted_at_{};
-  Duration shortest_wait_ = Duration::max();  // In line, since then.
 };
 
 }  // namespace caravan

@@ -185,7 +185,7 @@ void Destination::tally(wire::Tally& tally) const {
 bool Destination::give_way() {
   if (!is<Building, Receiving>(protocol_.state().copy) || protocol_.state().facts.trouble)
     return false;
-  tell(GiveUp{reason_for_giving_way(ticket_.destination)});
+  tell(GiveUp{policy::reason_for_giving_way(ticket_.destination)});
   return host().dismantling();
 }
 

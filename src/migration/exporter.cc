@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
-#include "migration/policy/admission.h"
-
 namespace caravan {
 namespace {
 
 using namespace protocol::source_copy;
 
-constexpr Duration kDefaultMaxStall = 50ms;
+policy::Place place_of(const protocol::source_loan::State& loan) {
+  using namespace protocol::source_loan;
+  if (protocol::is<Home>(loan)) return policy::Place::kHome;
+  if (protocol::is<Pausing>(loan)) return policy::Place::kLeaving;
+  return at_end(loan) ? policy::Place::kSettled : policy::Place::kAway;
+}
 
 }  // namespace
 
@@ -18,34 +21,43 @@ Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol
     : source_(source),
       protocol_(protocol),
       bandwidth_bits_per_s_(options.bandwidth_bits_per_s()),
-      max_stall_(options.max_stall_us() > 0 ? options.max_stall_us() * 1us : kDefaultMaxStall),
+      max_stall_(options.max_stall_us() > 0 ? options.max_stall_us() * 1us
+                                            : policy::kDefaultMaxStall),
       audit_seed_(audit_seed),
       sender_(source.host(), group_, !options.no_sharing()),
-      planner_(options, max_stall_, group_, sender_),
-      private_pages_(group_.size()) {}
+      guests_(group_.size()),
+      situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
+      planner_(options.mode(), options.commit_each(), max_stall_) {}
 
 void Exporter::survey_some() {
   if (!sender_.survey_some()) send_offer();
 }
 
 void Exporter::send_offer() {
-  wire::Offer& offer = *source_.send().mutable_offer();
-  sender_.describe(offer);
+  sender_.describe(offer_);
   for (const GuestIndex guest : group_.indexes()) {
-    private_pages_[guest] = pages_left(guest);
-    group_[guest]->sample(source_.now());  // It may have begun to run since the host last looked.
+    Vm& vm = *group_[guest];
+    vm.sample(source_.now());  // It may have begun to run since the host last looked.
+    guests_[guest].private_pages = pages_left(guest);
+    guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
+    *offer_.add_growth() = growth(guest);
+    offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  growth_.describe(offer);
-  offer.set_bandwidth_bits_per_s(bandwidth_bits_per_s_);
-  offer.set_max_stall_us(max_stall_ / 1us);
-  offer.set_audit_seed(audit_seed_);
-  offer.set_dry_run(source_.terms().dry_run);
-  splits_per_s_ = offer.splits_per_s();
+  offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s_);
+  offer_.set_max_stall_us(max_stall_ / 1us);
+  offer_.set_audit_seed(audit_seed_);
+  offer_.set_dry_run(source_.terms().dry_run);
+  *source_.send().mutable_offer() = offer_;
   source_.tell(protocol::Offered{});
 }
 
+wire::Growth Exporter::growth(GuestIndex guest) const {
+  const Vm& vm = *group_[guest];
+  return policy::growth_of(vm.splits_per_s(), vm.splits(), guests_[guest].once_shared);
+}
+
 Status Exporter::accept(const wire::Accept& accept) {
-  growth_.accepted(accept.capacity());
+  growth_.emplace(offer_, accept.capacity());
   admitted_at_ = source_.now();
   return sender_.accept(accept);
 }
@@ -59,44 +71,98 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                      source_.round_trip(), now);
   }
   if (!sending || !heartbeat.has_room() || !gauge_.bytes_per_s()) return ok();
-  return growth_.check_copy(heartbeat.room(), gauge_.pages_per_s(), source_.terms().destination);
+  policy::GrowthWatch::Progress progress{sender_.frames_left(), gauge_.pages_per_s()};
+  // A lent guest splits nothing here, so its rate fades and it drops out of the forecast.
+  for (const GuestIndex guest : group_.indexes()) progress.group.push_back(growth(guest));
+  return growth_->check_copy(heartbeat.room(), std::move(progress), source_.terms().destination);
 }
 
 void Exporter::harvest(bool can_lend) {
   if (!in<Probing, Copying>() || !source_.link_up()) return;
   // The first harvest finds all that was written since the survey, and may take several ticks.
-  const Instant deadline = source_.now() + 2ms;
+  const Instant deadline = source_.now() + policy::kHarvestTime;
   for (size_t left = group_.size(); left > 0 && source_.now() < deadline; --left) {
     const GuestIndex guest{static_cast<uint32_t>(harvests_++ % group_.size())};
-    if (protocol::is<protocol::source_loan::Home>(protocol_.loan(guest)))
-      throttle_.charge(guest, sender_.harvest(guest, stale_));
+    if (place_of(protocol_.loan(guest)) != policy::Place::kHome) continue;
+    const uint32_t fresh = sender_.harvest(guest, stale_);
+    if (throttle_) throttle_->charge(guest, fresh);
   }
-  const Instant now = source_.now();
-  dirty_rate_.sample(sender_.counts().pages_dirtied, now);
-  planner_.update(
-      {.link_pages_per_s = gauge_.pages_per_s(),
-       .return_pages_per_s = return_pages_per_s(gauge_.pages_per_s(), source_.round_trip()),
-       .checkpoint_pages_per_s = gauge_.checkpoint_pages_per_s(),
-       .round_trip = source_.round_trip(),
-       .can_lend = can_lend,
-       .loan_strained = gauge_.strained()},
-      now);
+  measure(can_lend);
+  planner_.review(situation_);
   if (in<Probing>()) return end_dry_run_if_due();
-  throttle_.apply(protocol_.state().facts.trouble ? std::nullopt : planner_.ration(), now);
+  throttle(protocol_.state().facts.trouble ? std::nullopt : planner_.ration(situation_));
   send_stale();
 }
 
+void Exporter::measure(bool can_lend) {
+  const Instant now = source_.now();
+  if (!watching_since_) watching_since_ = now;
+  dirty_rate_.sample(sender_.counts().pages_dirtied, now);
+  situation_.watched = now - *watching_since_;
+  situation_.link = gauge_.figures(source_.round_trip());
+  situation_.can_lend = can_lend;
+  situation_.footprint = sender_.footprint();
+  situation_.shares_left = sender_.shares_left();
+  situation_.pages_sent = sender_.counts().pages_sent;
+  for (const GuestIndex guest : group_.indexes()) {
+    const Vm& vm = *group_[guest];
+    policy::GuestFigures& figures = situation_.guests[guest];
+    figures.place = place_of(protocol_.loan(guest));
+    figures.splits_per_s = vm.splits_per_s();
+    note_backlog(guest);
+    if (figures.place != policy::Place::kHome && figures.place != policy::Place::kLeaving) continue;
+    Guest& meters = guests_[guest];
+    meters.writes.sample(vm.control().pages_dirtied, now);
+    meters.resends.sample(sender_.backlog(guest).rejoined(), now);
+    figures.writes_per_s = meters.writes.per_second();
+    figures.resends_per_s = meters.resends.per_second();
+  }
+}
+
+void Exporter::note_backlog(GuestIndex guest) {
+  policy::GuestFigures& figures = situation_.guests[guest];
+  figures.backlog = pages_left(guest);
+  for (int heat = 0; heat < kHeats; ++heat)
+    figures.by_heat[heat] = sender_.backlog(guest).count(heat);
+}
+
+void Exporter::throttle(std::optional<double> ration) {
+  guests_throttled_ = 0;
+  if (!ration) {
+    if (!std::exchange(throttle_, std::nullopt)) return;
+    for (const auto& vm : group_) vm->set_dirty_limit(ControlBlock::kUnlimited);
+    return;
+  }
+  if (!throttle_) throttle_.emplace(group_.size(), source_.now());
+  throttle_->refill(*ration, source_.now());
+  for (const GuestIndex guest : group_.indexes()) {
+    Vm& vm = *group_[guest];
+    const uint64_t dirtied = vm.control().pages_dirtied;
+    if (dirtied >= vm.control().dirty_limit) ++guests_throttled_;
+    vm.set_dirty_limit(dirtied + throttle_->allowance(guest));
+  }
+}
+
 void Exporter::end_dry_run_if_due() {
-  constexpr Duration kProbeTime = 600ms;
-  if (source_.now() - *admitted_at_ <= kProbeTime + 4 * source_.round_trip()) return;
-  const Status fits = growth_.check_offer(gauge_.pages_per_s(), source_.terms().destination);
+  if (source_.now() - *admitted_at_ <= policy::probe_time(source_.round_trip())) return;
+  const Status fits = growth_->check_offer(gauge_.pages_per_s(), source_.terms().destination);
   source_.tell(protocol::GiveUp{
       message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
 }
 
+policy::Guests Exporter::take_due() {
+  policy::Guests due = planner_.take_due(situation_);
+  for (const GuestIndex guest : due) situation_.guests[guest].place = policy::Place::kLeaving;
+  return due;
+}
+
 void Exporter::hand_over(GuestIndex guest) {
   sender_.harvest(guest, stale_);
-  planner_.handed_over(guest);
+  sender_.seek(guest, PageNumber{0});
+  note_backlog(guest);
+  situation_.guests[guest].place = policy::Place::kAway;
+  situation_.guests[guest].left_at = source_.now();
+  head_start_due_ = policy::gives_head_start(source_.round_trip());
 }
 
 void Exporter::send_stale() {
@@ -110,31 +176,45 @@ bool Exporter::produce(Lane lane, Message& message) {
   if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
   if (in<SendingMaps>()) return pack_map_or_shares(message);
   if (in<Probing>()) {
-    message.fill_with_padding(batch_pages());
+    message.fill_with_padding(bulk_pages());
     return true;
   }
   // With trouble only a round is left to settle, and that has all of its pages.
-  if (!in<Copying>() || protocol_.state().facts.trouble) return false;
-  Sender::Batch batch(sender_, batch_pages());
-  planner_.fill(batch);
+  if (!in<Copying>() || protocol_.state().facts.trouble || head_start_due_) return false;
+  Sender::Batch batch(sender_, bulk_pages());
+  fill(batch, planner_.next_pages(situation_, bulk_pages()));
+  return pack(batch, message);
+}
+
+void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
+  for (const policy::PageSource& source : sources) {
+    if (const auto* pages = std::get_if<policy::PrivatePages>(&source)) {
+      batch.add_pages(pages->guest, pages->heat);
+      note_backlog(pages->guest);
+    } else if (const auto* fault = std::get_if<policy::Fault>(&source)) {
+      sender_.seek(fault->guest, fault->page);
+      if (!sender_.is_shared(fault->guest, fault->page)) batch.add_pages(fault->guest, 0);
+      note_backlog(fault->guest);
+      situation_.last_fault.reset();
+    } else {
+      batch.add_shares();
+    }
+  }
+}
+
+bool Exporter::pack(Sender::Batch& batch, Message& message) {
+  situation_.shares_left = sender_.shares_left();
   return batch.pack(message);
 }
 
-// About a millisecond's worth, so that a choice is never far from the wire.
-size_t Exporter::batch_pages() const {
-  return std::clamp<size_t>(static_cast<size_t>(gauge_.proven_pages_per_s() / 1000), 4, 512);
-}
-
-// The destination takes longer to install a Map than a fast link to carry it. Shares fill the gaps.
 bool Exporter::pack_map_or_shares(Message& message) {
-  constexpr uint32_t kMapsBetweenShares = 3;
-  constexpr double kFastPagesPerS = 10'000;
-  if (gauge_.pages_per_s() < kFastPagesPerS) return sender_.pack_map(message);
-  const bool maps_turn = ++messages_while_mapping_ % (kMapsBetweenShares + 1) != 0;
-  if ((maps_turn || sender_.shares_left() == 0) && sender_.pack_map(message)) return true;
-  Sender::Batch batch(sender_, batch_pages());
+  using enum policy::WhileMapping;
+  const auto turn = policy::while_mapping(++messages_while_mapping_, gauge_.pages_per_s());
+  if (turn == kOnlyMaps) return sender_.pack_map(message);
+  if ((turn == kMapsFirst || sender_.shares_left() == 0) && sender_.pack_map(message)) return true;
+  Sender::Batch batch(sender_, bulk_pages());
   batch.add_shares();
-  return batch.pack(message) || sender_.pack_map(message);
+  return pack(batch, message) || sender_.pack_map(message);
 }
 
 Status Exporter::fetch(const wire::Fetch& fetch) {
@@ -151,7 +231,7 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
       const PageNumber page{number};
       if (sender_.is_shared(guest, page)) ++shared_fetches_;
       fetched_.emplace_back(guest, page);
-      planner_.follow(guest, page);
+      situation_.last_fault = {guest, page};
     }
   }
   source_.wake(Duty::kSendControl);
@@ -159,21 +239,26 @@ Status Exporter::fetch(const wire::Fetch& fetch) {
 }
 
 bool Exporter::pack_fetched(Message& message) {
-  // Heartbeats share this lane, so on a slow link it must take no more at a time than bulk would.
-  constexpr size_t kMostPages = 24;
-  Sender::Batch batch(sender_, std::min(kMostPages, batch_pages()));
-  if (planner_.fill_head_start(batch)) source_.wake(Duty::kSendBulk);
-  for (; !fetched_.empty() && !batch.full(); fetched_.pop_front())
-    batch.add_page(fetched_.front().first, fetched_.front().second);
-  return batch.pack(message);
+  const size_t room = policy::control_pages(gauge_.proven_pages_per_s());
+  Sender::Batch batch(sender_, room);
+  if (std::exchange(head_start_due_, false)) {
+    fill(batch, policy::head_start(situation_, room));
+    source_.wake(Duty::kSendBulk);
+  }
+  for (; !fetched_.empty() && !batch.full(); fetched_.pop_front()) {
+    const auto [guest, page] = fetched_.front();
+    batch.add_page(guest, page);
+    note_backlog(guest);
+  }
+  return pack(batch, message);
 }
 
 void Exporter::describe(api::Migration& status) const {
   status.set_mode(planner_.mode());
-  if (admitted()) status.set_strategy(planner_.strategy());
+  if (admitted()) status.set_strategy(planner_.strategy(situation_));
   if (!in<Surveying>())
     status.set_footprint_bytes(sender_.footprint() * kPageBytes - status.linked_bytes());
-  status.set_growth_bytes_per_s(static_cast<uint64_t>(splits_per_s_ * kPageBytes));
+  status.set_growth_bytes_per_s(static_cast<uint64_t>(offer_.splits_per_s() * kPageBytes));
   status.set_shared_frames_sent(sender_.counts().shares_sent);
   status.set_private_pages_sent(sender_.counts().pages_sent);
   status.set_pages_dirtied(sender_.counts().pages_dirtied);
@@ -182,10 +267,10 @@ void Exporter::describe(api::Migration& status) const {
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   const bool copying = in<SendingMaps, Copying>();
   if (copying || (admitted() && source_.terms().dry_run))
-    status.set_seconds_left(to_seconds(planner_.time_left()));
+    status.set_seconds_left(to_seconds(planner_.time_left(situation_)));
   if (!copying) return;
   status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
-  status.set_vms_throttled(throttle_.guests_slowed() + gauge_.guests_slowed());
+  status.set_vms_throttled(guests_throttled_ + gauge_.guests_slowed());
 }
 
 }  // namespace caravan

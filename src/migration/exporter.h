@@ -14,8 +14,8 @@
 
 namespace caravan {
 
-// The source's side of the copy. It measures the guests and the link, asks the Planner what goes
-// next, and has the Sender pack it.
+// The source's side of the copy. It measures the guests and the link, shows the figures to the
+// policy, and carries out what that decides: it has the Sender pack pages, and it slows guests.
 class Exporter {
  public:
   Exporter(Participant& source, const protocol::SourceProtocol& protocol,
@@ -34,27 +34,43 @@ class Exporter {
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(bool can_lend);
-  std::vector<GuestIndex> take_due() { return planner_.take_due(); }
+  // The guests that should pause for their handover now. Each is named once.
+  policy::Guests take_due();
   // The guest has paused. Call `send_stale` before its handover is sent.
   void hand_over(GuestIndex guest);
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
   const Sender& sender() const { return sender_; }
-  const Planner& planner() const { return planner_; }
+  policy::Guests waiting() const { return planner_.waiting(situation_); }
   // Fills in its figures.
   void describe(api::Migration& status) const;
-  uint32_t private_pages(GuestIndex guest) const { return private_pages_[guest]; }
+  uint32_t private_pages(GuestIndex guest) const { return guests_[guest].private_pages; }
   Sender take_tables() { return std::move(sender_); }
 
  private:
+  struct Guest {
+    RateMeter writes{policy::kWritesWindow};
+    RateMeter resends{policy::kResendsWindow};
+    uint32_t private_pages = 0;  // As surveyed.
+    uint64_t once_shared = 0;    // Before it had split any.
+  };
+
   template <typename... States>
   bool in() const {
     return protocol::is<States...>(protocol_.state().copy);
   }
   void send_offer();
+  wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
-  size_t batch_pages() const;
+
+  void measure(bool can_lend);
+  void note_backlog(GuestIndex guest);
+  void throttle(std::optional<double> ration);
+
+  size_t bulk_pages() const { return policy::bulk_pages(gauge_.proven_pages_per_s()); }
+  void fill(Sender::Batch& batch, const policy::PageSources& sources);
+  bool pack(Sender::Batch& batch, Message& message);
   bool pack_fetched(Message& message);
   bool pack_map_or_shares(Message& message);
 
@@ -66,14 +82,20 @@ class Exporter {
   const uint64_t audit_seed_;
 
   Sender sender_;
-  Planner planner_;
-  Throttle throttle_{group_};
-  LinkGauge gauge_{bandwidth_bits_per_s_};
-  GrowthWatch growth_{group_, sender_};
+  PerGuest<Guest> guests_;
+  policy::LinkGauge gauge_{bandwidth_bits_per_s_};
   RateMeter dirty_rate_{1s};
+  // Rates are brought up to date on every tick, and places and backlogs as they change.
+  policy::Situation situation_;
+  std::optional<Instant> watching_since_;
 
-  PerGuest<uint32_t> private_pages_;  // As surveyed.
-  double splits_per_s_ = 0;           // As offered.
+  policy::Planner planner_;
+  std::optional<policy::Throttle> throttle_;  // While there is a ration.
+  uint32_t guests_throttled_ = 0;
+  std::optional<policy::GrowthWatch> growth_;  // Once admitted.
+  bool head_start_due_ = false;                // The bulk lane waits for it.
+
+  wire::Offer offer_;
   std::optional<Instant> admitted_at_;
   wire::Stale stale_;
   std::deque<std::pair<GuestIndex, PageNumber>> fetched_;

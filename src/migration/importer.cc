@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "migration/policy/admission.h"
+#include "migration/policy/tuning.h"
 
 namespace caravan {
 
@@ -26,20 +27,20 @@ wire::Accept Importer::link() {
 }
 
 void Importer::describe_room(wire::Capacity& capacity) const {
-  constexpr double kLeastSplitsPerS = 0.1;
   capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames());
   for (const auto& [name, vm] : host_.vms()) {
-    if (vm->notes().standing != Standing::kResident || vm->splits_per_s() < kLeastSplitsPerS)
-      continue;
-    // Only a survey would tell how much it shares, so that is taken to be half.
-    *capacity.add_residents() =
-        growth_of(vm->splits_per_s(), vm->splits(), vm->memory().pages() / 2);
+    if (vm->notes().standing != Standing::kResident) continue;
+    if (const auto growth =
+            policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().pages()))
+      *capacity.add_residents() = *growth;
   }
 }
 
 Status Importer::admit(const wire::Capacity& capacity) {
-  ASSIGN_OR_RETURN(const uint64_t frames, caravan::admit(offer(), capacity, host_.store(),
-                                                         destination_.terms().destination));
+  const FrameStore& store = host_.store();
+  const policy::StoreFigures figures{store.capacity(), store.reserved(), store.short_of_disk()};
+  ASSIGN_OR_RETURN(const uint64_t frames,
+                   policy::admit(offer(), capacity, figures, destination_.terms().destination));
   admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
   if (!offer().dry_run()) CHECK(reservation_.grow_to(frames));
   return ok();
@@ -63,15 +64,14 @@ bool Importer::spare_frames() {
 }
 
 void Importer::tick(wire::Heartbeat& heartbeat) {
-  constexpr Duration kRoomInterval = 500ms;
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
   if (!in<Receiving>() ||
       !protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
     return;
-  reservation_.grow_to(headroom(offer().splits_per_s()));
-  if (now - room_reported_at_ < kRoomInterval) return;
+  reservation_.grow_to(policy::headroom(offer().splits_per_s()));
+  if (now - room_reported_at_ < policy::kRoomInterval) return;
   room_reported_at_ = now;
   describe_room(*heartbeat.mutable_room());
 }

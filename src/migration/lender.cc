@@ -2,15 +2,14 @@
 
 #include <algorithm>
 
+#include "migration/policy/checkpoints.h"
+
 namespace caravan {
 
 void Lender::prepare() {
-  constexpr uint32_t kLeastPages = 64;
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
   if (at_end(protocol_.state().commit)) return;
-  // Guests on the source need frames too, so the loan takes at most half of what is free.
-  checkpoint_pages_ = std::min(kMaxCheckpointPages, host_.store().room() / 2);
-  if (checkpoint_pages_ < kLeastPages) checkpoint_pages_ = 0;
+  checkpoint_pages_ = policy::staging_pages(host_.store().room(), kMaxCheckpointPages);
   staging_.grow_to(checkpoint_pages_);
 }
 

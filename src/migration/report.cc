@@ -173,7 +173,7 @@ void Report::describe_guests(Migration& status) const {
     shown.set_private_bytes(exporter_.private_pages(guest) * kPageBytes);
     shown.set_remaining_bytes(exporter_.pages_left(guest) * kPageBytes);
   }
-  for (const GuestIndex guest : exporter_.planner().waiting()) {
+  for (const GuestIndex guest : exporter_.waiting()) {
     if (!status.guests().empty() && is<Home>(state_.loans[raw(guest)]))
       status.mutable_guests(static_cast<int>(raw(guest)))->set_phase(Shown::WAITING);
   }

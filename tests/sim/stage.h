@@ -45,7 +45,7 @@ class Stage : public testing::Test, Tap {
   }
 
   // The bandwidth and the stall are low, so that a message is a few pages, and none are negligible.
-  void start(const Names& group, Mode mode, Machine* to = nullptr) {
+  void start(const Names& group, Options::Mode mode, Machine* to = nullptr) {
     options.set_mode(mode);
     options.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
     options.set_max_stall_us(5'000);

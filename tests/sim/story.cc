@@ -179,7 +179,7 @@ class Story {
     const google::protobuf::EnumDescriptor& modes = *api::MigrationOptions::Mode_descriptor();
     api::MigrationOptions options;
     const int mode = modes.value(dice_.between(0, modes.value_count() - 1))->number();
-    options.set_mode(static_cast<Mode>(mode));
+    options.set_mode(static_cast<policy::Mode>(mode));
     options.set_commit_each(dice_.chance(0.25));
     if (dice_.chance(0.6)) options.set_bandwidth_bits_per_s(dice_.scale(2e6, 50e6));
     if (dice_.chance(0.5)) options.set_max_stall_us(dice_.scale(1ms, 300ms) / 1us);

@@ -1,1 +1,1 @@
-caravan_library(policy USES caravan::protocol caravan::transfer caravan::model_proto)
+caravan_library(policy USES caravan::base caravan::model_proto caravan::wire_proto)

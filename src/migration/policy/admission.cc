@@ -5,18 +5,11 @@
 #include <span>
 
 #include "base/units.h"
+#include "migration/policy/link_gauge.h"
+#include "migration/policy/tuning.h"
 
-namespace caravan {
+namespace caravan::policy {
 namespace {
-
-constexpr double kBitsPerPage = kPageBytes * 8;
-constexpr double kUsualLinkBitsPerS = 1e9;
-constexpr double kFastestLinkBitsPerS = 25e9;
-
-// A measured rate is noisy, and memory may compress, so only this much of a forecast is counted on.
-constexpr double kSureShare = 2.0 / 3;
-// Residents keep room to grow for this long after the copy, when the drain can no longer give way.
-constexpr double kReserveSeconds = 2;
 
 // The rates may be a peer's, and need not even be numbers.
 double rate_of(const wire::Growth& guest) {
@@ -43,30 +36,27 @@ uint64_t frames_needed(const wire::Offer& offer, const wire::Capacity& capacity)
 
 }  // namespace
 
-double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
-  const auto limit = static_cast<double>(bandwidth_bits_per_s);
-  return (limit > 0 ? std::min(limit, kUsualLinkBitsPerS) : kUsualLinkBitsPerS) / kBitsPerPage;
+uint64_t headroom(double frames_per_s) {
+  return static_cast<uint64_t>(kHeadroomSeconds * frames_per_s) + kLeastHeadroomFrames;
 }
-
-double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
-  constexpr double kWindowPages = 600;
-  return std::min(link_pages_per_s, kWindowPages / to_seconds(std::max<Duration>(round_trip, 1us)));
-}
-
-uint64_t headroom(double frames_per_s) { return static_cast<uint64_t>(2 * frames_per_s) + 64; }
 
 std::string reason_for_giving_way(const std::string& host) {
   return fmt::format("{} is full, and the drain gave way to the growth of its own VMs", host);
 }
 
-// Much of what a guest shares is code and data that it never writes, and nothing tells how much. So
-// it is counted on to split a third in its life, or a tenth of what is left if that is more.
 wire::Growth growth_of(double splits_per_s, uint64_t splits, uint64_t once_shared) {
   const auto left_of = [&](uint64_t pages) { return pages - std::min(pages, splits); };
   wire::Growth growth;
   growth.set_splits_per_s(splits_per_s);
-  growth.set_likely_splits(std::max(left_of(once_shared / 3), left_of(once_shared) / 10));
+  growth.set_likely_splits(
+      std::max(left_of(once_shared / kPartEverSplit), left_of(once_shared) / kPartOfRestSplit));
   return growth;
+}
+
+std::optional<wire::Growth> growth_of_resident(double splits_per_s, uint64_t splits,
+                                               uint64_t pages) {
+  if (splits_per_s < kLeastSplitsPerS) return std::nullopt;
+  return growth_of(splits_per_s, splits, pages / kPartSharedByResident);
 }
 
 Prospect prospect_of(const wire::Offer& offer, const wire::Capacity& capacity, double pages_per_s) {
@@ -82,8 +72,8 @@ Prospect prospect_of(const wire::Offer& offer, const wire::Capacity& capacity, d
 
 Status check_growth(const Prospect& prospect, const std::string& host) {
   const double seconds = kSureShare * prospect.seconds;
-  const uint64_t group =
-      std::min(frames_after(prospect.group, seconds), prospect.frames_saved_by_sharing / 3);
+  const uint64_t group = std::min(frames_after(prospect.group, seconds),
+                                  prospect.frames_saved_by_sharing / kPartEverSplit);
   const uint64_t residents = frames_after(prospect.residents, seconds + kReserveSeconds);
   if (group + residents <= prospect.spare_frames) return ok();
   return error(Code::kResourceExhausted,
@@ -98,16 +88,16 @@ Status check_growth(const Prospect& prospect, const std::string& host) {
 }
 
 Result<uint64_t> admit(const wire::Offer& offer, const wire::Capacity& capacity,
-                       const FrameStore& store, const std::string& host) {
+                       const StoreFigures& store, const std::string& host) {
   const uint64_t needed = frames_needed(offer, capacity);
   const uint64_t room = capacity.free_frames();
   const std::string figures = fmt::format(
       "the group needs {} ({} bytes), and {} has {} ({} bytes) free of {}{}{}",
       format_frames(needed), needed * kPageBytes, host, format_frames(room), room * kPageBytes,
-      format_frames(store.capacity()),
-      store.short_of_disk() ? ", as the file system of its --store-file holds no more" : "",
-      store.reserved() > 0
-          ? fmt::format(", with {} reserved for other migrations", format_frames(store.reserved()))
+      format_frames(store.capacity),
+      store.short_of_disk ? ", as the file system of its --store-file holds no more" : "",
+      store.reserved > 0
+          ? fmt::format(", with {} reserved for other migrations", format_frames(store.reserved))
           : "");
   const std::string growth_rate = format_frames(static_cast<uint64_t>(offer.splits_per_s()));
   if (needed > room) {
@@ -120,7 +110,7 @@ Result<uint64_t> admit(const wire::Offer& offer, const wire::Capacity& capacity,
 
   const auto limit = static_cast<double>(offer.bandwidth_bits_per_s());
   const Prospect prospect =
-      prospect_of(offer, capacity, (limit > 0 ? limit : kFastestLinkBitsPerS) / kBitsPerPage);
+      prospect_of(offer, capacity, to_pages(limit > 0 ? limit : kFastestLinkBitsPerS));
   if (const Status fits = check_growth(prospect, host); !fits.ok())
     return error(Code::kResourceExhausted, "{}; {}", figures, message_of(fits));
 
@@ -131,4 +121,4 @@ Result<uint64_t> admit(const wire::Offer& offer, const wire::Capacity& capacity,
   return std::min(room, needed + std::max(growth, headroom(offer.splits_per_s())));
 }
 
-}  // namespace caravan
+}  // namespace caravan::policy

@@ -7,18 +7,20 @@
 // at admission, at the end of a dry run, and throughout the copy, with what is known of the link.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/status.h"
-#include "hypervisor/memory/frame_store.h"
 #include "proto/wire.pb.h"
 
-namespace caravan {
+namespace caravan::policy {
 
 // Of a guest that has split `splits` of the `once_shared` pages that it began with.
 wire::Growth growth_of(double splits_per_s, uint64_t splits, uint64_t once_shared);
+// Of one of the destination's own guests, unless it grows too little to matter.
+std::optional<wire::Growth> growth_of_resident(double splits_per_s, uint64_t splits,
+                                               uint64_t pages);
 
 struct Prospect {
   uint64_t spare_frames = 0;  // On the destination, beyond what the group needs as it is now.
@@ -36,22 +38,22 @@ Prospect prospect_of(const wire::Offer& offer, const wire::Capacity& capacity, d
 // without a reserve for the time of the commit.
 Status check_growth(const Prospect& prospect, const std::string& host);
 
+// What a refusal says of the destination's frames, besides how many are free.
+struct StoreFigures {
+  uint64_t capacity = 0;
+  uint64_t reserved = 0;
+  bool short_of_disk = false;
+};
+
 // The frames to reserve. That is exactly what the group needs, plus as much of its expected growth
 // as there is room for. Fails, with the figures, if the former does not fit or the latter clearly
 // will not, on the fastest link that the offer allows.
 Result<uint64_t> admit(const wire::Offer& offer, const wire::Capacity& capacity,
-                       const FrameStore& store, const std::string& host);
+                       const StoreFigures& store, const std::string& host);
 
 // The spare frames to keep in hand while the group grows at this rate.
 uint64_t headroom(double frames_per_s);
 
 std::string reason_for_giving_way(const std::string& host);
 
-// What checkpoints can hope for on the way back, if the way there carries this. They have one
-// stream, which by default can have only a few megabytes under way.
-double return_pages_per_s(double link_pages_per_s, Duration round_trip);
-
-// What to assume of a link before it has been measured.
-double assumed_pages_per_s(uint64_t bandwidth_bits_per_s);
-
-}  // namespace caravan
+}  // namespace caravan::policy

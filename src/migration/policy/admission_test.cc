@@ -5,9 +5,10 @@
 
 #include <cmath>
 
+#include "base/ids.h"
 #include "base/units.h"
 
-namespace caravan {
+namespace caravan::policy {
 namespace {
 
 using testing::AllOf;
@@ -25,11 +26,11 @@ class Admission : public testing::Test {
     offer.set_bandwidth_bits_per_s(1000 * kPageBytes * 8);
     wire::Capacity capacity;
     capacity.set_linked_frames(linked);
-    capacity.set_free_frames(store->available());
-    return admit(offer, capacity, *store, "h2");
+    capacity.set_free_frames(store.capacity - store.reserved);
+    return admit(offer, capacity, store, "h2");
   }
 
-  const std::unique_ptr<FrameStore> store = FrameStore::create(10'000).value();
+  StoreFigures store{.capacity = 10'000};
 };
 
 TEST_F(Admission, IsExactToTheFrameAndGivesBothFigures) {
@@ -40,8 +41,7 @@ TEST_F(Admission, IsExactToTheFrameAndGivesBothFigures) {
 }
 
 TEST_F(Admission, CountsWhatOthersHaveReserved) {
-  Reservation rival(*store);
-  ASSERT_TRUE(rival.grow_to(1));
+  store.reserved = 1;
   EXPECT_THAT(message_of(ask(10'000).status()), HasSubstr("reserved for other migrations"));
 }
 
@@ -88,4 +88,4 @@ TEST(Growth, CountsOnlyWhereItClearlyWillNotFit) {
 }
 
 }  // namespace
-}  // namespace caravan
+}  // namespace caravan::policy

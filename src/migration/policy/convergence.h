@@ -3,23 +3,20 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/clock.h"
+#include "migration/policy/tuning.h"
 
-namespace caravan {
+namespace caravan::policy {
 
 // Notices when a backlog does not shrink although pages are being sent.
 class Convergence {
  public:
-  void observe(uint64_t backlog, uint64_t pages_sent, Instant now) {
-    constexpr Duration kWindow = 300ms;
-    constexpr double kLeastGain = 0.15;  // Of the pages sent.
-
-    if (last_ && now - last_->at < kWindow) return;
+  void observe(double backlog, uint64_t pages_sent, Duration at) {
+    if (last_ && at - last_->at < kConvergenceWindow) return;
     if (last_) {
-      const double gain = static_cast<double>(last_->backlog) - static_cast<double>(backlog);
-      if (gain < kLeastGain * static_cast<double>(pages_sent - last_->pages_sent)) ++setbacks_;
+      const auto sent = static_cast<double>(pages_sent - last_->pages_sent);
+      if (last_->backlog - backlog < kLeastGain * sent) ++setbacks_;
     }
-    last_ = {now, backlog, pages_sent};
+    last_ = {at, backlog, pages_sent};
   }
 
   // How many times it has failed to shrink.
@@ -27,8 +24,8 @@ class Convergence {
 
  private:
   struct Sample {
-    Instant at;
-    uint64_t backlog;
+    Duration at;
+    double backlog;
     uint64_t pages_sent;
   };
 
@@ -36,4 +33,4 @@ class Convergence {
   size_t setbacks_ = 0;
 };
 
-}  // namespace caravan
+}  // namespace caravan::policy

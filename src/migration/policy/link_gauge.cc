@@ -2,10 +2,21 @@
 
 #include <algorithm>
 
-#include "migration/policy/admission.h"
 #include "migration/protocol/timing.h"
 
-namespace caravan {
+namespace caravan::policy {
+
+double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
+  return std::min(link_pages_per_s,
+                  kStreamWindowPages / to_seconds(std::max<Duration>(round_trip, 1us)));
+}
+
+double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
+  const auto limit = static_cast<double>(bandwidth_bits_per_s);
+  return to_pages(limit > 0 ? std::min(limit, kUsualLinkBitsPerS) : kUsualLinkBitsPerS);
+}
+
+Duration probe_time(Duration round_trip) { return kProbeTime + kRampRoundTrips * round_trip; }
 
 void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   if (!loaded_since_) loaded_since_ = now;
@@ -15,7 +26,8 @@ void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   if (now - *loaded_since_ < 2 * round_trip) return;
   bytes_delivered_ = std::max(bytes, bytes_delivered_);
   delivery_.sample(bytes_delivered_, now);
-  if (now - *loaded_since_ > 100ms + 4 * round_trip) bytes_per_s_ = delivery_.per_second();
+  if (now - *loaded_since_ > kRampTime + kRampRoundTrips * round_trip)
+    bytes_per_s_ = delivery_.per_second();
 }
 
 void LinkGauge::hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests, Instant now) {
@@ -30,8 +42,12 @@ double LinkGauge::pages_per_s() const {
   return std::max(1.0, *bytes_per_s_ / kPageBytes);
 }
 
-double LinkGauge::checkpoint_pages_per_s() const { return checkpoints_.per_second() / kPageBytes; }
+LinkFigures LinkGauge::figures(Duration round_trip) const {
+  return {.pages_per_s = pages_per_s(),
+          .return_pages_per_s = return_pages_per_s(pages_per_s(), round_trip),
+          .checkpoint_pages_per_s = checkpoints_.per_second() / kPageBytes,
+          .round_trip = round_trip,
+          .strained = strain_.per_second() * to_seconds(kTickInterval) > kStrainedShare};
+}
 
-bool LinkGauge::strained() const { return strain_.per_second() * to_seconds(kTickInterval) > 0.5; }
-
-}  // namespace caravan
+}  // namespace caravan::policy

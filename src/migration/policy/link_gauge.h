@@ -6,8 +6,22 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/meters.h"
+#include "migration/policy/situation.h"
+#include "migration/policy/tuning.h"
 
-namespace caravan {
+namespace caravan::policy {
+
+constexpr double to_pages(double bits) { return bits / 8 / kPageBytes; }
+
+// What checkpoints can hope for on the way back, if the way there carries this. They have one
+// stream, which by default can have only a few megabytes under way.
+double return_pages_per_s(double link_pages_per_s, Duration round_trip);
+
+// What to assume of a link before it has been measured.
+double assumed_pages_per_s(uint64_t bandwidth_bits_per_s);
+
+// For how long a dry run loads the link to measure it.
+Duration probe_time(Duration round_trip);
 
 // What the source measures of its link, in both directions. All of it is before compression.
 class LinkGauge {
@@ -29,23 +43,21 @@ class LinkGauge {
   double proven_pages_per_s() const {
     return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes;
   }
-  double checkpoint_pages_per_s() const;
   uint32_t guests_slowed() const { return guests_slowed_; }
-  // Whether lent guests are slowed most of the time, which says that the way back is full.
-  bool strained() const;
+  LinkFigures figures(Duration round_trip) const;
 
  private:
   const uint64_t bandwidth_bits_per_s_;
   std::optional<Instant> loaded_since_;
   uint64_t bytes_delivered_ = 0;
-  RateMeter delivery_{300ms};
+  RateMeter delivery_{kDeliveryWindow};
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;
 
-  RateMeter checkpoints_{500ms};
+  RateMeter checkpoints_{kCheckpointWindow};
   uint32_t guests_slowed_ = 0;
   uint64_t strained_heartbeats_ = 0;
-  RateMeter strain_{2s};
+  RateMeter strain_{kStrainWindow};
 };
 
-}  // namespace caravan
+}  // namespace caravan::policy

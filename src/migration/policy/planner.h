@@ -3,31 +3,26 @@
 #include <deque>
 #include <optional>
 #include <string>
-#include <vector>
 
-#include "base/clock.h"
-#include "base/meters.h"
 #include "migration/policy/convergence.h"
-#include "migration/transfer/group.h"
-#include "migration/transfer/sender.h"
+#include "migration/policy/page_order.h"
+#include "migration/policy/situation.h"
 #include "proto/model.pb.h"
 
-namespace caravan {
+namespace caravan::policy {
 
 using Mode = api::MigrationOptions::Mode;
 
-// What the source has measured.
-struct Conditions {
-  double link_pages_per_s = 1;
-  double return_pages_per_s = 1;
-  double checkpoint_pages_per_s = 0;
-  Duration round_trip{};
-  bool can_lend = false;
-  bool loan_strained = false;  // Lent guests keep being slowed: the way back is full.
-};
+// As many of these guests as the way back has room for, the lightest first.
+Guests lendable(const Situation& now, const Guests& guests);
 
-// The policy: what to send next, when to hand guests over, and when to slow them. Nothing here can
-// break a promise. It only decides how long a migration takes, and how much the guests notice.
+// The share of their work that lent guests would lose if this wave were handed over now: until its
+// last page has come, they would all write only what the way back carries.
+double work_at_stake(const Situation& now, const Guests& wave);
+
+// Decides which guests are copied next, when they are handed over, and when they are slowed.
+// Nothing here can break a promise. It only decides how long a migration takes, and how much the
+// guests notice.
 //
 // A page is sent twice only if it is written between its copy and its guest's handover. So guests
 // go in *waves*. A wave's pages are copied, coldest first; its guests are handed over; and what
@@ -38,81 +33,46 @@ struct Conditions {
 //   relay      a wave for each guest, so that only one guest at a time has writes to resend; then
 //              one last wave of the guests whose writes the way back could not carry
 //   auto       precopy while the guests write too little for it to matter, and otherwise relay
+//
+// It remembers only what it has decided. Where each guest is, it reads from the Situation: any
+// guest that is at home and not in the present wave is waiting for one.
 class Planner {
  public:
-  Planner(const api::MigrationOptions& options, Duration max_stall, const Group& group,
-          Sender& sender);
+  Planner(Mode mode, bool commit_each, Duration max_stall);
 
   // Call after each harvest.
-  void update(const Conditions& conditions, Instant now);
-  void fill(Sender::Batch& batch);
-  // Right after a handover, the hottest pages go by the control lane, and not behind the bulk that
-  // is already queued. Returns whether that was due, in which case `fill` has been waiting for it.
-  bool fill_head_start(Sender::Batch& batch);
-  // A guest faulted here, so the background copy should visit the neighbourhood.
-  void follow(GuestIndex guest, PageNumber page) { last_fault_ = {guest, page}; }
-
-  // The guests to hand over now. Each is named once.
-  std::vector<GuestIndex> take_due();
-  // A guest that was named has stopped, and its backlog is final.
-  void handed_over(GuestIndex guest);
+  void review(const Situation& now);
+  // The guests to hand over now. They must have left home by the next call.
+  Guests take_due(const Situation& now);
+  // For the next bulk message, which has room for this many pages.
+  PageSources next_pages(const Situation& now, size_t room);
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
-  std::optional<double> ration() const;
+  std::optional<double> ration(const Situation& now) const;
 
   Mode mode() const { return mode_; }
   // The guests whose wave has not begun.
-  const std::vector<GuestIndex>& waiting() const { return waiting_; }
-  std::string strategy() const;
-  Duration time_left() const;
+  Guests waiting(const Situation& now) const;
+  // For the operator. Both are empty until there has been a harvest.
+  std::string strategy(const Situation& now) const;
+  Duration time_left(const Situation& now) const;
 
  private:
-  using Guests = std::vector<GuestIndex>;
-
-  struct Guest {
-    RateMeter writes{10s};     // Pages a second, as checkpoints would carry them.
-    RateMeter resends{300ms};  // Of those, the ones that add to the backlog.
-  };
-
-  void choose_mode();
-  void form_wave();
+  void choose_mode(const Situation& now);
+  void form_wave(const Situation& now);
   void dissolve_wave();
-  Guests lendable(const Guests& guests) const;
-  bool wave_is_ready() const;
-  bool copying_is_futile() const;
-  double work_at_stake() const;
-  void fill_with(Sender::Batch& batch, const Guests& guests, int heat) const;
-  void fill_with_hot(Sender::Batch& batch) const;
-  void fill_urgently(Sender::Batch& batch);
+  bool wave_is_ready(const Situation& now) const;
+  double negligible_pages(const Situation& now) const;
 
-  uint64_t backlog_of(const Guests& guests) const;
-  std::optional<int> coldest_heat(const Guests& guests) const;
-  double rate_of(const Guests& guests, RateMeter Guest::*meter) const;
-  double pages_in(Duration time) const { return conditions_.link_pages_per_s * to_seconds(time); }
-  // A backlog so small that it is gone before anybody has waited for it.
-  double negligible_pages() const { return pages_in(std::min<Duration>(max_stall_ / 10, 5ms)); }
-
-  const bool automatic_;
-  const bool commit_each_;
+  bool automatic_;
+  bool commit_each_;
   Mode mode_;
-  const Duration max_stall_;
-  const Group& group_;
-  Sender& sender_;
-  Conditions conditions_;
-  PerGuest<Guest> guests_;
-  std::optional<Instant> watching_since_;
-  Duration watched_{};
+  Duration max_stall_;
 
-  // A guest passes through these in turn. It is urgent while it is lent and has a backlog.
-  Guests waiting_;
-  Guests wave_;
-  std::deque<GuestIndex> ready_;
-  Guests urgent_;
-
-  Convergence convergence_;
+  Guests wave_;                   // Being copied.
+  std::deque<GuestIndex> ready_;  // Copied, and leaving one after another.
   bool last_wave_ = false;
-  bool head_start_due_ = false;
-  std::optional<std::pair<GuestIndex, PageNumber>> last_fault_;
-  bool followed_last_ = false;
+  Convergence convergence_;
+  bool followed_fault_ = false;  // In the last message.
 };
 
-}  // namespace caravan
+}  // namespace caravan::policy

@@ -7,20 +7,13 @@
 
 #include "base/bitmap.h"
 #include "base/ids.h"
+#include "migration/policy/heat.h"
 
 namespace caravan {
 
 // The private pages of one guest that the destination lacks, sorted by heat.
-//
-// A page's heat grows by one each time that the number of harvests that found it dirty doubles.
-// Heat 0 has not been seen written at all.
 class Backlog {
  public:
-  static constexpr int kHeats = 7;
-
-  // About how many harvests have found a page of this heat dirty.
-  static double writes_at(int heat) { return 0.75 * (1 << heat); }
-
   // It starts with room for no page. This makes room for those below `end`, of `pages` in all.
   void grow_to(uint32_t end, uint32_t pages);
 

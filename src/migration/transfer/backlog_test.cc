@@ -16,10 +16,10 @@ TEST(Backlog, APageIsThereOnceAndWarmsAsItsWritesDouble) {
     EXPECT_EQ(backlog.size(), 1U);
   }
   for (int i = 0; i < 1000; ++i) backlog.add_written(page);
-  EXPECT_EQ(backlog.take(Backlog::kHeats - 1), page);
+  EXPECT_EQ(backlog.take(kHeats - 1), page);
 
   EXPECT_TRUE(backlog.add_written(page));
-  EXPECT_EQ(backlog.count(Backlog::kHeats - 1), 1U) << "being sent does not cool it";
+  EXPECT_EQ(backlog.count(kHeats - 1), 1U) << "being sent does not cool it";
 }
 
 TEST(Backlog, TakingGoesRoundFromWhereItWasSent) {

@@ -3,45 +3,11 @@
 #include <memory>
 #include <vector>
 
+#include "base/per_guest.h"
 #include "hypervisor/vm.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
-
-// Something for each guest of a group.
-template <typename T>
-class PerGuest : public std::vector<T> {
- public:
-  using std::vector<T>::vector;
-
-  T& operator[](GuestIndex guest) { return this->at(raw(guest)); }
-  const T& operator[](GuestIndex guest) const { return this->at(raw(guest)); }
-
-  class Indexes {
-   public:
-    struct Iterator {
-      GuestIndex at;
-      GuestIndex operator*() const { return at; }
-      void operator++() { at = GuestIndex{raw(at) + 1}; }
-      bool operator==(const Iterator&) const = default;
-    };
-    Iterator begin() const { return {GuestIndex{0}}; }
-    Iterator end() const { return {GuestIndex{count}}; }
-    uint32_t count;
-  };
-  template <typename Predicate>
-  std::vector<GuestIndex> where(Predicate wanted) const {
-    std::vector<GuestIndex> found;
-    for (const GuestIndex guest : indexes()) {
-      if (wanted((*this)[guest])) found.push_back(guest);
-    }
-    return found;
-  }
-  std::vector<GuestIndex> all() const {
-    return where([](const T&) { return true; });
-  }
-  Indexes indexes() const { return {static_cast<uint32_t>(this->size())}; }
-};
 
 // The VMs that move together.
 class Group : public PerGuest<std::shared_ptr<Vm>> {

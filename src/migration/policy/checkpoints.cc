@@ -1,0 +1,38 @@
+#include "migration/policy/checkpoints.h"
+
+#include <algorithm>
+
+#include "migration/policy/tuning.h"
+
+namespace caravan::policy {
+
+bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall) {
+  if (guest.reply_held) return true;
+  if (guest.pages_dirtied > 0)
+    return guest.out_of_credit || guest.time >= max_stall / kMergingPartOfStall;
+  return (guest.steps > 0 && guest.time >= kReadersInterval) ||
+         (guest.steps >= kMostReadsInCheckpoint && guest.acknowledged);
+}
+
+bool message_is_full(const Gathered& message, double credit_pages) {
+  const auto enough_pages = static_cast<size_t>(
+      std::clamp(kMessageShareOfCredit * credit_pages, kLeastMessagePages, kMostMessagePages));
+  return message.pages >= enough_pages || message.reads >= kMostReadsInMessage;
+}
+
+bool worth_a_pause(const Gathered& message, double credit_pages) {
+  return !message_is_full(message, credit_pages) && message.pages < kWorthSendingAtOnce;
+}
+
+Duration warm_up_time(Duration round_trip) {
+  return round_trip > kLongestPathWithoutWarmUp ? kWarmUpRoundTrips * round_trip : Duration();
+}
+
+uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages) {
+  const uint32_t pages = std::min(most_pages, static_cast<uint32_t>(kStagingShare * free_frames));
+  return pages < kLeastStagingPages ? 0 : pages;
+}
+
+bool allows_loan(uint32_t checkpoint_pages) { return checkpoint_pages > kOvershootPages; }
+
+}  // namespace caravan::policy

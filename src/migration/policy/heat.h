@@ -1,0 +1,19 @@
+#pragma once
+
+// A page's heat grows by one each time that the number of harvests that found it dirty doubles.
+// Heat 0 has not been seen written at all.
+
+#include <array>
+#include <cstdint>
+
+namespace caravan {
+
+inline constexpr int kHeats = 7;
+inline constexpr int kHottest = kHeats - 1;
+
+using PagesByHeat = std::array<uint32_t, kHeats>;
+
+// About how many harvests have found a page of this heat dirty.
+constexpr double writes_at(int heat) { return 0.75 * (1 << heat); }
+
+}  // namespace caravan

@@ -1,0 +1,165 @@
+#include "migration/policy/planner.h"
+
+#include <gtest/gtest.h>
+
+#include "migration/policy/testing.h"
+
+namespace caravan::policy {
+namespace {
+
+using Options = api::MigrationOptions;
+using enum Place;
+
+Planner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_each, 50ms}; }
+
+// What a tick does.
+Guests plan(Planner& planner, Situation& now) {
+  planner.review(now);
+  Guests due = planner.take_due(now);
+  for (const GuestIndex guest : due) now.guests[guest].place = kAway;
+  return due;
+}
+
+GuestFigures writing(double writes_per_s, uint32_t backlog = 25'000) {
+  return {.by_heat = {backlog}, .writes_per_s = writes_per_s};
+}
+
+TEST(Planner, LendsWhatTheWayBackCarries) {
+  const struct {
+    const char* what;
+    Situation now;
+    Guests expected;
+    LinkFigures link{10'000, 10'000};
+  } kCases[] = {
+      {"all fit", situation({writing(5000), writing(3000, 1)}), guests({1, 0})},
+      {"the lightest", situation({writing(5000), writing(3000), writing(4000)}), guests({1, 2})},
+      {"small and greedy", situation({writing(6000), writing(3000, 1000)}), guests({0})},
+      {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {10'000, 1000}},
+      {"a busy one", situation({writing(500), writing(600)}), guests({0}), {10'000, 10'000, 8000}},
+      {"a full one", situation({writing(1)}), {}, {10'000, 10'000, 0, 0ms, true}},
+  };
+  for (auto [what, now, expected, link] : kCases) {
+    now.link = link;
+    EXPECT_EQ(lendable(now, now.guests.all()), expected) << what;
+  }
+}
+
+TEST(Planner, ChoosesAModeAndAWave) {
+  const GuestFigures splitting{.by_heat = {25'000}, .writes_per_s = 500, .splits_per_s = 9};
+  const Situation calm = situation({writing(90), writing(90)});
+  const Situation busy = situation({writing(500), splitting});
+  const Situation wild = situation({writing(50'000), writing(50'000)});
+  const struct {
+    const char* what;
+    Mode asked;
+    Situation now;
+    Mode chosen;
+    Guests waiting;
+    bool can_lend = true;
+    bool commit_each = false;
+  } kCases[] = {
+      {"few writes", Options::AUTO, calm, Options::PRECOPY, {}},
+      {"whoever splits most is first", Options::AUTO, busy, Options::RELAY, guests({0})},
+      {"too many to lend", Options::AUTO, wild, Options::RELAY, {}},
+      {"as asked", Options::PRECOPY, busy, Options::PRECOPY, {}},
+      {"no frames for a loan", Options::RELAY, busy, Options::PRECOPY, {}, false},
+      {"committing each", Options::AUTO, wild, Options::RELAY, guests({1}), true, true},
+  };
+  for (auto [what, asked, now, chosen, waiting, can_lend, commit_each] : kCases) {
+    Planner planner = planner_for(asked, commit_each);
+    now.can_lend = can_lend;
+    EXPECT_EQ(plan(planner, now), Guests{}) << what;
+    EXPECT_EQ(planner.mode(), chosen) << what;
+    EXPECT_EQ(planner.waiting(now), waiting) << what;
+  }
+}
+
+TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
+  const struct {
+    const char* what;
+    Mode mode;
+    GuestFigures guest;
+    bool due;
+    uint32_t shares = 0;
+  } kCases[] = {
+      {"at once", Options::POSTCOPY, {.by_heat = {9000}}, true, 1},
+      {"shares are left", Options::PRECOPY, {}, false, 1},
+      {"next to nothing is left", Options::PRECOPY, {.by_heat = {50}}, true},
+      {"more than that", Options::PRECOPY, {.by_heat = {51}}, false},
+      {"a harvest's worth", Options::PRECOPY, {.by_heat = {79}, .resends_per_s = 8000}, true},
+      {"wasteful and short", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 90}, true},
+      {"wasteful but long", Options::RELAY, {.by_heat = {3600}, .resends_per_s = 90}, false},
+      {"short but thrifty", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 70}, false},
+      {"only the hottest", Options::RELAY, {.by_heat = {0, 0, 0, 0, 0, 0, 900}}, true},
+      {"warm pages", Options::RELAY, {.by_heat = {0, 9000}}, false},
+      {"futile", Options::RELAY, {.by_heat = {0, 0, 0, 0, 9000}, .writes_per_s = 1e6}, true},
+      {"futile, with too much work at stake",
+       Options::RELAY,
+       {.by_heat = {0, 0, 0, 0, 40'000}, .writes_per_s = 1e6},
+       false},
+  };
+  for (const auto& [what, mode, guest, due, shares] : kCases) {
+    Planner planner = planner_for(mode);
+    Situation now = situation({guest});
+    now.shares_left = shares;
+    EXPECT_EQ(plan(planner, now).size(), due ? 1 : 0) << what;
+  }
+}
+
+TEST(Planner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst) {
+  Situation now = situation(
+      {{.by_heat = {0, 5000}, .writes_per_s = 2e4}, {.by_heat = {0, 5000}, .writes_per_s = 1e4}});
+  Planner planner = planner_for(Options::PRECOPY);
+  const struct {
+    std::optional<double> ration;
+    Guests due;
+  } kSteps[] = {{}, {}, {5000}, {1000}, {std::nullopt, guests({1})}, {}};
+  for (const auto& [ration, due] : kSteps) {
+    EXPECT_EQ(plan(planner, now), due) << to_seconds(now.watched);
+    EXPECT_EQ(planner.ration(now), ration) << to_seconds(now.watched);
+    now.watched += 300ms;
+    now.pages_sent += 3000;
+  }
+  now.guests[GuestIndex{1}].backlog = 0;
+  EXPECT_EQ(plan(planner, now), guests({0}));
+}
+
+TEST(Planner, BreaksUpTheLastWaveWhenTheWayBackClears) {
+  Situation now = situation({writing(500), writing(500)});
+  Planner planner = planner_for(Options::RELAY);
+  now.link.strained = true;
+  plan(planner, now);
+  EXPECT_EQ(planner.waiting(now), Guests{});
+  now.link.strained = false;
+  plan(planner, now);
+  EXPECT_EQ(planner.waiting(now), guests({1}));
+}
+
+TEST(Planner, LendsAGuestAgainThatHasComeHome) {
+  Situation now = situation({writing(500, 0)});
+  Planner planner = planner_for(Options::RELAY);
+  EXPECT_EQ(plan(planner, now), guests({0}));
+  EXPECT_EQ(plan(planner, now), Guests{});
+  now.guests[GuestIndex{0}].place = kHome;
+  EXPECT_EQ(plan(planner, now), guests({0}));
+}
+
+TEST(Planner, FollowsFaultsInEveryOtherMessage) {
+  Situation now = situation({{.place = kAway, .by_heat = {100}}});
+  now.last_fault = {GuestIndex{0}, PageNumber{7}};
+  Planner planner = planner_for(Options::POSTCOPY);
+  for (const bool follows : {true, false, true})
+    EXPECT_EQ(std::holds_alternative<Fault>(planner.next_pages(now, 10).front()), follows);
+}
+
+TEST(Planner, SaysNothingOfALinkThatItHasNotSeen) {
+  Situation now = situation({writing(2000, 18'000)});
+  const Planner planner = planner_for(Options::PRECOPY);
+  EXPECT_EQ(planner.time_left(now), 2s);
+  now.link = {};
+  EXPECT_EQ(planner.time_left(now), 0s);
+  EXPECT_EQ(planner.strategy(now), "");
+}
+
+}  // namespace
+}  // namespace caravan::policy

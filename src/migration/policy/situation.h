@@ -1,0 +1,76 @@
+#pragma once
+
+// All that the planner knows of a migration. These are plain figures, which the Exporter keeps up
+// to date and a test writes down.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/per_guest.h"
+#include "migration/policy/heat.h"
+
+namespace caravan::policy {
+
+using Guests = std::vector<GuestIndex>;
+
+// Where a guest is. The planner assumes no order of these: a guest that comes home is planned for
+// like one that never left.
+enum class Place {
+  kHome,
+  kLeaving,  // It is pausing for its handover.
+  kAway,
+  kSettled,  // The migration is done with it.
+};
+
+struct GuestFigures {
+  Place place = Place::kHome;
+  Instant left_at{};  // Of one that is away.
+  // The private pages that the destination lacks, in all and by heat.
+  uint32_t backlog = 0;
+  PagesByHeat by_heat{};
+  // Pages a second, as checkpoints would carry them. One that is away keeps its last rates.
+  double writes_per_s = 0;
+  double resends_per_s = 0;  // Of those, the ones that add to the backlog.
+  double splits_per_s = 0;
+};
+
+// Rates are in pages a second, before compression.
+struct LinkFigures {
+  double pages_per_s = 0;  // Zero only until the first harvest.
+  double return_pages_per_s = 0;
+  double checkpoint_pages_per_s = 0;  // What comes back at present.
+  Duration round_trip{};
+  bool strained = false;  // Lent guests keep being slowed: the way back is full.
+};
+
+struct Fault {
+  GuestIndex guest;
+  PageNumber page;
+  bool operator==(const Fault&) const = default;
+};
+
+struct Situation {
+  Duration watched{};  // Since the first harvest.
+  LinkFigures link;
+  bool can_lend = false;
+  PerGuest<GuestFigures> guests;
+  uint64_t footprint = 0;  // The frames of the whole group, as surveyed.
+  uint32_t shares_left = 0;
+  uint64_t pages_sent = 0;          // Private ones.
+  std::optional<Fault> last_fault;  // Unless the copy has gone there since.
+
+  Guests at(Place place) const {
+    return guests.where([&](const GuestFigures& guest) { return guest.place == place; });
+  }
+  // A figure, added up over some guests.
+  template <typename T>
+  double total(T GuestFigures::*figure, const Guests& among) const {
+    double sum = 0;
+    for (const GuestIndex guest : among) sum += guests[guest].*figure;
+    return sum;
+  }
+};
+
+}  // namespace caravan::policy

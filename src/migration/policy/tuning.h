@@ -1,0 +1,170 @@
+#pragma once
+
+// Every number that the policy goes by, and why. None of them can break a promise: those that the
+// promises rest on are in protocol/timing.h. The measurements behind them are in the journal
+// (relay.md, credit.md and admission.md), and tests/sim/outcomes_test.cc holds them to their
+// results.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace caravan::policy {
+
+// The longest that a client should wait for a guest, unless the operator says otherwise. Several
+// times below are shares of this *stall budget*.
+inline constexpr Duration kDefaultMaxStall = 50ms;
+
+// ---- Measuring the link and the guests
+
+// What is assumed of a link until it has been measured.
+inline constexpr double kUsualLinkBitsPerS = 1e9;
+// A group is refused only if it would not fit even on a link as fast as this.
+inline constexpr double kFastestLinkBitsPerS = 25e9;
+// Checkpoints have one stream, and by default Linux lets a stream have a few megabytes under way.
+inline constexpr double kStreamWindowPages = 600;
+// TCP has gathered speed after this long and this many round trips.
+inline constexpr Duration kRampTime = 100ms;
+inline constexpr int kRampRoundTrips = 4;
+// A dry run loads the link for this long, besides those round trips.
+inline constexpr Duration kProbeTime = 600ms;
+
+// How long each rate remembers. The link's must follow a change, but not a single late heartbeat.
+inline constexpr Duration kDeliveryWindow = 300ms;
+inline constexpr Duration kCheckpointWindow = 500ms;
+// Guests write in bursts, and a loan lasts, so it is their long-run rate that counts.
+inline constexpr Duration kWritesWindow = 10s;
+// Resends rise as a wave is copied, and the decision to hand it over goes by their present rate.
+inline constexpr Duration kResendsWindow = 300ms;
+// The way back is taken to be full when lent guests are slowed for this share of such a time.
+inline constexpr Duration kStrainWindow = 2s;
+inline constexpr double kStrainedShare = 0.5;
+// The most of a tick that is spent on dirty logs, since it holds the host's lock.
+inline constexpr Duration kHarvestTime = 2ms;
+
+// ---- Waves and loans. Plain numbers are shares of the link's rate.
+
+// Resending less than this is not worth a loan, or within one wave, not worth faults.
+inline constexpr double kWasteForLoan = 0.02;
+inline constexpr double kWasteForFaults = 0.008;
+// What lent guests may write in all. The rest of the way back keeps its queue short.
+inline constexpr double kLendableLoad = 0.88;
+// If not every guest can be lent, one may take this many times its fair part of the way back.
+// A heavier one would be slowed for the whole migration, for almost no gain.
+inline constexpr double kMostAppetite = 4;
+// How long a guest may run with pages missing, as a share of the whole migration.
+inline constexpr double kCrawlShare = 0.035;
+// Guests that outrun the link are promised 80% of their work. While more than the rest is at stake,
+// pages are worth copying even if most of them will have to be copied again.
+inline constexpr double kMostWorkAtStake = 0.2;
+// A backlog is gone before anybody has waited for it if it takes the link this part of the stall
+// budget, and at most this long.
+inline constexpr int kNegligiblePartOfStall = 10;
+inline constexpr Duration kNegligibleTime = 5ms;
+
+// ---- Pre-copy
+
+// It has had a setback if, in this time, the backlog shrank by less than this share of what was
+// sent.
+inline constexpr Duration kConvergenceWindow = 300ms;
+inline constexpr double kLeastGain = 0.15;
+// The share of the link that guests may use up after each setback. Past the last, pre-copy gives up
+// on converging.
+inline constexpr std::array kRations = {0.5, 0.1};
+// A guest may save up its ration for this long, or this many pages, so that a short burst is free.
+inline constexpr Duration kRationSavingTime = 50ms;
+inline constexpr double kLeastRationSaved = 4;
+
+// ---- Messages of pages
+
+// One holds what the link carries in this time, so that a choice is never far from the wire.
+inline constexpr Duration kBatchTime = 1ms;
+inline constexpr size_t kLeastBatchPages = 4;
+inline constexpr size_t kMostBatchPages = 512;
+// Heartbeats and receipts wait behind the pages that go by the control lane.
+inline constexpr size_t kMostControlPages = 24;
+// On a longer path the control lane's connection, which is mostly idle, takes many round trips over
+// a burst of hot pages, and every lent guest's receipts wait behind it.
+inline constexpr Duration kLongestPathForHeadStart = 1500us;
+// The destination takes longer to install a map than a link this fast takes to carry it, so shares
+// fill the gaps.
+inline constexpr double kMapBoundPagesPerS = 10'000;
+inline constexpr uint32_t kMapsBetweenShares = 3;
+
+// ---- The credit of lent guests
+
+// It starts at what the way back carries in this many round trips, since a lost packet costs all
+// that is behind it a second one, and in this part of the stall budget.
+inline constexpr double kCreditRoundTrips = 2.5;
+inline constexpr int kCreditPartOfStall = 4;
+// The way here may not have been measured by then, so it counts as at least this share of what is
+// assumed.
+inline constexpr double kLeastShareOfAssumedLink = 0.25;
+// It shrinks while checkpoints stand in line for longer than this part of the stall budget, and
+// grows more gently while guests are slowed and there is no such line.
+inline constexpr int kLinePartOfStall = 5;
+inline constexpr double kCreditDecrease = 0.9;
+inline constexpr double kCreditIncrease = 1.05;
+// A change has shown its effect after a wait in line, a round trip, and this.
+inline constexpr Duration kCreditSettlingTime = 5ms;
+// Guests must be able to work at all, so it keeps this share of its first value, and these pages.
+inline constexpr double kLeastCreditShare = 0.1;
+inline constexpr double kLeastCreditPages = 16;
+// One guest may owe this share of what nobody owes, which leaves room for the next that wakes.
+inline constexpr double kShareOfFreeCredit = 0.5;
+// Pages that a guest can dirty past its limit: its client pages, and a step that is under way.
+inline constexpr uint32_t kOvershootPages = 32;
+
+// ---- Checkpoints
+
+// Writes wait for this part of the stall budget, so that those to one page merge. The next reply
+// would have to wait for them all.
+inline constexpr int kMergingPartOfStall = 5;
+// A guest that only reads is checkpointed too: its owner reports its steps, and may resume it.
+inline constexpr Duration kReadersInterval = 100ms;
+// The source hashes every page that was read, so a reply must not wait behind many of those.
+inline constexpr uint64_t kMostReadsInCheckpoint = 128;
+inline constexpr size_t kMostReadsInMessage = 1024;
+// A message is acknowledged whole, so its first checkpoint waits for its last. It holds this share
+// of the credit, within these bounds.
+inline constexpr double kMessageShareOfCredit = 0.125;
+inline constexpr double kLeastMessagePages = 16;
+inline constexpr double kMostMessagePages = 128;
+// After a message of fewer pages the lane pauses, so that more may come together.
+inline constexpr size_t kWorthSendingAtOnce = 64;
+// On a path longer than this, the first lent guest would stall while TCP gathers speed. So the way
+// back carries padding for this many round trips first, in messages of this many pages.
+inline constexpr Duration kLongestPathWithoutWarmUp = 10ms;
+inline constexpr int kWarmUpRoundTrips = 8;
+inline constexpr size_t kWarmUpPages = 16;
+// Guests on the source need frames too, so checkpoints are staged in at most this share of those
+// that are free. With fewer than this many, a loan would crawl, and there is none.
+inline constexpr double kStagingShare = 0.5;
+inline constexpr uint32_t kLeastStagingPages = 64;
+
+// ---- Admission
+
+// A measured rate is noisy, and memory may compress, so only this much of a forecast is counted on.
+inline constexpr double kSureShare = 2.0 / 3;
+// Much of what a guest shares is code and data that it never writes, and nothing tells how much. So
+// it is counted on to split one part in this many in its life, or in this many of what is left.
+inline constexpr uint64_t kPartEverSplit = 3;
+inline constexpr uint64_t kPartOfRestSplit = 10;
+// Only a survey would tell how much a resident shares, so that is taken to be one part in this
+// many.
+inline constexpr uint64_t kPartSharedByResident = 2;
+// A resident that splits fewer frames a second than this is left out of the forecast.
+inline constexpr double kLeastSplitsPerS = 0.1;
+// Residents keep room to grow for this long after the copy, when the drain can no longer give way.
+inline constexpr double kReserveSeconds = 2;
+// The group has frames in hand for this much of its growth, and this many more.
+inline constexpr double kHeadroomSeconds = 2;
+inline constexpr uint64_t kLeastHeadroomFrames = 64;
+// The destination reports its room this often. A burst of writes proves nothing, so a drain is
+// ended only when this many reports in a row agree.
+inline constexpr Duration kRoomInterval = 500ms;
+inline constexpr int kWarningsToBelieve = 4;
+
+}  // namespace caravan::policy

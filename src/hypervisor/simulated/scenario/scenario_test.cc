@@ -97,7 +97,7 @@ TEST(Scenario, ErrorsSayWhereAndWhat) {
       {"[[template]]\nname = 'u'", "line 8: [[template]] needs the key 'size'"},
       {"[[template]]\nname = 'u'\nsize = '64KiB'", "line 10: size 64.0 KiB at scale 1 is 16 pages"},
       {"[[guests]]\nname = 'a'", "line 9: an earlier set is already named 'a'"},
-      {"[[guests]]\nname = 'b'\ncount = 99999", "line 10: this makes 100001 guests"},
+      {"[[guests]]\nname = 'b'\ncount = 99999", "line 10: this makes 100001 VMs"},
       {second + "template = 'u'", "line 11: no [[template]] is named 'u'"},
       {second + "clone_of = 'a-2'", "line 11: no earlier VM is named 'a-2'"},
       {second + "clone_of = 'b-0'", "line 11: no earlier VM"},

@@ -76,7 +76,7 @@ def connect(address, identity, newest=ssl.TLSVersion.TLSv1_3):
 
 
 class WireStream:
-    """One connection to a data port. Messages are in protobuf's text format."""
+    """One connection to a data port. Headers are in protobuf's text format."""
 
     def __init__(self, connection):
         self._connection = connection
@@ -89,17 +89,17 @@ class WireStream:
         welcome = self._receive("Welcome")
         return welcome and welcome[0]
 
-    def send(self, text, payload=b"", kind="Message"):
-        message = _encode(kind, text)
-        self._connection.sendall(struct.pack("<II", len(message), len(payload)) + message + payload)
+    def send(self, text, payload=b"", kind="Header"):
+        header = _encode(kind, text)
+        self._connection.sendall(struct.pack("<II", len(header), len(payload)) + header + payload)
 
     def messages(self):
-        """Each message and its payload, until the other end hangs up."""
-        return iter(lambda: self._receive("Message"), None)
+        """Each message's header and payload, until the other end hangs up."""
+        return iter(lambda: self._receive("Header"), None)
 
     def _receive(self, kind):
         prefix = self._reader.read(8)
         if not prefix:
             return None
-        message, payload = (self._reader.read(size) for size in struct.unpack("<II", prefix))
-        return _protoc(f"--decode=caravan.wire.{kind}", message).decode(), payload
+        header, payload = (self._reader.read(size) for size in struct.unpack("<II", prefix))
+        return _protoc(f"--decode=caravan.wire.{kind}", header).decode(), payload

@@ -1,10 +1,13 @@
 # Journal
 
-One file for each decision: the problem, what was tried, what it measured, and what went wrong.
-Figures here are single runs, taken while deciding, unless they say otherwise. The repeated,
-side-by-side figures are in [bench/README.md](../bench/README.md).
+Each entry records one design decision: the problem, what we tried, what we measured, and what went wrong. An entry describes the code
+of its day. For what holds now, read [ARCHITECTURE.md](../ARCHITECTURE.md) and the [guides](../docs/operating.md). The entries use the code's word *guest* for
+one host's running copy of a VM.
 
-| entry | decides |
+Figures here are from single runs, taken while deciding, unless they say otherwise. The figures from repeated,
+side-by-side runs are in [bench/README.md](../bench/README.md).
+
+| entry | subject |
 | --- | --- |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |
 | [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
@@ -25,5 +28,7 @@ side-by-side figures are in [bench/README.md](../bench/README.md).
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
-| [simulation.md](simulation.md), [fuzzing.md](fuzzing.md) | How bugs are hunted |
+| [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
+| [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
+| [checks.md](checks.md) | What the earlier independent checks ran, and what they found |
 | [bugs.md](bugs.md) | Each bug that was found |

@@ -37,6 +37,6 @@ address before the change and finds none after it.
 ## What remains
 
 - Without its state folder, an agent knows only the blocks of living guests. It goes on from a random one of the 1,024,
-  so it is unlikely, and not impossible, that it meets a block in quarantine.
+  so it is unlikely, and not impossible, that it meets a block in its cooldown.
 - While an agent is down its claims are gone, and another agent on the same IP may take one of those blocks.
 - Other programs that bind a port of the range on purpose are not stopped.

@@ -57,7 +57,7 @@ Each one that a test or a check found in code that had landed.
 - **Symptom:** The guests ran again, but stayed "in migration", so they could be neither moved nor
   deleted.
 - **Found:** By reading; `HostilePeer.CannotKeepGuestsBusyAfterACancel`.
-- **Cause:** The source waited for the destination's `Abort` for as long as pulses kept coming.
+- **Cause:** The source waited for the destination's `Abort` for as long as heartbeats kept coming.
 - **Fix:** It waits for the silence limit at most.
 
 ## A peer could exhaust an agent
@@ -128,17 +128,17 @@ Each one that a test or a check found in code that had landed.
   again after 6 s, not 5 (P4).
 - **Found:** By the simulator, seed 1839; `Loan.ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce`.
 - **Cause:** A link was closed only when its party had finished. The destination gave up after 3 s,
-  but could not finish, so the source needed 3 s more to notice that the pulses had stopped.
+  but could not finish, so the source needed 3 s more to notice that the heartbeats had stopped.
 - **Fix:** The driver hangs up within a tick of the link's failure.
 
-## Old pulses kept a dead destination alive
+## Old heartbeats kept a dead destination alive
 
 - **Symptom:** A destination died or froze during a cut, the cut healed just short of 3 s, and guests
   ran on the source again after nearly 6 s (P4).
-- **Found:** By the simulator, seeds 3753, 23266 and 28858; `Loan.PulsesThatWereLongOnTheWayAreNoSignOfLife`.
-- **Cause:** Silence was counted from the arrival of the last pulse, and those that the cut had held
+- **Found:** By the simulator, seeds 3753, 23266 and 28858; `Loan.HeartbeatsThatWereLongOnTheWayAreNoSignOfLife`.
+- **Cause:** Silence was counted from the arrival of the last heartbeat, and those that the cut had held
   up arrived at its end.
-- **Fix:** It is counted from the sending of the last pulse that the peer has answered.
+- **Fix:** It is counted from the sending of the last heartbeat that the peer has answered.
 
 ## With `--commit each`, a guest could run on pages that had gone stale
 
@@ -201,7 +201,7 @@ Each one that a test or a check found in code that had landed.
   lent was lost if the migration then aborted.
 - **Found by** reading the promises against the code; `test_restarts.py` and `test_endings.py` hold them now.
 - **Cause:** only processes keep shared memory in existence, and none can join another session's group.
-- **Fix:** the anchor (since replaced by [files](templates.md)), the tether, and a new process for the
+- **Fix:** the anchor (since replaced by [files](templates.md)), the forwarder of signals, and a new process for the
   lent copy (`docs/promises.md`).
 
 ## One frozen guest held a drain for ever
@@ -300,8 +300,8 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By the simulator, in one seed of 100,000, whose check had then been eased;
   `Loan.AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict`.
 - **Cause:** Only the destination could see the stall, and it said nothing until it gave up.
-- **Fix:** Each pulse says how long the quietest stream has been silent, and the peer counts its own
-  silence from then. The source also grants no lease 3 s after that, since pulses that a cut had held up
+- **Fix:** Each heartbeat says how long the quietest stream has been silent, and the peer counts its own
+  silence from then. The source also grants no lease 3 s after that, since heartbeats that a cut had held up
   could still renew it (seed 3135677). The oracle gives every stream a clock of its own again.
 
 ## After etcd was restored, a VM could run twice, or never again
@@ -312,7 +312,7 @@ Each one that a test or a check found in code that had landed.
 - **Cause:** An abort that won was taken as proof that there had been no commit.
 - **Fix:** A host notes beside each guest that it has seen the commit, and an abort with no record
   settles nothing. A source that never saw the commit has no way to tell a restored etcd from a sound
-  one, so the guide's restore drops the snapshot's migrations. Such copies are set aside for
+  one, so the guide's restore drops the snapshot's migrations. Such copies are quarantined for
   `caravan vm revive`, which asks every host, or `caravan vm discard`.
 
 ## `host check` stalled the host's guests
@@ -327,7 +327,7 @@ Each one that a test or a check found in code that had landed.
 - **Symptom:** Once, `migration list` differed from what the drain had just printed.
 - **Found by** `test_json_has_the_fields_of_the_interface`, in one run of some fifty.
 - **Cause:** Probably this, which is by reading: the status was published again after the link had
-  closed, with the bytes of any pulse that had crossed meanwhile.
+  closed, with the bytes of any heartbeat that had crossed meanwhile.
 - **Fix:** The end is published once.
 
 ## An offer could hang a large host
@@ -348,7 +348,7 @@ Each one that a test or a check found in code that had landed.
 ## A link with large segments could crawl
 
 - **Symptom:** On a local cluster, half of all dry runs of a drain of one second forecast minutes.
-- **Found:** By following the README on a new machine; `QueueKeeper.*`.
+- **Found:** By following the README on a new machine; `WindowLimiter.*`.
 - **Cause:** The receiver's least window was 24 KiB, and a segment on loopback is 64 KiB. The sender
   then waited for a timer before each send, and the window followed the rate that this gave.
 - **Fix:** The window holds at least two segments. Nothing changes for an MTU of up to 12,000.
@@ -434,7 +434,7 @@ Each one that a test or a check found in code that had landed.
 - **Symptom:** It ran nowhere for as long as the destination was cut from etcd, though the source could have aborted.
 - **Found:** By the simulator, in seed 5449; `Commit.AGuestThatDiesInDoubtGoesHomeThoughOnlyTheSourceReachesEtcd`.
 - **Cause:** A destination in doubt had no way to tell the source of its trouble.
-- **Fix:** Its pulses say why it proposes `abort`, and the source then proposes that too.
+- **Fix:** Its heartbeats say why it proposes `abort`, and the source then proposes that too.
 
 ## A lent copy was lost if its new process was killed as well
 

@@ -26,7 +26,7 @@ its commit wins. As first written that could not be made safe: a destination tha
 be running the guests. So the destination stays on loan until it has also written the list of guests
 that it takes over, once. `caravan migration reclaim` tries to write an empty list in the same place.
 Exactly one wins, and neither needs a `--force`. It costs two etcd round trips of drain time, and
-none of stall.
+none of stall. Since 2bc1132 the source writes the empty list by itself after 1.5 s, and that command is gone.
 
 ## The clocks
 

@@ -2,12 +2,12 @@
 
 ## The choice
 
-zstd at level 1, on each bulk parcel by itself, in the link (61d399a). The design's figures for a real
+zstd at level 1, on each bulk message by itself, in the link (61d399a). The design's figures for a real
 heap were 2.4 times for LZ4 and 5.0 for zstd, and the goal needs over 2.1, so LZ4 was not built. On
 an image of compiled programs, lumenfield at 1/32 took 0.455 times the floor, with about one core on
 each host. The run on real programs' memory is in [bench/README.md](../bench/README.md).
 
-It turns itself off in two ways. After a parcel that does not shrink by a sixteenth, it lets twice as
+It turns itself off in two ways. After a message that does not shrink by a sixteenth, it lets twice as
 many go by untried, up to 64. And it compresses only while bytes are waiting for the link: if the
 link is waiting for us, compressing would make that worse. The second rule also covers checkpoints,
 which are compressed exactly when the way back is short of room.
@@ -24,4 +24,4 @@ They would also need the parent frame kept alive, and at the destination first.
 ## A caution
 
 Compressing before encrypting lets somebody who can write a guest's memory and watch the link learn
-something of what else is in the same parcel. `--compress off` is for sites where that matters.
+something of what else is in the same message. `--compress off` is for sites where that matters.

@@ -36,10 +36,10 @@ part of that wait. At 400 Mbit/s, 30 ms and 0.1% loss, scale 1/32, two runs each
 We took the second at first, having tried only lumenfield, where it costs nothing. But a line also forms
 behind each lost packet, and clears by itself. The third tells that from a standing line, as CoDel does.
 
-## The size of a parcel
+## The size of a message
 
-At 300 Mbit/s the stall was 57 ms, with a credit worth only 17. A trace showed parcels of 128 pages,
-which take that link 15 ms each. A parcel is acknowledged whole, and meanwhile the guests run up the next.
+At 300 Mbit/s the stall was 57 ms, with a credit worth only 17. A trace showed messages of 128 pages,
+which take that link 15 ms each. A message is acknowledged whole, and meanwhile the guests run up the next.
 It is now an eighth of the credit, from 16 to 128 pages.
 
 | worst stall, ms (least work kept, %) | 100 Mbit/s | 200 | 300 |
@@ -48,5 +48,5 @@ It is now an eighth of the credit, from 16 to 128 pages.
 | **an eighth of the credit** | 61 (72.4) | 31 (97.6) | 31 (97.3) |
 
 That broke `--max-stall 10ms` at 1 Gbit/s, where the least work fell from 99% to 87%. The lane paused for
-a millisecond after any small parcel, so 16 pages at a time were half of the link. It now pauses only if the
-parcel was not full, and the work is 99% again.
+a millisecond after any small message, so 16 pages at a time were half of the link. It now pauses only if the
+message was not full, and the work is 99% again.

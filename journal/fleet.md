@@ -42,7 +42,7 @@ Nothing broke, and the idle figures held. What missed was all in the bursts: a r
 starts 100 drains within a second, so 40 of them commit within 200 ms.
 
 - **The busy share, 89%.** A host cost the runner some nine TLS connections, and a wave of them
-  delayed the first drains by 0.8 s. An errand's calls now share one, which made that 0.3 s. The share
+  delayed the first drains by 0.8 s. A task's calls now share one, which made that 0.3 s. The share
   did not rise, because the waves became tighter and etcd's queue longer.
 - **Commit p99, 213 ms.** Every agent used the first member in its list, which had spent three times the
   processor time of the others. Agents now begin at a member chosen by their name. That lifted the busy
@@ -81,7 +81,7 @@ mostly took 11.3–11.8 s, but a second could then carry a tenth more than was a
 
 - The runner first asked the agents of a small fleet for their figures. On an overloaded machine one
   round of questions took three healthy hosts for unreachable, and all their retries were spent on
-  that one view. It now goes by leases, and by what its errands see.
+  that one view. It now goes by leases, and by what its tasks see.
 - With published figures alone, a roll begun just after VMs were made took their host for a spare.
   A runner's first look now also asks the agents, and believes only those that answer.
 - Giving up on a dead host could halt the roll while the last live host was still draining. Dead

@@ -22,9 +22,9 @@ million messages, or two forgeries that agree, so `hostile_peer_test` holds them
 
 Random bytes would never get past an `Offer`. So a real source migrates two small guests to a real
 destination, and the input is a script for a man in the middle: alter any field, forge, drop, repeat or
-misroute a parcel, let time pass, make a guest fault or die, or fill a host. It also acts in the gaps
+misroute a message, let time pass, make a guest fault or die, or fill a host. It also acts in the gaps
 where a party has released the lock. Each host has a resident, a held template, and a secret in every
-free frame. Afterwards the first two must be unchanged, no guest or parcel may have held the secret,
+free frame. Afterwards the first two must be unchanged, no guest or message may have held the secret,
 and nothing may have leaked.
 
 ## Whether it can fail

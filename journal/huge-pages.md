@@ -43,8 +43,8 @@ And the kernel may fail to split a huge page of which only a part is freed ([bug
 - **The table of descriptors is grown at the start.** With these two, the wait before the copy went
   from 0.17 s to 0.08 s at 1/16.
 
-We first sized the early parcels from the first samples of the link's rate. The simulator found two
-pulses that arrived together, and so a parcel of 2 MiB on a link of a few Mbit/s. Now a link gets parcels
+We first sized the early messages from the first samples of the link's rate. The simulator found two
+heartbeats that arrived together, and so a message of 2 MiB on a link of a few Mbit/s. Now a link gets messages
 to match what it has delivered.
 
 ## Waking outside the lock

@@ -48,7 +48,7 @@ each guest's must stay in order, so guests would have to be bound to streams.
 
 ## Stalls on lossy links
 
-The worst stalls there were 90 to 330 ms. Traces of every parcel showed three causes.
+The worst stalls there were 90 to 330 ms. Traces of every message showed three causes.
 
 - **A burst on the control lane.** That connection is mostly idle, so the 24 pages that follow a
   handover took it 110 ms at 10 ms and 0.5% loss, with every acknowledgement behind them. Paths over
@@ -64,7 +64,7 @@ Together they give 73 to 85 ms at 10 ms and 0.5%, and 40 to 47 ms at 2 ms and 0.
 
 ## Gathering checkpoints
 
-Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small parcel
+Sending each at once cost about 0.4 of a core on the destination. Waiting 1.5 ms after a small message
 took the source from 0.40 to 0.27 cores and the destination from 0.79 to 0.66 (uniform), and the p99
 reply from 1.9 to 3.8 ms. Waiting 2 ms, and telling guests not to ring while the agent is about to
 look anyway, took the destination from 0.71 to 0.65 (lumenfield, on a busy machine). But that left

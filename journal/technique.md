@@ -29,7 +29,7 @@ side during post-copy loses the guest. The brief forbids that. So most of our ow
 
 ## The baseline
 
-The tag `baseline` is commit 5dce9ba, the first that drained a host end to end. Its `auto` is
+The baseline is commit 5dce9ba, the first that drained a host end to end. Its `auto` is
 pre-copy, coldest pages first. It already hands guests over on loan: the state machines were written
 once, for every mode, because a stop-and-commit path would have been thrown away.
 

@@ -63,7 +63,7 @@ def test_the_commands_that_a_document_mentions_exist(document):
 
 def test_the_guide_quotes_the_programs_own_words():
     sources = (
-        path for path in ROOT.glob("src/*/*") if re.search(r"(?<!_test)\.(cc|h)$", path.name)
+        path for path in ROOT.glob("src/**/*") if re.search(r"(?<!_test)\.(cc|h)$", path.name)
     )
     words = re.sub(r'"\s+"', "", "".join(path.read_text() for path in sources))
     troubles = (ROOT / "docs/operating.md").read_text().partition("\n## Refusals\n")[2]

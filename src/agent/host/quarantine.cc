@@ -9,7 +9,7 @@ namespace caravan {
 namespace {
 
 constexpr const char* kQuarantined =
-    "in quarantine since etcd forgot its migration (see `caravan vm revive`)";
+    "quarantined from a migration that etcd has forgotten (see `caravan vm revive`)";
 
 Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name) {
   const std::shared_ptr<Vm> vm = host.hypervisor.find(name);

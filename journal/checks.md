@@ -1,0 +1,79 @@
+# Independent checks
+
+In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md), which also gives the latest result. This entry keeps the
+earlier ones. Each says something only of the commit that it names. In particular, all of these came before P9, and before the tests had
+[a stricter judge](simulation.md), which found bugs that they had passed over. The bugs that they did find are in [bugs.md](bugs.md).
+
+A *soak* is a long run of the fault suite. The last column counts drains between hosts on separate machines that were made to fail.
+
+| at | soak: 1,345 trials | simulation | 22 planted bugs | 10 million inputs a fuzzer | drains on machines that fail |
+| --- | --- | --- | --- | --- | --- |
+| `17af38f` | 1 failed: `template list` left out a host | 3 of a million seeds failed: a resident stalled in two (P6), and the oracle erred in one | caught | no failure | 75 |
+| `df5dc5c` | 1 failed: part of a huge page was not given back (P5) | 1 of a new million failed: the simulated operator erred | caught | no failure | 74 |
+| `1137095` | 1 failed: the test waited in vain for a freeze to show | 2 of a new million failed: a deleted VM ran on, and VMs that had exited were committed | caught | no failure | 84 |
+| `117c2fb` | all passed | the first 450,000 of that million passed | not run | not run | not run |
+| `9c5fbc4` | 1,344 passed, with a new seed; 1 was skipped, as its drain never showed `auditing` | a new million passed, from 15,000,000 | caught | no failure | 176 |
+| `f97549e` | all passed, with a new seed | a new million passed, from 16,000,000 | caught | no failure | 86 |
+
+## The soak, at `f97549e`
+
+The trials of `CARAVAN_SOAK_SEED=234847 ./dev soak 1345`. Of the faults, 1,210 struck with an agent held
+at their fault point, and 135 at a random time.
+
+| struck while the source was | committed | aborted |
+| --- | ---: | ---: |
+| `admitting` | 46 | 80 |
+| `copying` | 71 | 126 |
+| `lent` | 116 | 173 |
+| `auditing` | 62 | 75 |
+| `committing` | 362 | 98 |
+| `releasing` | 136 | 0 |
+
+Each mode had about 270 of them, and 7.6 million requests were checked. The longest silence to which
+P4 applied was 3.03 s. Frames were always seen to be free within 7.2 s; that is an upper bound, since a
+trial may not look for the first 5.5 s or more.
+
+## On machines that fail, at `f97549e`
+
+Three hosts, three etcd members and the clients, each on a virtual machine of its own, for seven
+minutes. There were 33 faults, at random times: 9 losses of power on a host, 4 on all of etcd at once,
+14 partitions (9 of them one-way), and 6 frozen hosts.
+
+Of 86 drains in all five modes, 57 committed, 15 aborted, 13 were refused and 1 found etcd away. The
+195,307 requests were linearizable, no group was split unless by `--commit each`, and the 30 VMs that
+were compared equalled their twins. The 9 VMs that were lost were owned by a host that lost power. At the
+end no host had a frame in use. No VM was silent for over 3.03 s, but in two drains whose source was
+itself frozen for 7 s.
+
+## Large VMs and slow links, at `f97549e`
+
+These were one-off runs with real processes on eight cores, and no test in this repository repeats them. In each the clients'
+records were linearizable, and no frame was left at the end.
+
+| runs | of | found |
+| ---: | --- | --- |
+| 448 | a cancel, a timeout or a kill early in a drain, of four sparse VMs of 64 GiB or of lumenfield at 1/8. Of these, 55 struck the survey, 6 the admission and 207 the building of the tables. | The memory was back within 2.1 s, and no VM was silent for longer. The next drain committed. |
+| 21 | an abort of lumenfield at 1/8, with up to 9 GiB landed, much of it on huge pages | Frames were free within 4.3 s, and real memory within 6.3 s. If the destination was struck, no VM was silent for over 3.0 s. |
+| 3 | its commit, and then deletions | Real memory equalled the frames in use exactly, on both hosts. |
+| 15 | its commit, in all five modes, and new clients at the old addresses while the VMs there unmap the arena | All were redirected, and none was executed. The source's 9 GiB were back within 3.8 s, even with half of those VMs frozen. The longest wait was 44 ms; at `9c5fbc4` it was **110 ms**, over the stall's goal, and 53 ms with no other clients. |
+| 15 | a cut of `heavy` at 1/256 over 100 Mbit/s, where VMs write 270 times what the link carries: in the last 12 MiB or the audit, or with `--commit each` after the first commits | VMs answered within 3.03 s, and frames were free within 3.5 s. The next drain committed in each mode, and the VMs that were compared equalled their twins. |
+
+## Rare endings, at `1137095`
+
+These were one-off runs with real processes, and all passed. A few of each kind became tests. The command `reclaim`, and the
+hand-back by which a destination in doubt gave its frames to a resident, have since been removed (2bc1132).
+
+| runs | of | checked |
+| ---: | --- | --- |
+| 60 | a full destination in doubt, and in most a second fault | The resident had its 30 MiB within 0.5 s, while etcd was away. |
+| 5 | the same, cut from its source too | The VMs were home within 5 s, and the resident waited for etcd. |
+| 20 | every VM killed on the destination just before it asks to commit | All ran on the source again, after a reclaim if it had committed. |
+| 40 | `vm delete --force` at eight moments | The VM stayed deleted, and the others ran. |
+| 126 | etcd restored at seven moments, then `vm revive` or `vm discard` | One copy ran, whichever was chosen. |
+| 1,152 | a `--commit each` drain whose source is killed partway | Real memory fell to the frames in use. At `df5dc5c` it did not in 10. |
+
+In all but the 1,152, the clients' records were linearizable, and no frame was left at the end.
+
+## Checking the checker
+
+A VM that was built to release its replies early failed three trials of three in the fault suite.

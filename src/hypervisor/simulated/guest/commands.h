@@ -1,6 +1,6 @@
 #pragma once
 
-// What a guest does for its clients: "A guest's port" in docs/api.md.
+// What a guest does for its clients: "A VM's port" in docs/api.md.
 
 #include <string>
 #include <variant>

@@ -16,8 +16,9 @@ add_subdirectory(proto)
 foreach(folder
     base base/json base/http
     security
-    hypervisor/simulated/abi hypervisor/simulated/scenario hypervisor/simulated/guest
     hypervisor/memory hypervisor
+    hypervisor/simulated/abi hypervisor/simulated/scenario hypervisor/simulated/guest
+    hypervisor/simulated
     registry
     migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon
@@ -26,6 +27,7 @@ foreach(folder
     cli)
   add_subdirectory(src/${folder})
 endforeach()
+add_subdirectory(tests/boundary)
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/sim)
 add_subdirectory(tests/explore)

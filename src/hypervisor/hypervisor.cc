@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kRedirectFor = 75s;
 
 bool owned_here(const Vm& vm) {
-  const Standing standing = vm.notes().standing;
+  const Standing standing = vm.metadata().standing;
   return standing == Standing::kResident || standing == Standing::kCreating;
 }
 
@@ -20,84 +20,69 @@ std::shared_ptr<Vm> Hypervisor::find(std::string_view name) const {
   return found == vms_.end() ? nullptr : found->second;
 }
 
-Result<std::shared_ptr<Vm>> Hypervisor::create(const Birth& birth) {
-  RETURN_IF_ERROR(check_name("VM", birth.name));
-  if (vms_.contains(birth.name)) {
-    return error(Code::kAlreadyExists, "this host already has a VM named '{}'", birth.name);
+Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
+  RETURN_IF_ERROR(check_name("VM", spec.name));
+  if (vms_.contains(spec.name)) {
+    return error(Code::kAlreadyExists, "this host already has a VM named '{}'", spec.name);
   }
-  ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::create(birth.pages, birth.boot));
-  Notes& notes = Vm::notes_of(region);
-  notes.name = birth.name;
-  notes.id = birth.id;
-  notes.epoch = birth.epoch;
-  notes.standing = birth.standing;
-  return add(std::move(region));
-}
-
-std::shared_ptr<Vm> Hypervisor::adopt(GuestRegion region) {
-  const Notes& notes = Vm::notes_of(region);
-  if (notes.standing == Standing::kGone || vms_.contains(notes.name.str())) return nullptr;
-  Vm::redo_checkpoint(region);
-  const PageTable table = region.page_table();
-  for (uint32_t page = 0; page < table.pages(); ++page) {
-    store_->recover(table.get(PageNumber{page}).frame);
-  }
-  return add(std::move(region));
+  ASSIGN_OR_RETURN(std::unique_ptr<GuestInstance> instance, backend_.create(*this, spec));
+  Metadata& metadata = instance->metadata();
+  metadata.name = spec.name;
+  metadata.id = spec.id;
+  metadata.epoch = spec.epoch;
+  metadata.standing = spec.standing;
+  return adopt(std::move(instance));
 }
 
 void Hypervisor::finish_adoption() {
   store_->finish_recovery();
   for (const auto& vm : copies()) {
-    if (vm->notes().standing == Standing::kResident) vm->take_residence();
-    if (vm->notes().standing == Standing::kArriving) destroy(*vm);
+    if (vm->metadata().standing == Standing::kResident) vm->take_residence();
+    if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }
 }
 
-std::shared_ptr<Vm> Hypervisor::add(GuestRegion region) {
-  auto vm = std::make_shared<Vm>(*store_, std::move(region));
-  vm->on_resume = [this](Vm& resumed) { guest_rang(resumed); };
-  vms_.emplace(vm->name(), vm);
+std::shared_ptr<Vm> Hypervisor::adopt(std::unique_ptr<GuestInstance> instance) {
+  auto vm = std::make_shared<Vm>(std::move(instance));
+  vm->on_resume = [this](Vm& resumed) { guest_signalled(resumed); };
+  CHECK(vms_.emplace(vm->name(), vm).second);
   return vm;
 }
 
 Status Hypervisor::launch(const std::shared_ptr<Vm>& vm) {
-  ASSIGN_OR_RETURN(std::unique_ptr<GuestProcess> process, launcher_.launch(vm));
-  vm->attach(std::move(process));
-  vm->ring();  // It may be running already, and nobody could ring it until now.
-  if (vm->notes().standing == Standing::kGone) vm->kill();
+  RETURN_IF_ERROR(backend_.launch(vm));
+  if (vm->metadata().standing == Standing::kGone) vm->execution().kill();
   return ok();
 }
 
 void Hypervisor::destroy(Vm& vm) {
   retire(vm);
-  vm.kill();
+  vm.execution().kill();
 }
 
 void Hypervisor::retire(Vm& vm) {
-  if (vm.notes().standing == Standing::kGone) return;
+  if (vm.metadata().standing == Standing::kGone) return;
   // A successor ignores a guest that is gone, so it must be stopped before it is called that.
-  vm.control().gate.close();
-  vm.control().exit_at = environment_.now() + kRedirectFor;
-  vm.notes().standing = Standing::kGone;
-  vm.control().retired = true;
-  vm.ring();
-  vm.supervisor = nullptr;
+  vm.execution().pause();
+  vm.execution().set_expiry(environment_.now() + kRedirectFor);
+  vm.metadata().standing = Standing::kGone;
+  vm.execution().retire();
+  vm.observer = nullptr;
   gone_.push_back(std::move(vms_.extract(vm.name()).mapped()));
 }
 
-void Hypervisor::guest_rang(Vm& vm) {
+void Hypervisor::guest_signalled(Vm& vm) {
   if (owned_here(vm)) serve_faults(vm);
-  if (vm.supervisor != nullptr) vm.supervisor->guest_rang(vm);
+  if (vm.observer != nullptr) vm.observer->guest_signalled(vm);
 }
 
 void Hypervisor::guest_exited(Vm& vm) {
-  vm.mark_exited();
-  if (vm.supervisor != nullptr) vm.supervisor->guest_exited(vm);
+  if (vm.observer != nullptr) vm.observer->guest_exited(vm);
   // A lent copy was not executing, so it is whole, and it must be there to go back to. Only
   // processes that keep dying before they have booted are not replaced for ever.
   constexpr uint32_t kMostFailedBoots = 5;
-  if (vm.notes().standing != Standing::kLent) return;
-  vm.failed_boots = vm.control().booted.exchange(false) ? 0 : vm.failed_boots + 1;
+  if (vm.metadata().standing != Standing::kLent) return;
+  vm.failed_boots = vm.execution().booted() ? 0 : vm.failed_boots + 1;
   if (vm.failed_boots < kMostFailedBoots) launch(find(vm.name())).IgnoreError();
 }
 
@@ -106,7 +91,8 @@ void Hypervisor::serve_faults(Vm& vm) {
   const auto resolve = [&](PageNumber page, Access access) {
     return access == Access::kRead || vm.allow_write(page, access, unreserved);
   };
-  while (!vm.serve_faults(resolve) && vm.notes().standing == Standing::kResident && make_room()) {
+  while (!vm.serve_faults(resolve) && vm.metadata().standing == Standing::kResident &&
+         make_room()) {
   }
 }
 
@@ -114,21 +100,20 @@ void Hypervisor::serve_faults(Vm& vm) {
 bool Hypervisor::make_room() {
   // If the cap is not what stood in the way, then the arena's file system is full.
   const bool at_cap = store_->available() == 0;
-  if (at_cap && std::ranges::any_of(tenants_, &Tenant::spare_frames)) return true;
-  if (!dismantling()) (void)std::ranges::any_of(tenants_, &Tenant::give_way);
+  if (at_cap && std::ranges::any_of(reclaimables_, &Reclaimable::spare_frames)) return true;
+  if (!dismantling()) (void)std::ranges::any_of(reclaimables_, &Reclaimable::give_way);
   return at_cap && store_->available() > 0;
 }
 
 void Hypervisor::tick() {
   store_->free_list().age();
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
-  for (const auto& vm : select([](const Vm& vm) { return !vm.alive() && vm.busy.empty(); }))
-    destroy(*vm);
+  for (const auto& vm : select([](const Vm& vm) { return !vm.alive() && vm.idle(); })) destroy(*vm);
   serve_starved();
 }
 
 void Hypervisor::serve_starved() {
-  for (const auto& vm : select(&Vm::waiting_for_memory)) guest_rang(*vm);
+  for (const auto& vm : select(&Vm::waiting_for_memory)) guest_signalled(*vm);
 }
 
 std::vector<std::shared_ptr<Vm>> Hypervisor::select(
@@ -151,7 +136,7 @@ bool Hypervisor::tidy_some() {
   if (next == gone_.end()) return store_->free_list().trim_some();
 
   const bool was_full = store_->available() == 0;
-  if (!(*next)->memory().release_some(kSliceEntries)) gone_.erase(next);
+  if (!(*next)->frames().release_some(kSliceEntries)) gone_.erase(next);
   if (was_full && store_->available() > 0) serve_starved();
   return true;
 }

@@ -8,16 +8,15 @@
 #include <vector>
 
 #include "base/environment.h"
-#include "hypervisor/guest_process.h"
 #include "hypervisor/memory/frame_store.h"
 #include "hypervisor/vm.h"
 
 namespace caravan {
 
 // An inbound migration, as seen by the residents whose memory it competes for.
-class Tenant {
+class Reclaimable {
  public:
-  virtual ~Tenant() = default;
+  virtual ~Reclaimable() = default;
 
   // Gives back frames that it can do without. False if it has none.
   virtual bool spare_frames() = 0;
@@ -28,20 +27,11 @@ class Tenant {
 // The VMs of one host and the frames under them. It does no I/O of its own.
 //
 // Call it, and its VMs, only with the host's lock (base/environment.h). The environment and the
-// launcher must outlive it, and a tenant must remove itself before it is destroyed.
+// backend must outlive it, and a Reclaimable must remove itself before it is destroyed.
 class Hypervisor {
  public:
-  struct Birth {
-    std::string name;
-    VmId id;
-    Epoch epoch;
-    uint32_t pages;
-    std::string boot;
-    Standing standing;
-  };
-
-  Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Launcher& launcher)
-      : environment_(environment), store_(std::move(store)), launcher_(launcher) {}
+  Hypervisor(Environment& environment, std::unique_ptr<FrameStore> store, Backend& backend)
+      : environment_(environment), store_(std::move(store)), backend_(backend) {}
 
   Environment& environment() { return environment_; }
   FrameStore& store() { return *store_; }
@@ -54,11 +44,11 @@ class Hypervisor {
   std::vector<std::shared_ptr<Vm>> copies() const;
 
   // A VM with no process yet, and every page on the zero frame.
-  Result<std::shared_ptr<Vm>> create(const Birth& birth);
+  Result<std::shared_ptr<Vm>> create(const GuestSpec& spec);
   // Gives it a process, which stays stopped until Vm::start. It releases the lock meanwhile.
   Status launch(const std::shared_ptr<Vm>& vm);
-  // Takes over a guest that an earlier agent left in this store's arena. Null if it is gone.
-  std::shared_ptr<Vm> adopt(GuestRegion region);
+  // For a backend: takes over a guest that an earlier agent left, whose name must be free.
+  std::shared_ptr<Vm> adopt(std::unique_ptr<GuestInstance> instance);
   // Call it after the last `adopt`. Residents run on at once: no other host can have a claim to
   // them. Arriving guests end: without leave, no commit can have been written.
   void finish_adoption();
@@ -70,11 +60,11 @@ class Hypervisor {
   // Whether frames are still to be freed.
   bool dismantling() const { return !gone_.empty(); }
 
-  // Events.
+  // Events, of which the backend reports the first two.
 
   static constexpr Duration kTickInterval = 100ms;
 
-  void guest_rang(Vm& vm);
+  void guest_signalled(Vm& vm);
   void guest_exited(Vm& vm);  // It may release the lock.
   // Samples rates, retries guests that wait for memory, and ends the VMs whose processes have
   // died, unless they are busy.
@@ -83,22 +73,21 @@ class Hypervisor {
   bool tidy_some();
 
   // Inbound migrations. The newest gives way first.
-  void add_tenant(Tenant& tenant) { tenants_.push_front(&tenant); }
-  void remove_tenant(Tenant& tenant) { tenants_.remove(&tenant); }
-  bool has_tenants() const { return !tenants_.empty(); }
+  void add_reclaimable(Reclaimable& migration) { reclaimables_.push_front(&migration); }
+  void remove_reclaimable(Reclaimable& migration) { reclaimables_.remove(&migration); }
+  bool has_reclaimables() const { return !reclaimables_.empty(); }
 
  private:
-  std::shared_ptr<Vm> add(GuestRegion region);
   void serve_faults(Vm& vm);
   void serve_starved();
   bool make_room();
 
   Environment& environment_;
   std::unique_ptr<FrameStore> store_;
-  Launcher& launcher_;
+  Backend& backend_;
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
-  std::list<Tenant*> tenants_;
+  std::list<Reclaimable*> reclaimables_;
 };
 
 }  // namespace caravan

@@ -12,8 +12,8 @@ Recount::Findings Recount::of(Hypervisor& host) {
 
 bool Recount::count_some() {
   for (const auto& vm : host_.copies()) {
-    if (vm->memory().counted()) continue;
-    findings_.wrong += vm->memory().count_some(references_, kSliceEntries);
+    if (vm->frames().counted()) continue;
+    findings_.wrong += vm->frames().count_some(references_, kSliceEntries);
     return true;
   }
   const uint32_t last = std::min(judged_ + kSliceEntries, store_.capacity());
@@ -34,7 +34,7 @@ void Recount::judge(FrameId frame) {
 }
 
 void Recount::finish() {
-  for (const auto& vm : host_.copies()) vm->memory().stop_counting();
+  for (const auto& vm : host_.copies()) vm->frames().stop_counting();
   const uint64_t used = store_.used();
   if (used + store_.free_list().size() != store_.capacity()) ++findings_.wrong;
   findings_.mapped = used - std::min(used, findings_.leaked + only_pinned_);

@@ -34,7 +34,7 @@ class Recount {
 
   Hypervisor& host_;
   FrameStore& store_ = host_.store();
-  AddressSpace::References references_;
+  FrameAccount::References references_;
   uint32_t judged_ = 0;  // The frames up to this one.
   uint64_t only_pinned_ = 0;
   Findings findings_;

@@ -21,22 +21,23 @@ void Borrower::warm_up() {
 void Borrower::set_limits(uint32_t checkpoint_pages, double pages_per_s) {
   warm_up_until_ = {};
   if (credit_) return;
-  checkpoint_pages_ = std::min(checkpoint_pages, kMaxCheckpointPages);
+  checkpoint_pages_ = std::min(checkpoint_pages, Lending::kMaxCheckpointPages);
   credit_.emplace(
       policy::Credit::Path{pages_per_s, bandwidth_bits_per_s_, destination_.round_trip()},
       max_stall_);
 }
 
-bool Borrower::can_borrow() const { return policy::allows_loan(checkpoint_pages_); }
+bool Borrower::can_borrow() const { return policy::allows_loan(checkpoint_pages_) && group_.lendable(); }
 
 void Borrower::borrow(GuestIndex guest) {
-  ControlBlock& control = group_[guest]->control();
-  control.checkpoints_acknowledged = 0;
-  control.hash_seed = audit_seed_;
-  control.tracks_reads = true;
-  guests_[guest].checkpointed_at = destination_.now();
-  guests_[guest].steps_at_checkpoint = control.steps;
-  guests_[guest].lent = true;
+  const Vm& vm = *group_[guest];
+  vm.output().hold();
+  vm.lending()->begin(audit_seed_);
+  Guest& state = guests_[guest];
+  state.checkpointed_at = destination_.now();
+  state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
+  state.steps_at_checkpoint = vm.execution().steps();
+  state.lent = true;
   lent_.push_back(guest);
   share_credit();
 }
@@ -59,15 +60,15 @@ void Borrower::queue_if_due(GuestIndex guest) {
 }
 
 bool Borrower::needs_checkpoint(GuestIndex guest) const {
-  const ControlBlock& control = group_[guest]->control();
+  const Vm& vm = *group_[guest];
   const Guest& state = guests_[guest];
-  const uint64_t dirtied = control.pages_dirtied;
+  const uint64_t dirtied = vm.memory().pages_dirtied();
   return policy::checkpoint_due(
       {.time = destination_.now() - state.checkpointed_at,
        .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
-       .steps = control.steps - state.steps_at_checkpoint,
-       .reply_held = control.checkpoint_wanted > control.checkpoints_taken,
-       .out_of_credit = dirtied >= control.dirty_limit,
+       .steps = vm.execution().steps() - state.steps_at_checkpoint,
+       .reply_held = vm.output().waiting(),
+       .out_of_credit = dirtied >= vm.execution().dirty_limit(),
        .acknowledged = state.sent.empty()},
       max_stall_);
 }
@@ -83,74 +84,79 @@ bool Borrower::pack(Message& message) {
   set_polled(false);
   for (const GuestIndex guest : lent_) queue_if_due(guest);
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
-  Pins frames(host_.store());
+  PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  policy::Gathered gathered;
+  std::vector<Instant> stops_asked_at;
+policy::Gathered gathered;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
     const GuestIndex guest = *next;
     std::unique_ptr<Vm::Stop>& stop = guests_[guest].stop;
-    if (!stop) stop = std::make_unique<Vm::Stop>(*group_[guest]);
+    if (!stop) {
+      guests_[guest].stop_asked_at = destination_.now();
+      stop = std::make_unique<Vm::Stop>(*group_[guest]);
+    }
     if (!group_[guest]->stopped()) {
-      ++next;  // It is in the middle of a batch, and rings when it has stopped.
+      ++next;  // It signals when it has.
       continue;
     }
     next = line_.erase(next);
     stops.push_back(std::move(stop));
+    stops_asked_at.push_back(guests_[guest].stop_asked_at);
     wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
-    if (const Status taken = take(guest, checkpoint, frames); !taken.ok()) {
+    if (const Status taken = take(guest, checkpoint, pages); !taken.ok()) {
       destination_.give_up_unless(taken);
       return false;
     }
-    gathered = {frames.size(), gathered.reads + checkpoint.read_size()};
+    gathered = {pages.size(), gathered.reads + checkpoint.read_size()};
   }
   if (stops.empty()) return false;
   set_polled(true);
   message.can_gather = policy::worth_a_pause(gathered, credit_pages);
 
   host_.environment().unlocked([&] {
-    message.payload.resize(frames.size() * kPageBytes);
-    copy_out(host_.store().arena(), frames.frames(), message.payload.bytes());
+    message.payload.resize(pages.size() * kPageBytes);
+    pages.copy_to(message.payload.bytes());
   });
+  for (const Instant asked_at : stops_asked_at) paused_for_ += destination_.now() - asked_at;
+  pauses_ += std::ssize(stops);
   return true;
 }
 
 void Borrower::set_polled(bool polled) {
-  for (const GuestIndex guest : lent_) group_[guest]->control().polled = polled;
+  for (const GuestIndex guest : lent_) group_[guest]->output().set_polled(polled);
 }
 
-Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames) {
+Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint,
+                      PageReaders& pages) {
   const Vm& vm = *group_[guest];
-  ControlBlock& control = vm.control();
-  const ReadSet read_set = vm.region().read_set();
+  Checkpoint taken = vm.lending()->take_checkpoint();
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
-  vm.region().dirty_log().harvest([&](PageNumber page) {
-    written.add_pages(raw(page));
-    const FrameId frame = vm.memory().at(page).frame;
-    frames.add(frame);
-    // A write fault marks a page too, and the guest may not have touched it yet.
-    read_set.add(page, host_.store().arena().read(frame));
-  });
-  *checkpoint.mutable_found() =
-      to_wire(read_set.take([&](PageNumber page) { checkpoint.add_read(raw(page)); }));
+  for (const PageNumber page : taken.written) written.add_pages(raw(page));
+  pages.add(vm.memory(), taken.written);
+  if (taken.reads) {
+    for (const PageNumber page : taken.reads->pages) checkpoint.add_read(raw(page));
+    *checkpoint.mutable_found() = to_wire(taken.reads->found);
+  }
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
-  const bool holds_reply = control.checkpoint_wanted > control.checkpoints_taken;
-  checkpoint.set_number(++control.checkpoints_taken);
+  const bool holds_reply = vm.output().waiting();
+  vm.output().seal();
+  checkpoint.set_number(++guests_[guest].checkpoints_taken);
   destination_.tell(protocol::Checkpoint{guest, checkpoint.number()});
-  *checkpoint.mutable_cpu() = to_wire(control.cpu);
+  checkpoint.set_state(std::move(taken.state));
 
   Guest& state = guests_[guest];
-  state.dirtied_at_checkpoint = control.pages_dirtied;
-  state.steps_at_checkpoint = control.steps;
+  state.dirtied_at_checkpoint = vm.memory().pages_dirtied();
+  state.steps_at_checkpoint = vm.execution().steps();
   state.checkpointed_at = destination_.now();
   credit_->adapt({.wait_in_line = state.checkpointed_at - *state.due_at,
                   .round_trip = destination_.round_trip(),
                   .guests_slowed = slowed_ > 0},
                  state.checkpointed_at);
-  state.sent.push_back({checkpoint.number(), state.dirtied_at_checkpoint,
+  state.sent.push_back({state.dirtied_at_checkpoint,
                         *std::exchange(state.due_at, std::nullopt), holds_reply});
   return ok();
 }
@@ -160,9 +166,9 @@ void Borrower::release(GuestIndex guest) {
   const Unacknowledged checkpoint = state.sent.front();
   state.sent.pop_front();
   state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
-  group_[guest]->control().checkpoints_acknowledged = checkpoint.number;
+  group_[guest]->output().release();
   if (!checkpoint.holds_reply) return;
-  group_[guest]->ring();
+
   state.longest_hold = std::max(state.longest_hold, destination_.now() - checkpoint.due_at);
 }
 
@@ -171,13 +177,13 @@ void Borrower::share_credit() {
   uint64_t debt = 0;
   slowed_ = 0;
   for (const GuestIndex guest : lent_) {
-    const ControlBlock& control = group_[guest]->control();
-    debt += control.pages_dirtied - guests_[guest].dirtied_at_acknowledgement;
-    if (control.pages_dirtied >= control.dirty_limit) ++slowed_;
+    const Vm& vm = *group_[guest];
+    debt += vm.memory().pages_dirtied() - guests_[guest].dirtied_at_acknowledgement;
+    if (vm.memory().pages_dirtied() >= vm.execution().dirty_limit()) ++slowed_;
   }
   const uint64_t allowed = credit_->allowance(lent_.size(), debt, checkpoint_pages_);
   for (const GuestIndex guest : lent_) {
-    group_[guest]->set_dirty_limit(guests_[guest].dirtied_at_acknowledgement + allowed);
+    group_[guest]->execution().set_dirty_limit(guests_[guest].dirtied_at_acknowledgement + allowed);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "migration/participant.h"
+#include "migration/transfer/page_readers.h"
 #include "migration/policy/credit.h"
 
 namespace caravan {
@@ -38,6 +39,9 @@ class Borrower {
 
   uint32_t guests_slowed() const { return slowed_; }
 
+  // What a loan costs a guest: how long it has been paused for a checkpoint, on average.
+  Duration checkpoint_pause() const { return pauses_ == 0 ? Duration() : paused_for_ / pauses_; }
+
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
   // The longest that any of its replies has waited for an acknowledgement.
@@ -45,7 +49,6 @@ class Borrower {
 
  private:
   struct Unacknowledged {
-    uint64_t number;
     uint64_t pages_dirtied;
     Instant due_at;
     bool holds_reply;
@@ -55,6 +58,8 @@ class Borrower {
     bool lent = false;
     std::optional<Instant> due_at;  // While it is in line.
     std::unique_ptr<Vm::Stop> stop;
+    Instant stop_asked_at{};
+    uint64_t checkpoints_taken = 0;
     std::deque<Unacknowledged> sent;
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
     uint64_t dirtied_at_checkpoint = 0;
@@ -67,7 +72,7 @@ class Borrower {
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void set_polled(bool polled);
-  Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, Pins& frames);
+  Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 
   Participant& destination_;
   Hypervisor& host_ = destination_.host();
@@ -83,6 +88,8 @@ class Borrower {
   uint32_t checkpoint_pages_ = 0;
   std::optional<policy::Credit> credit_;  // From the first handover on.
   uint32_t slowed_ = 0;
+Duration paused_for_{};
+int64_t pauses_ = 0;
 };
 
 }  // namespace caravan

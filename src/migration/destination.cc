@@ -24,11 +24,11 @@ Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group
     : Participant(host, ticket.id, terms_of(ticket, adopted), std::move(wake)),
       ticket_(std::move(ticket)),
       protocol_(adopted.empty() ? DestinationProtocol(terms()) : recover_destination(terms())) {
-  host.add_tenant(*this);
+  host.add_reclaimable(*this);
   link_up_ = adopted.empty();
   for (const auto& vm : adopted) {
     enlist(vm);
-    vm->control().exit_at = kNever;
+    vm->execution().set_expiry(kNever);
   }
 }
 
@@ -115,10 +115,6 @@ Status Destination::create_guests() {
     }
     enlist(*vm);
     (*vm)->set_paused(offered.paused());
-    ControlBlock& control = (*vm)->control();
-    control.started = true;
-    control.prepared = true;
-    control.lease_end = Instant{};
   }
   borrower_.emplace(*this, offer);
   tell(Admitted{});
@@ -130,8 +126,10 @@ Status Destination::on_handover(const wire::Handover& handover) {
   wire::Running running;
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(handed.guest()));
-    ASSIGN_OR_RETURN(const CpuState cpu, from_wire(handed.cpu()));
-    if (is<destination_loan::Arriving>(protocol_.loan(guest))) group()[guest]->set_cpu(cpu);
+    if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
+      const Status loaded = group()[guest]->execution().load_state(handed.state());
+      if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
+    }
     tell(HandedOver{guest, borrower_->can_borrow()});
     running.add_guests(raw(guest));
   }
@@ -146,7 +144,7 @@ bool Destination::produce_more(Lane lane, Message& message) {
 }
 
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
-  for (const GuestIndex guest : pinged_) group()[guest]->answer_if_frozen();
+  for (const GuestIndex guest : pinged_) group()[guest]->execution().answer_if_frozen();
   watch_guests();
   tally(*heartbeat.mutable_tally());
   if (importer_) importer_->tick(heartbeat);
@@ -154,11 +152,11 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   wake(Duty::kWork);
 }
 
-void Destination::guest_rang(Vm& vm) {
+void Destination::guest_signalled(Vm& vm) {
   const GuestIndex guest = index_of(vm);
   if (pinged_.contains(guest)) watch_guests();
   if (!importer_ || !link_up()) return;
-  importer_->guest_rang(guest);
+  importer_->guest_signalled(guest);
   borrower_->review(guest);
 }
 
@@ -166,8 +164,10 @@ void Destination::guest_rang(Vm& vm) {
 void Destination::watch_guests() {
   std::vector<Event> news;
   std::erase_if(pinged_, [&](GuestIndex guest) {
-    if (group()[guest]->answer_pending()) return false;
-    news.push_back(group()[guest]->answered() ? Event(Answered{guest}) : Died{guest});
+    using enum Execution::PingResult;
+    const Execution::PingResult result = group()[guest]->execution().ping_result();
+    if (result == kPending) return false;
+    news.push_back(result == kAnswered ? Event(Answered{guest}) : Died{guest});
     return true;
   });
   std::erase_if(stopping_, [&](GuestIndex guest) {
@@ -179,7 +179,9 @@ void Destination::watch_guests() {
 
 void Destination::tally(wire::Tally& tally) const {
   if (importer_) importer_->tally(tally);
-  if (borrower_) tally.set_guests_slowed(borrower_->guests_slowed());
+  if (!borrower_) return;
+  tally.set_guests_slowed(borrower_->guests_slowed());
+  tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
 }
 
 bool Destination::give_way() {
@@ -217,24 +219,23 @@ void Destination::carry_out(Borrow borrow) {
 }
 
 void Destination::carry_out(SetLease lease) {
-  Vm& vm = *group()[lease.guest];
-  if (vm.control().lease_end.exchange(lease.until) <= now()) vm.ring();
+  group()[lease.guest]->execution().set_lease(lease.until);
 }
 
 void Destination::carry_out(SetExpiry expiry) {
-  group()[expiry.guest]->control().exit_at = expiry.at;
+  group()[expiry.guest]->execution().set_expiry(expiry.at);
 }
 
 void Destination::carry_out(NoteRound noted) {
-  Notes& notes = group()[noted.guest]->notes();
-  notes.migration = round_id(id_, noted.round);
-  notes.standing = Standing::kInDoubt;
+  Metadata& metadata = group()[noted.guest]->metadata();
+  metadata.migration = round_id(id_, noted.round);
+  metadata.standing = Standing::kInDoubt;
 }
 
-void Destination::carry_out(NoteCommit noted) { group()[noted.guest]->notes().committed = true; }
+void Destination::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().committed = true; }
 
 void Destination::carry_out(Ping ping) {
-  group()[ping.guest]->call_roll();
+  group()[ping.guest]->execution().ping();
   pinged_.insert(ping.guest);
 }
 

@@ -16,7 +16,7 @@ namespace caravan {
 //
 // It gives way to its residents only until it has leave. From then on its guests may have no other
 // copy, so they stay, and a resident that finds no frame waits.
-class Destination final : public Participant, public Tenant {
+class Destination final : public Participant, public Reclaimable {
  public:
   // What the registry says of the migration.
   struct Ticket {
@@ -35,7 +35,7 @@ class Destination final : public Participant, public Tenant {
 
   // With guests that are `adopted`, it carries on for an agent that died in doubt.
   Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group& adopted = {});
-  ~Destination() override { host().remove_tenant(*this); }
+  ~Destination() override { host().remove_reclaimable(*this); }
 
   bool work() override;
   std::optional<protocol::Request> registry_request() const override {
@@ -58,7 +58,7 @@ class Destination final : public Participant, public Tenant {
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
-  void guest_rang(Vm& vm) override;
+  void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;

@@ -112,7 +112,7 @@ void Exporter::measure(bool can_lend) {
     note_backlog(guest);
     if (figures.place != policy::Place::kHome && figures.place != policy::Place::kLeaving) continue;
     Guest& meters = guests_[guest];
-    meters.writes.sample(vm.control().pages_dirtied, now);
+    meters.writes.sample(vm.memory().pages_dirtied(), now);
     meters.resends.sample(sender_.backlog(guest).rejoined(), now);
     figures.writes_per_s = meters.writes.per_second();
     figures.resends_per_s = meters.resends.per_second();
@@ -130,16 +130,16 @@ void Exporter::throttle(std::optional<double> ration) {
   guests_throttled_ = 0;
   if (!ration) {
     if (!std::exchange(throttle_, std::nullopt)) return;
-    for (const auto& vm : group_) vm->set_dirty_limit(ControlBlock::kUnlimited);
+    for (const auto& vm : group_) vm->execution().set_dirty_limit(Execution::kUnlimited);
     return;
   }
   if (!throttle_) throttle_.emplace(group_.size(), source_.now());
   throttle_->refill(*ration, source_.now());
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
-    const uint64_t dirtied = vm.control().pages_dirtied;
-    if (dirtied >= vm.control().dirty_limit) ++guests_throttled_;
-    vm.set_dirty_limit(dirtied + throttle_->allowance(guest));
+    const uint64_t dirtied = vm.memory().pages_dirtied();
+    if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
+    vm.execution().set_dirty_limit(dirtied + throttle_->allowance(guest));
   }
 }
 

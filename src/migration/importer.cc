@@ -29,7 +29,7 @@ wire::Accept Importer::link() {
 void Importer::describe_room(wire::Capacity& capacity) const {
   capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames());
   for (const auto& [name, vm] : host_.vms()) {
-    if (vm->notes().standing != Standing::kResident) continue;
+    if (vm->metadata().standing != Standing::kResident) continue;
     if (const auto growth =
             policy::growth_of_resident(vm->splits_per_s(), vm->splits(), vm->memory().pages()))
       *capacity.add_residents() = *growth;
@@ -106,13 +106,13 @@ void Importer::launch_next() {
   if (raw(guest) == 0) {
     const FrameStore& store = host_.store();
     host_.environment().unlocked(
-        [&, frames = store.used() + store.reserved()] { store.prefault_books(frames); });
+        [&, frames = store.used() + store.reserved()] { store.prefault_records(frames); });
   }
   receiver_->prefault_tables(guest);
   audit_->prepare(guest);
   if (!in<Building>()) return;
   destination_.give_up_unless(host_.launch(group_[guest]));
-  guest_rang(guest);  // It may have booted before the host had its handle.
+  guest_signalled(guest);  // It may have booted before the host had its handle.
 }
 
 Status Importer::install(const wire::Map& map) {
@@ -131,7 +131,7 @@ void Importer::announce_if_built() {
   wire::Ready& ready = *destination_.send().mutable_ready();
   for (const auto& vm : group_) {
     wire::Ready::Guest& guest = *ready.add_guests();
-    guest.set_address(vm->address().pack());
+    guest.set_address(vm->output().address().pack());
     guest.set_pid(vm->pid());
   }
 }
@@ -139,13 +139,11 @@ void Importer::announce_if_built() {
 // Filling.
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  std::vector<GuestIndex> woken;
-  const auto landed = [&](std::span<const FrameId> filled) {
-    woken = fetcher_.landed(filled, destination_.now());
+  const auto follow = [&](std::span<const FrameId> filled) {
     if (huge_pages_.follow(filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   };
-  RETURN_IF_ERROR(explain(receiver_->land(frames, payload, landed)));
-  for (const GuestIndex guest : woken) serve_faults(guest);
+  RETURN_IF_ERROR(explain(receiver_->land(frames, payload, follow)));
+  for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
   return ok();
 }
 
@@ -154,8 +152,13 @@ void Importer::seal(GuestIndex guest) {
   audit_->begin(guest);
 }
 
-void Importer::guest_rang(GuestIndex guest) {
-  if (in<Building>() && group_[guest]->alive() && group_[guest]->control().booted) {
+void Importer::finish(GuestIndex guest) {
+  receiver_->finish(guest);
+  fetcher_.forget(guest);
+}
+
+void Importer::guest_signalled(GuestIndex guest) {
+  if (in<Building>() && group_[guest]->alive() && group_[guest]->execution().booted()) {
     destination_.tell(protocol::Booted{guest});
     announce_if_built();
   }
@@ -166,13 +169,12 @@ void Importer::serve_faults(GuestIndex guest) {
   if (!borrowed(guest)) return;
   Vm& vm = *group_[guest];
   vm.serve_faults([&](PageNumber page, Access access) {
-    const FrameId frame = vm.memory().at(page).frame;
-    if (host_.store().arena().absent(frame)) {
-      fetcher_.wait(guest, page, frame, destination_.now());
+    if (!vm.memory().present(page)) {
+      fetcher_.wait(guest, page, destination_.now());
       return false;
     }
     if (access == Access::kRead) return true;
-    audit_->capture(guest, page);
+    audit_->capture(guest, {&page, 1});
     return vm.allow_write(page, Access::kWrite, reservation_);
   });
   if (fetcher_.has_requests()) destination_.wake(Duty::kSendControl);
@@ -180,7 +182,7 @@ void Importer::serve_faults(GuestIndex guest) {
   // During a round, the guest waits for a frame like any resident: the group is about to be one.
   if (vm.waiting_for_memory() &&
       protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
-    destination_.give_up_unless(explain(error(Code::kResourceExhausted, "no frame")));
+    destination_.give_up_unless(explain(out_of_frames()));
 }
 
 bool Importer::pack_fetch(Message& message) {
@@ -218,8 +220,7 @@ bool Importer::audit_some() {
   const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
   if (!sweep) return false;
   if (!borrowed(sweep->guest)) return true;
-  for (uint32_t page = sweep->first_page; page < sweep->end_page; ++page)
-    receiver_->unprotect(sweep->guest, PageNumber{page});
+  receiver_->unprotect(sweep->guest, sweep->first_page, sweep->end_page);
   report_if_audited(sweep->guest);
   if (audit_->wants_more_threads()) destination_.wake(Duty::kWork);
   return true;

@@ -31,9 +31,9 @@ class Importer {
   Status forget(const wire::Stale& stale) { return explain(receiver_->forget(stale)); }
   // The guest is about to run, and after `finish` it is no longer this migration's.
   void seal(GuestIndex guest);
-  void finish(GuestIndex guest) { receiver_->finish(guest); }
+  void finish(GuestIndex guest);
 
-  void guest_rang(GuestIndex guest);
+  void guest_signalled(GuestIndex guest);
   bool pack_fetch(Message& message);
   // Does a piece of whatever is next, and returns whether there may be more. It releases the lock.
   bool work();
@@ -76,7 +76,7 @@ class Importer {
   Reservation reservation_{host_.store()};
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<Audit> audit_;
-  Fetcher fetcher_;
+  Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
   RateMeter receive_rate_{300ms};
 

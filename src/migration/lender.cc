@@ -2,15 +2,21 @@
 
 #include <algorithm>
 
+#include "migration/transfer/page_readers.h"
 #include "migration/policy/checkpoints.h"
 
 namespace caravan {
 
 void Lender::prepare() {
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
-  if (at_end(protocol_.state().commit)) return;
-  checkpoint_pages_ = policy::staging_pages(host_.store().room(), kMaxCheckpointPages);
+  if (at_end(protocol_.state().commit) || !group_.lendable()) return;
+  checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
   staging_.grow_to(checkpoint_pages_);
+}
+
+void Lender::lend(GuestIndex guest) {
+  audit_.begin(guest);
+  hashes_[guest].emplace(group_[guest]->memory().pages());
 }
 
 Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
@@ -18,26 +24,23 @@ Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payl
   // As many as there are frames for are staged together, so that the lock is released only once.
   std::vector<Staged> staged;
   size_t first_page = 0;
-  size_t pages = 0;
   for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
-    const size_t more = checkpoint.written().pages_size();
-    if (more > checkpoint_pages_ || (first_page + pages + more) * kPageBytes > payload.size()) {
-      return protocol_error("a checkpoint of {} pages does not fit", more);
+    const size_t pages = checkpoint.written().pages_size();
+    if (pages > checkpoint_pages_ || (first_page + pages) * kPageBytes > payload.size()) {
+      return protocol_error("a checkpoint of {} pages does not fit", pages);
     }
-    if (pages + more > staging_.frames()) {
-      offer_together(std::exchange(staged, {}), payload.pages(first_page, pages));
-      first_page += std::exchange(pages, 0);
-    }
-    ASSIGN_OR_RETURN(staged.emplace_back(), check(checkpoint));
-    pages += more;
+    if (pages > staging_.frames()) offer_together(std::exchange(staged, {}));
+    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, pages)));
+    staged.push_back(std::move(next));
+    first_page += pages;
   }
-  offer_together(std::move(staged), payload.pages(first_page, pages));
+  offer_together(std::move(staged));
   return ok();
 }
 
-Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkpoint) const {
+Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkpoint,
+                                     std::span<const std::byte> bytes) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
-  ASSIGN_OR_RETURN(const CpuState cpu, from_wire(checkpoint.cpu()));
   const std::span read(checkpoint.read().data(), checkpoint.read_size());
   const Digest found = from_wire(checkpoint.found());
   // Rising, so that there cannot be more of them than the guest has pages.
@@ -45,30 +48,27 @@ Result<Lender::Staged> Lender::check(const wire::Checkpoints::Checkpoint& checkp
       (read.empty() ? found != Digest{} : read.back() >= group_[guest]->memory().pages())) {
     return protocol_error("checkpoint {} has a malformed read set", checkpoint.number());
   }
-  Staged staged{guest, checkpoint.number(), cpu, read, found};
-  for (const uint32_t page : checkpoint.written().pages())
-    staged.pages.push_back({PageNumber{page}, kZeroFrame});
+  Staged staged{guest, checkpoint.number(), to_pages(checkpoint.written().pages()), bytes, read,
+                found};
+  if (!lent(guest)) return staged;  // Its copy may be gone.
+  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
+  if (replacement.ok()) {
+    staged.replacement = *std::move(replacement);
+  } else if (replacement.status().code() != Code::kResourceExhausted) {
+    return protocol_error("{}", message_of(replacement.status()));
+  }
   return staged;
 }
 
-void Lender::offer_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes) {
-  Pins frames(host_.store());
-  for (Staged& checkpoint : checkpoints) {
-    checkpoint.has_frames = lent(checkpoint.guest);
-    for (auto& [page, frame] : checkpoint.pages) {
-      if (checkpoint.has_frames) frame = frames.add_new(staging_).value_or(kZeroFrame);
-      checkpoint.has_frames = frame != kZeroFrame;
-      if (!checkpoint.has_frames) frames.add(kZeroFrame);  // Its bytes are passed over.
-    }
-  }
-  stage(checkpoints, frames, bytes);
-
+void Lender::offer_together(std::vector<Staged> checkpoints) {
+  fill(checkpoints);
   for (const Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
-    const bool damaged = checkpoint.has_frames && checkpoint.held != checkpoint.found;
+    const bool damaged = checkpoint.replacement && checkpoint.held != checkpoint.found;
     if (lent(guest) && damaged)
       report(Mismatch::locate(guest, checkpoint.read, checkpoint.held, checkpoint.found));
-    if (lent(guest) && (damaged || !checkpoint.has_frames)) source_.tell(protocol::Rejected{guest});
+    if (lent(guest) && (damaged || !checkpoint.replacement))
+      source_.tell(protocol::Rejected{guest});
     on_offer_ = &checkpoint;
     source_.tell(protocol::Checkpoint{guest, checkpoint.number});
     on_offer_ = nullptr;
@@ -80,8 +80,9 @@ void Lender::offer_together(std::vector<Staged> checkpoints, std::span<const std
 
 void Lender::apply_staged() {
   const Staged& checkpoint = *on_offer_;
-  for (const auto& [page, frame] : checkpoint.pages) audit_.capture(checkpoint.guest, page);
-  group_[checkpoint.guest]->apply_checkpoint(checkpoint.cpu, checkpoint.pages);
+  audit_.capture(checkpoint.guest, checkpoint.written);
+  for (const PageNumber page : checkpoint.written) (*hashes_[checkpoint.guest])[page] = 0;
+  checkpoint.replacement->apply();
   staging_.grow_to(checkpoint_pages_);
   wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
   receipt.set_guest(raw(checkpoint.guest));
@@ -89,47 +90,48 @@ void Lender::apply_staged() {
   ++applied_;
 }
 
-void Lender::stage(std::span<Staged> checkpoints, const Pins& frames,
-                   std::span<const std::byte> bytes) {
+void Lender::fill(std::span<Staged> checkpoints) {
   struct Use {
-    Digest* held;
+    Staged* checkpoint;
     PageNumber page;
-    FrameId frame;
     uint64_t hash = 0;
   };
-  std::vector<Use> uses;
-  for (Staged& checkpoint : checkpoints) {
-    if (!checkpoint.has_frames) continue;  // Its copy may be gone.
-    const AddressSpace& memory = group_[checkpoint.guest]->memory();
-    for (const uint32_t page : checkpoint.read) {
-      const FrameId frame = memory.at(PageNumber{page}).frame;
-      host_.store().prefetch(frame);
-      audit_.prefetch(frame);
-      uses.push_back({&checkpoint.held, PageNumber{page}, frame});
-    }
-  }
-
-  // A lent guest's frames here are only ever replaced, so each needs hashing once.
-  Pins pins(host_.store());
   std::vector<Use> unknown;
-  for (const Use& use : uses) {
-    if (const std::optional<uint64_t> hash = audit_.recall(use.frame)) {
-      use.held->add(use.page, *hash);
-    } else {
-      pins.add(use.frame);
-      unknown.push_back(use);
+  PageReaders readers;
+  bool any_written = false;
+  for (Staged& checkpoint : checkpoints) {
+    if (!checkpoint.replacement) continue;
+    any_written |= !checkpoint.written.empty();
+    std::vector<PageNumber> pages;
+    for (const uint32_t number : checkpoint.read) {
+      const PageNumber page{number};
+      if (const std::optional<uint64_t> hash = known_hash(checkpoint.guest, page)) {
+        checkpoint.held.add(page, *hash);
+      } else {
+        pages.push_back(page);
+        unknown.push_back({&checkpoint, page});
+      }
     }
+    readers.add(group_[checkpoint.guest]->memory(), pages);
   }
-  if (frames.size() == 0 && unknown.empty()) return;
+  if (!any_written && unknown.empty()) return;
 
   host_.environment().unlocked([&] {
-    copy_in(host_.store().arena(), frames.frames(), bytes);
-    for (Use& use : unknown) use.hash = audit_.hash(use.frame);
+    for (const Staged& checkpoint : checkpoints) {
+      if (checkpoint.replacement) checkpoint.replacement->fill(checkpoint.bytes);
+    }
+    readers.visit([&](size_t i, PageView page) { unknown[i].hash = audit_.hash(page); });
   });
   for (const Use& use : unknown) {
-    use.held->add(use.page, use.hash);
-    audit_.remember(use.frame, use.hash);
+    use.checkpoint->held.add(use.page, use.hash);
+    (*hashes_[use.checkpoint->guest])[use.page] = use.hash;
   }
+}
+
+std::optional<uint64_t> Lender::known_hash(GuestIndex guest, PageNumber page) const {
+  if (const uint64_t hash = (*hashes_[guest])[page]; hash != 0) return hash;
+  const FrameId frame = group_[guest]->memory().identify(page);
+  return frame == kPrivatePage ? std::nullopt : audit_.recall(frame);
 }
 
 Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {

@@ -22,16 +22,18 @@ class Lender {
       : source_(source),
         protocol_(protocol),
         audit_(host_, group_, audit_seed),
-        digests_(group_.size()) {}
+        digests_(group_.size()),
+        hashes_(group_.size()) {}
 
-  // Sets frames aside for checkpoints to be staged in, if there are enough. It releases the lock.
+  // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
+  // lent. It releases the lock.
   void prepare();
   void close() { staging_.shrink_to(0); }
   bool can_lend() const { return checkpoint_pages_ > 0; }
   // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
-  void lend(GuestIndex guest) { audit_.begin(guest); }
+  void lend(GuestIndex guest);
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
   // releases the lock.
   Status receive(const wire::Checkpoints& checkpoints, const Payload& payload);
@@ -45,18 +47,18 @@ class Lender {
   uint64_t checkpoint_bytes() const { return checkpoint_bytes_; }
   uint64_t checkpoints_applied() const { return applied_; }
   const std::vector<Mismatch>& mismatches() const { return mismatches_; }
-  Audit take_tables() { return std::move(audit_); }
+  auto take_tables() { return std::pair(std::move(audit_), std::move(hashes_)); }
 
  private:
   struct Staged {
     GuestIndex guest;
     uint64_t number;
-    CpuState cpu;
+    std::vector<PageNumber> written;
+    std::span<const std::byte> bytes;
     std::span<const uint32_t> read;
-    Digest found;  // In the pages that were read, by the guest.
-    Digest held;   // In the same pages, here.
-    std::vector<Notes::Redo::Page> pages;
-    bool has_frames = true;
+    Digest found;                                   // In the pages that were read, by the guest.
+    Digest held;                                    // In the same pages, here.
+    std::unique_ptr<StagedCheckpoint> replacement;  // Null if it is not lent, or frames ran out.
   };
 
   struct Digests {
@@ -67,10 +69,12 @@ class Lender {
   bool lent(GuestIndex guest) const {
     return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
   }
-  Result<Staged> check(const wire::Checkpoints::Checkpoint& checkpoint) const;
-  void offer_together(std::vector<Staged> checkpoints, std::span<const std::byte> bytes);
-  // Copies the written pages into `frames`, and works out each `held`. It releases the lock.
-  void stage(std::span<Staged> checkpoints, const Pins& frames, std::span<const std::byte> bytes);
+  Result<Staged> stage(const wire::Checkpoints::Checkpoint& checkpoint,
+                       std::span<const std::byte> bytes);
+  void offer_together(std::vector<Staged> checkpoints);
+  // Copies the written pages in, and works out each `held`. It releases the lock.
+  void fill(std::span<Staged> checkpoints);
+  std::optional<uint64_t> known_hash(GuestIndex guest, PageNumber page) const;
   void judge(GuestIndex guest);
   void report(const Mismatch& mismatch);
 
@@ -80,6 +84,8 @@ class Lender {
   const Group& group_ = source_.group();
   Audit audit_;
   PerGuest<Digests> digests_;
+  // Only checkpoints change a lent guest's pages here, so each needs hashing once. 0 is unknown.
+  PerGuest<std::optional<SparseArray<PageNumber, uint64_t>>> hashes_;
   std::vector<Mismatch> mismatches_;  // The first of each guest.
 
   Reservation staging_{host_.store()};

@@ -92,17 +92,17 @@ wire::Header& Participant::send(Lane lane) {
 }
 
 void Participant::enlist(std::shared_ptr<Vm> vm) {
-  vm->supervisor = this;
-  vm->busy = fmt::format("in migration {}", id_);
-  vm->notes().migration = id_;
+  vm->observer = this;
+  vm->activity = Activity::kMigrating;
+  vm->metadata().migration = id_;
   group_.push_back(std::move(vm));
 }
 
 void Participant::dismiss(Vm& vm) {
-  if (vm.supervisor != this) return;
-  vm.supervisor = nullptr;
-  vm.busy.clear();
-  vm.notes().migration = "";
+  if (vm.observer != this) return;
+  vm.observer = nullptr;
+  vm.activity = Activity::kNone;
+  vm.metadata().migration = "";
 }
 
 GuestIndex Participant::index_of(const Vm& vm) const {

@@ -29,7 +29,7 @@ enum class Duty {
 // Call it only with the host's lock. `produce`, `consume` and `work` release that to copy and to
 // hash, and may be running in several threads. Destroy a participant only once it has finished and
 // they have all returned.
-class Participant : public Supervisor {
+class Participant : public GuestObserver {
  public:
   // Says that a duty may have something new to do. It must not call back into the participant.
   using Wake = std::function<void(Duty)>;

@@ -32,7 +32,7 @@ SourceProtocol Source::begin(const Order& order, const Group& group) {
   for (const auto& vm : group) enlist(vm);
   if (!order.recovered) return SourceProtocol(terms());
   link_up_ = false;
-  const auto lent = [](const auto& vm) { return vm->notes().standing == Standing::kLent; };
+  const auto lent = [](const auto& vm) { return vm->metadata().standing == Standing::kLent; };
   return recover_source(terms(), group.where(lent), now());
 }
 
@@ -101,7 +101,7 @@ void Source::on_tick(wire::Heartbeat&) {
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
 
-void Source::guest_rang(Vm& vm) {
+void Source::guest_signalled(Vm& vm) {
   if (pausing_.contains(index_of(vm))) hand_over_due();
 }
 
@@ -113,7 +113,15 @@ void Source::hand_over_due() {
   for (const auto& [guest, stop] : pausing_) {
     if (group()[guest]->stopped()) paused.push_back(guest);
   }
-  for (const GuestIndex guest : paused) tell(Paused{guest, lender_.can_lend()});
+  constexpr size_t kEnoughBytes = 1 << 20;  // A guest's state may be large.
+  for (const GuestIndex guest : paused) {
+    tell(Paused{guest, lender_.can_lend()});
+    if (handover_.ByteSizeLong() > kEnoughBytes) send_handover();
+  }
+  send_handover();
+}
+
+void Source::send_handover() {
   if (handover_.guests().empty()) return;
 
   exporter_.send_stale();
@@ -143,27 +151,27 @@ void Source::carry_out(Pause pause) {
 
 void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
-  vm.notes().standing = Standing::kLent;
+  vm.metadata().standing = Standing::kLent;
   pausing_.erase(handover.guest);
   exporter_.hand_over(handover.guest);
   lender_.lend(handover.guest);
 
   wire::Handover::Guest& handed = *handover_.add_guests();
   handed.set_guest(raw(handover.guest));
-  *handed.mutable_cpu() = to_wire(vm.control().cpu);
-  vm.control().moved_to = there_.guests(static_cast<int>(raw(handover.guest))).address();
-  vm.ring();
+  handed.set_state(vm.execution().save_state());
+  vm.output().redirect(
+      Endpoint::unpack(there_.guests(static_cast<int>(raw(handover.guest))).address()));
 }
 
 void Source::carry_out(NoteRound noted) {
-  group()[noted.guest]->notes().migration = round_id(id_, noted.round);
+  group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
 }
 
-void Source::carry_out(NoteCommit noted) { group()[noted.guest]->notes().committed = true; }
+void Source::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().committed = true; }
 
-void Source::carry_out(NoteEpoch noted) { group()[noted.guest]->notes().epoch = noted.epoch; }
+void Source::carry_out(NoteEpoch noted) { group()[noted.guest]->metadata().epoch = noted.epoch; }
 
-void Source::carry_out(HoldClients hold) { group()[hold.guest]->control().moved_to = 0; }
+void Source::carry_out(HoldClients hold) { group()[hold.guest]->output().redirect(std::nullopt); }
 
 void Source::carry_out(Resume resume) {
   pausing_.erase(resume.guest);
@@ -175,7 +183,7 @@ void Source::carry_out(Retire retire) { host().retire(*group()[retire.guest]); }
 void Source::carry_out(Destroy destroy) { host().destroy(*group()[destroy.guest]); }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {
-  if (vm.control().moved_to == 0 || there_.guests().empty()) return;
+  if (!vm.output().redirected() || there_.guests().empty()) return;
   const wire::Ready::Guest& there = there_.guests(static_cast<int>(raw(index_of(vm))));
   description.set_address(Endpoint::unpack(there.address()).to_string());
   description.set_pid(there.pid());

@@ -49,12 +49,13 @@ class Source final : public Participant {
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
-  void guest_rang(Vm& vm) override;
+  void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
   void hand_over_due();
+  void send_handover();
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Pause pause);

@@ -32,10 +32,10 @@ Group Exchange::make_group() {
 
   Group group;
   for (const char* name : {"one", "two"}) {
-    AddressSpace& memory = group.emplace_back(victim.add_guest(name))->memory();
+    GuestMemory& memory = group.emplace_back(victim.add_guest(name))->memory();
     uint32_t page = Victim::kHeldPages;
     for (const FrameId frame : {foreign, common, victim.add_frame(pins, 12)}) {
-      memory.map(PageNumber{page++}, {frame});
+      memory.map(PageNumber{page++}, frame);
     }
   }
   return group;

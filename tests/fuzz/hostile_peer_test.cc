@@ -58,7 +58,7 @@ TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
   const TemplateSlot slot = *forged.slot_of(Victim::kHeld);
   begin();
   const FrameId frame =
-      hosts_.source.host().find("one")->memory().at(PageNumber{Victim::kHeldPages + 1}).frame;
+      hosts_.source.host().find("one")->memory().identify(PageNumber{Victim::kHeldPages + 1});
   forged.set_held(slot, false);
   forged.insert({slot, PageNumber{Victim::kHeldPages - 1}}, frame);
   forged.set_held(slot, true);

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "hypervisor/recount.h"
 #include "hypervisor/simulated/guest/mmu.h"
+#include "hypervisor/simulated/instance.h"
 
 namespace caravan {
 namespace {
@@ -14,11 +15,13 @@ constexpr std::string_view kSecret = "a secret";
 constexpr PageNumber kSecretPage{Victim::kGuestPages - 1};
 constexpr PageNumber kSparePage{Victim::kGuestPages - 2};
 
+ControlBlock& control_of(const Vm& vm) { return SimulatedGuest::of(vm).region().control(); }
+
 class Puppet final : public GuestProcess {
  public:
   explicit Puppet(ControlBlock& control) : control_(control) {}
 
-  void ring() override { control_.roll_call = false; }
+  void ring() override { control_.ping = false; }
   void kill() override {}
   bool exited() const override { return false; }
   bool frozen() const override { return false; }
@@ -46,23 +49,23 @@ Victim::Victim(World& world, uint32_t capacity)
   resident_ = add_guest("resident");
   const FrameId own = add_frame(pins, 0);
   hide_secret(own);
-  resident_->memory().map(kSecretPage, {own, true});
+  SimulatedGuest::of(*resident_).frames().map(kSecretPage, {own, true});
   resident_digest_ = digest_of_resident();
   frames_at_rest_ = store_.used();
   hide_secret_in_free_frames();
 }
 
-Result<std::unique_ptr<GuestProcess>> Victim::launch(const std::shared_ptr<Vm>& vm) {
+Result<std::unique_ptr<GuestProcess>> Victim::start_process(const std::shared_ptr<Vm>& vm) {
   world_.yield();
-  vm->control().booted = true;
-  return std::make_unique<Puppet>(vm->control());
+  control_of(*vm).booted = true;
+  return std::make_unique<Puppet>(control_of(*vm));
 }
 
 std::shared_ptr<Vm> Victim::add_guest(const std::string& name) {
   std::shared_ptr<Vm> vm =
       *host_.create({name, VmId{1}, Epoch{1}, kGuestPages, "", Standing::kResident});
   for (uint32_t page = 0; page < kHeldPages; ++page) {
-    vm->memory().map(PageNumber{page}, {held_[page]});
+    SimulatedGuest::of(*vm).frames().map(PageNumber{page}, {held_[page]});
   }
   CHECK(host_.launch(vm).ok());
   vm->start();
@@ -77,12 +80,12 @@ FrameId Victim::add_frame(Pins& pins, uint8_t fill) {
 }
 
 void Victim::touch(Vm& vm, PageNumber page, Access access) {
-  ControlBlock& control = vm.control();
+  ControlBlock& control = control_of(vm);
   if (control.workload_faults.count != 0 || world_.now() >= control.lease_end.load() ||
       !control.gate.try_enter()) {
     return;
   }
-  Mmu memory(vm.region(), store_.arena());
+  Mmu memory(SimulatedGuest::of(vm).region(), store_.arena());
   const bool exists = raw(page) < memory.pages();
   if (exists && access != Access::kRead && memory.writable(page) != nullptr) {
     memory.writable(page)[kPageBytes - 1] ^= std::byte{1};
@@ -94,13 +97,13 @@ void Victim::touch(Vm& vm, PageNumber page, Access access) {
     control.workload_faults.count = 1;
   }
   (void)control.gate.leave_and_ring();
-  host_.guest_rang(vm);
+  host_.guest_signalled(vm);
 }
 
 void Victim::grow_resident() {
   touch(*resident_, kSparePage, Access::kWrite);
-  resident_->control().workload_faults.count = 0;
-  resident_->memory().map(kSparePage, {kZeroFrame});
+  control_of(*resident_).workload_faults.count = 0;
+  SimulatedGuest::of(*resident_).frames().map(kSparePage, {kZeroFrame});
 }
 
 void Victim::check_intact() {
@@ -110,7 +113,7 @@ void Victim::check_intact() {
   for (const auto& [name, vm] : host_.vms()) {
     if (vm == resident_) continue;
     for (uint32_t page = 0; page < std::min(vm->memory().pages(), 2 * kGuestPages); ++page) {
-      const FrameId frame = vm->memory().at(PageNumber{page}).frame;
+      const FrameId frame = SimulatedGuest::of(*vm).frames().at(PageNumber{page}).frame;
       if (!store_.arena().absent(frame)) check_not_secret(store_.arena().read(frame));
     }
   }
@@ -122,13 +125,13 @@ void Victim::check_not_secret(std::span<const std::byte> page) {
 
 void Victim::check_no_leaks() {
   for (const auto& vm : host_.select([&](const Vm& each) { return &each != resident_.get(); })) {
-    CHECK(vm->busy.empty());
+    CHECK(vm->idle());
     host_.destroy(*vm);
   }
   while (host_.dismantling()) CHECK(host_.tidy_some());
   const Recount::Findings recount = Recount::of(host_);
   CHECK(recount.leaked == 0 && recount.wrong == 0);
-  CHECK(store_.used() == frames_at_rest_ && store_.reserved() == 0 && !host_.has_tenants());
+  CHECK(store_.used() == frames_at_rest_ && store_.reserved() == 0 && !host_.has_reclaimables());
   hide_secret_in_free_frames();
 }
 
@@ -145,7 +148,7 @@ void Victim::hide_secret_in_free_frames() {
 uint64_t Victim::digest_of_resident() const {
   uint64_t digest = 0;
   for (uint32_t page = 0; page < kGuestPages; ++page) {
-    const FrameId frame = resident_->memory().at(PageNumber{page}).frame;
+    const FrameId frame = SimulatedGuest::of(*resident_).frames().at(PageNumber{page}).frame;
     CHECK(!store_.arena().absent(frame));
     digest = hash_bytes(store_.arena().read(frame), digest);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/simulated/backend.h"
 
 namespace caravan {
 
@@ -28,7 +29,7 @@ class World final : public Environment {
 // A real hypervisor with something to lose: a held template, a resident that shares its frames, and
 // a secret in the resident's own page and in every free frame. Guests have no processes; they do
 // what `touch` tells them.
-class Victim final : private Launcher {
+class Victim final : private SimulatedBackend {
  public:
   static constexpr uint32_t kGuestPages = 8;
   static constexpr uint32_t kHeldPages = 4;  // The last is a page of zeros.
@@ -54,7 +55,7 @@ class Victim final : private Launcher {
   void check_no_leaks();
 
  private:
-  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override;
   void hide_secret(FrameId frame);
   void hide_secret_in_free_frames();
   uint64_t digest_of_resident() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/host/reconciler.h"
+#include "hypervisor/simulated/instance.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -122,14 +123,14 @@ void Agent::take_over_host() {
       !orphans.empty() ? FrameStore::adopt(reopen(orphans.front()->arena()))
                        : FrameStore::create(machine_.capacity());
   hypervisor_.emplace(static_cast<HostLock&>(*this), std::move(store).value(),
-                      static_cast<Launcher&>(*this));
+                      static_cast<Backend&>(*this));
   for (Copy* const orphan : orphans) {
     Chronicle& chronicle = machine_.world().chronicle;
     if (orphan->is(Standing::kLent)) chronicle.reach("an agent adopted a lent guest");
     if (orphan->is(Standing::kInDoubt)) chronicle.reach("an agent adopted a guest in doubt");
-    if (orphan->notes().redo.pending) chronicle.reach("an agent adopted half of a checkpoint");
-    if (const auto vm = hypervisor_->adopt(reopen(orphan->region())))
-      vm->attach(watch(vm, *orphan));
+    if (orphan->applying_checkpoint()) chronicle.reach("an agent adopted half of a checkpoint");
+    if (const auto vm = SimulatedGuest::adopt(*hypervisor_, reopen(orphan->region())))
+      SimulatedGuest::of(*vm).attach(watch(vm, *orphan));
   }
   hypervisor_->finish_adoption();
 }
@@ -145,11 +146,11 @@ void Agent::serve_guests() {
       if (next == watched_.end()) break;
       const std::shared_ptr<Vm> vm = next->vm.lock();
       if (std::exchange(next->copy->rang_agent, false)) {
-        if (vm) hypervisor_->guest_rang(*vm);
+        if (vm) hypervisor_->guest_signalled(*vm);
       } else {
         machine_.world().oracle.exit_noticed(*next->copy);
         watched_.erase(next);
-        if (vm) hypervisor_->guest_exited(*vm);
+        if (vm) report_exit(*hypervisor_, *vm);
       }
     }
     if (now() >= next_tick) {
@@ -167,9 +168,12 @@ void Agent::serve_guests() {
   }
 }
 
-Result<std::unique_ptr<GuestProcess>> Agent::launch(const std::shared_ptr<Vm>& vm) {
+Result<std::unique_ptr<GuestProcess>> Agent::start_process(const std::shared_ptr<Vm>& vm) {
   Copy* copy = nullptr;
-  unlocked([&] { copy = &machine_.add_copy(reopen(vm->region()), hypervisor_->store().arena()); });
+  unlocked([&] {
+    copy =
+        &machine_.add_copy(reopen(SimulatedGuest::of(*vm).region()), hypervisor_->store().arena());
+  });
   return watch(vm, *copy);
 }
 

@@ -7,6 +7,7 @@
 #include "agent/host/host.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
+#include "hypervisor/simulated/backend.h"
 #include "sim/copy.h"
 #include "sim/scheduler.h"
 
@@ -22,7 +23,7 @@ enum class Gap { kBeforeWork, kAfterWork };
 //
 // It is never destroyed. A killed process runs no destructors, and these would open gates and free
 // frames behind the successor's back.
-class Agent final : Platform, HostLock, Launcher {
+class Agent final : Platform, HostLock, SimulatedBackend {
  public:
   static Agent& start(Machine& machine);
 
@@ -65,7 +66,7 @@ class Agent final : Platform, HostLock, Launcher {
   void yield() override { nap(0s); }
   void nap(Duration duration) override;
 
-  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override;
 
   Machine& machine_;
   Scheduler& scheduler_;

@@ -177,8 +177,7 @@ void Chaos::kill_agents_and_guest(const Move& move, Machine& victim) {
 void Chaos::kill_agent_in_checkpoint(const Move& move, Machine&) {
   Machine& source = *move.source;
   doom(source, [&source] {
-    return !source.copies([](const Copy& copy) { return copy.notes().redo.pending.load(); })
-                .empty();
+    return !source.copies([](const Copy& copy) { return copy.applying_checkpoint(); }).empty();
   });
 }
 

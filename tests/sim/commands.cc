@@ -110,7 +110,7 @@ Status pause(Machine& machine, const std::string& vm, bool paused) {
     Copy& copy = machine.world().oracle.lives().at(vm).latest_on(machine);
     // One that is frozen inside its gate stops as soon as it thaws.
     const bool executes = copy.may_execute() && copy.process().running();
-    if (copy.is(Standing::kResident) && (copy.notes().paused != paused || (paused && executes)))
+    if (copy.is(Standing::kResident) && (copy.metadata().paused != paused || (paused && executes)))
       machine.world().chronicle.violation("P9: {} is not as the operator was told", vm);
     return ok();
   });

@@ -25,7 +25,7 @@ TEST_F(Commit, ADestinationThatComesBackEmptyHoldsNothingWhileItWaitsForEtcd) {
   destination.restart();
   // It loses etcd as soon as it has taken up the migration, if that is anything to see.
   world.scheduler.sleep(2ms);
-  world.await([&] { return destination.agent().hypervisor().has_tenants(); }, 100ms, 10us);
+  world.await([&] { return destination.agent().hypervisor().has_reclaimables(); }, 100ms, 10us);
   ++etcd_cuts(destination);
 
   world.scheduler.sleep(10s);
@@ -175,7 +175,7 @@ TEST_F(Commit, AGuestThatIsDeletedWhileItsHostReadsTheRecordsEndsAtOnce) {
     ASSERT_NE(next, doomed.end());
     remove_by_force(world, *next);
     world.scheduler.sleep(50ms);
-    unlisted = source.agent().hypervisor().select([](const Vm& vm) { return !vm.busy.empty(); });
+    unlisted = source.agent().hypervisor().select([](const Vm& vm) { return !vm.idle(); });
   }
   world.scheduler.sleep(Registry::kAliveInterval);  // No later look can have come by then.
   EXPECT_FALSE(copy(unlisted.front()->name(), source).alive());

@@ -99,6 +99,10 @@ void Copy::write_sockets() {
       connection.sent(connection.output().size());
       socket->changed.wake_all();
     }
+    if (guest_->connection(id).finished()) {
+      socket->closed = true;
+      socket->changed.wake_all();
+    }
   }
 }
 

@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "hypervisor/simulated/agent_area.h"
 #include "hypervisor/simulated/guest/guest.h"
-#include "hypervisor/vm.h"
 #include "sim/scheduler.h"
 
 namespace caravan::sim {
@@ -32,13 +32,14 @@ class Copy {
   const GuestRegion& region() const { return region_; }
   const Arena& arena() const { return arena_; }
   ControlBlock& control() const { return region_.control(); }
-  const Notes& notes() const { return Vm::notes_of(region_); }
+  const Metadata& metadata() const { return AgentArea::of(region_).metadata; }
+  bool applying_checkpoint() const { return AgentArea::of(region_).redo.pending; }
   FrameId frame(uint32_t page) const { return region_.page_table().get(PageNumber{page}).frame; }
 
   bool alive() const { return !process_.dead; }
   // A process that was killed does nothing more, but it takes the system a while to end it.
   bool exited() const { return !alive() && exit_delays == 0; }
-  bool is(Standing standing) const { return alive() && notes().standing == standing; }
+  bool is(Standing standing) const { return alive() && metadata().standing == standing; }
   // Whether anything but its own timing keeps it from executing at this moment.
   bool may_execute() const;
 
@@ -61,7 +62,7 @@ class Copy {
   Process process_;
   const GuestRegion region_;
   const Arena& arena_;
-  const std::string name_ = notes().name.str();
+  const std::string name_ = metadata().name.str();
   const Endpoint address_;
   const std::unique_ptr<Guest> guest_;
 

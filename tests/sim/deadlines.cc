@@ -28,7 +28,7 @@ uint64_t real_frames(const Arena& arena) {
 
 // With or without a process.
 size_t count(Machine& machine, Standing standing) {
-  const auto wanted = [&](const Vm& vm) { return vm.notes().standing == standing; };
+  const auto wanted = [&](const Vm& vm) { return vm.metadata().standing == standing; };
   return machine.agent().hypervisor().select(wanted).size();
 }
 
@@ -134,7 +134,9 @@ void Deadlines::watch_move(const Move& move) {
 
   // However sound the link, guests that execute nowhere may wait only for memory that is moving.
   const auto silent = [](const Move::Member* member) {
-    const auto runs = [](const Copy* copy) { return copy->may_execute() || copy->notes().paused; };
+    const auto runs = [](const Copy* copy) {
+      return copy->may_execute() || copy->metadata().paused;
+    };
     return std::ranges::none_of(member->life->copies, runs);
   };
   if (std::ranges::all_of(away, silent) && !has_stuck_guest(move) &&
@@ -197,11 +199,11 @@ std::string Deadlines::find_leftovers(Machine& machine) {
   const FrameStore& store = hypervisor.store();
   if (store.reserved() > 0) return fmt::format("{} frames reserved", store.reserved());
   for (const auto& [name, vm] : hypervisor.vms()) {
-    const Standing standing = vm->notes().standing;
+    const Standing standing = vm->metadata().standing;
     if (standing == Standing::kArriving || standing == Standing::kInDoubt) return "guest " + name;
   }
   // Its pins on a template that is held would show in no count.
-  if (hypervisor.has_tenants()) return "an inbound migration";
+  if (hypervisor.has_reclaimables()) return "an inbound migration";
   if (hypervisor.dismantling()) return "the frames of guests that are gone";
   if (store.used() > Recount::of(hypervisor).mapped) return "frames that nothing maps";
   if (real_frames(store.arena()) > store.used()) return "memory behind free frames";
@@ -210,8 +212,8 @@ std::string Deadlines::find_leftovers(Machine& machine) {
 
 void Deadlines::watch_residents(Machine& machine) {
   for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
-    if (vm->notes().standing != Standing::kResident || !vm->waiting_for_memory() || !vm->alive() ||
-        vm->control().gate.closing()) {
+    if (vm->metadata().standing != Standing::kResident || !vm->waiting_for_memory() ||
+        !vm->alive() || vm->execution().run_state() != Execution::RunState::kRunning) {
       continue;
     }
     world_.chronicle.reach("a resident waited for a frame");

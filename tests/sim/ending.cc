@@ -16,8 +16,9 @@ std::string find_unsettled(World& world) {
   for (Machine& machine : world.machines) {
     if (!machine.healthy()) return machine.name() + " does not serve";
     for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
-      if (!vm->busy.empty()) return fmt::format("{} is {} on {}", name, vm->busy, machine.name());
-      if (vm->notes().standing != Standing::kResident) return name + " is not a resident";
+      if (!vm->idle())
+        return fmt::format("{} is {} on {}", name, vm->describe_activity(), machine.name());
+      if (vm->metadata().standing != Standing::kResident) return name + " is not a resident";
     }
     if (const std::string left = Deadlines::find_leftovers(machine); !left.empty()) {
       return fmt::format("{} has {}", machine.name(), left);
@@ -40,7 +41,7 @@ void settle(World& world) {
 
 void check_survivor(World& world, Life& life, Copy& copy) {
   world.oracle.compare_memory(life, copy);
-  if (copy.notes().paused) pause(copy.machine(), copy.name(), false).IgnoreError();
+  if (copy.metadata().paused) pause(copy.machine(), copy.name(), false).IgnoreError();
   const std::shared_ptr<Vm> vm = copy.machine().agent().hypervisor().find(copy.name());
   if (!vm) return world.chronicle.violation("{} runs without its agent's knowledge", copy.name());
 

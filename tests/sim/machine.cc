@@ -30,7 +30,7 @@ Status Machine::call(absl::FunctionRef<Status(Agent&)> command) {
 }
 
 Copy& Machine::add_copy(GuestRegion region, const Arena& arena) {
-  const uint64_t earlier = Vm::notes_of(region).address;
+  const uint64_t earlier = AgentArea::of(region).address;
   const Endpoint address =
       earlier != 0 ? Endpoint::unpack(earlier) : address_.with_port(copies_.size() + 1);
   if (earlier != 0) world_.chronicle.reach("a lent copy got a new process");

@@ -52,7 +52,7 @@ std::vector<std::shared_ptr<Outbound>> Move::outbounds() const {
   if (!source->agent().serving()) return found;
   std::set ids = {id};
   for (const Member& member : members)
-    ids.insert(member.life->latest_on(*source).notes().migration.str());
+    ids.insert(member.life->latest_on(*source).metadata().migration.str());
   for (const std::string& each : ids) {
     const auto outbound = source->agent().migrations().find(each);
     if (outbound.ok() && each.starts_with(id)) found.push_back(*outbound);

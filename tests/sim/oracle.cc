@@ -21,7 +21,7 @@ void Oracle::copy_launched(Copy& copy) {
 
 void Oracle::copy_killed(const Copy& copy) {
   const auto member = [&]() -> Move::Member& {
-    return move(copy.notes().migration.str()).member(copy.name());
+    return move(copy.metadata().migration.str()).member(copy.name());
   };
   if (copy.is(Standing::kResident) || copy.is(Standing::kCreating)) {
     lives_.at(copy.name()).struck = true;
@@ -37,7 +37,7 @@ void Oracle::copy_killed(const Copy& copy) {
 void Oracle::exit_noticed(const Copy& copy) {
   Move* const move = lives_.at(copy.name()).move;
   if (move == nullptr || move->source != &copy.machine() ||
-      copy.notes().standing != Standing::kResident)
+      copy.metadata().standing != Standing::kResident)
     return;
   move->member(copy.name()).lost_at_home = world_.scheduler.now();
 }
@@ -49,7 +49,7 @@ void Oracle::agent_dies(const Machine& machine) {
     if (move.source != &machine) continue;
     for (Move::Member& member : move.members) {
       const Copy& copy = member.life->latest_on(machine);
-      if (!copy.alive() && copy.notes().standing != Standing::kGone && !member.lost_at_home)
+      if (!copy.alive() && copy.metadata().standing != Standing::kGone && !member.lost_at_home)
         member.lost_at_home = world_.scheduler.now();
     }
   }
@@ -85,7 +85,7 @@ void Oracle::copy_ran(Copy& copy, bool executed) {
     world_.chronicle.violation("P3: {} may execute on both {} and {}", copy.name(),
                                copy.machine().name(), other->machine().name());
   }
-  const std::pair<const Copy*, Standing> now(&copy, copy.notes().standing);
+  const std::pair<const Copy*, Standing> now(&copy, copy.metadata().standing);
   if (std::exchange(life.last_compared, now) != now) check_takeover(life, copy);
   life.steps = copy.control().cpu.steps;
 }
@@ -114,7 +114,7 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   life.struck = false;
   check_owner(life);
   if (life.erased &&
-      std::ranges::count(*world_.etcd.truth().tombstones_of(host), copy.notes().id) == 0) {
+      std::ranges::count(*world_.etcd.truth().tombstones_of(host), copy.metadata().id) == 0) {
     world_.chronicle.violation("{} was deleted, but lives on {}, which has no word of that",
                                copy.name(), host);
   }
@@ -131,8 +131,8 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
 }
 
 void Oracle::check_release(const Life& life, const Copy& copy) {
-  if (!life.promised || copy.notes().migration.str().empty()) return;
-  const Move& move = this->move(copy.notes().migration.str());
+  if (!life.promised || copy.metadata().migration.str().empty()) return;
+  const Move& move = this->move(copy.metadata().migration.str());
   if (move.source == &copy.machine() && move.member(copy.name()).fate != Move::Fate::kConfirmed) {
     world_.chronicle.violation("P3: {} has freed {} before the destination confirmed it",
                                copy.machine().name(), copy.name());
@@ -150,9 +150,9 @@ void Oracle::check_owner(const Life& life) {
   const Copy* const copy = life.copy_that_is(Standing::kResident);
   if (copy == nullptr || !life.promised) return;
   if (!life.record || life.record->host() != copy->machine().name() ||
-      life.record->epoch() != raw(copy->notes().epoch)) {
+      life.record->epoch() != raw(copy->metadata().epoch)) {
     world_.chronicle.violation("P3: {} lives on {} in epoch {}, but etcd says: {}", copy->name(),
-                               copy->machine().name(), raw(copy->notes().epoch),
+                               copy->machine().name(), raw(copy->metadata().epoch),
                                life.record ? life.record->ShortDebugString() : "nothing");
   }
 }

@@ -110,7 +110,7 @@ void Reports::end(Move& move, const api::Migration& status) {
   if (status.shared_frames_resent() > 0) chronicle.violation("P7: {} resent shares", move.id);
   for (const Move::Member& member : move.members) {
     const Copy& copy = member.life->latest_on(*move.source);
-    if (copy.is(Standing::kLent) && copy.notes().migration.str() == move.id)
+    if (copy.is(Standing::kLent) && copy.metadata().migration.str() == move.id)
       chronicle.violation("P9: {} has ended, but {} is still stopped", move.id, copy.name());
   }
 

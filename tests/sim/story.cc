@@ -170,7 +170,7 @@ class Story {
     Names names;
     if (!machine.agent().serving()) return names;
     for (const auto& [name, vm] : machine.agent().hypervisor().vms()) {
-      if (vm->busy.empty() && vm->alive()) names.push_back(name);
+      if (vm->idle() && vm->alive()) names.push_back(name);
     }
     return names;
   }

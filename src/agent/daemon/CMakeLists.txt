@@ -1,2 +1,3 @@
-caravan_library(daemon USES caravan::host caravan::web ${GRPC_REFLECTION} PkgConfig::prometheus)
+caravan_library(daemon
+  USES caravan::host caravan::simulated caravan::web ${GRPC_REFLECTION} PkgConfig::prometheus)
 target_compile_definitions(caravan_daemon PUBLIC CARAVAN_VERSION="${PROJECT_VERSION}")

@@ -10,7 +10,6 @@
 #include "agent/daemon/log.h"
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
-#include "agent/daemon/orphans.h"
 #include "agent/daemon/ports.h"
 #include "agent/daemon/token.h"
 #include "agent/host/reconciler.h"
@@ -18,6 +17,7 @@
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/units.h"
+#include "hypervisor/simulated/orphans.h"
 #include "registry/etcd_store.h"
 
 namespace caravan {
@@ -107,15 +107,6 @@ Result<Spawner> make_spawner(const AgentOptions& options, const std::string& tok
   remember_token(options, token);
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
   return Spawner{guest_program(), token, std::move(log)};
-}
-
-void adopt(std::vector<Orphans::Guest> guests, Hypervisor& hypervisor, GuestProcesses& processes) {
-  for (Orphans::Guest& guest : guests) {
-    const std::shared_ptr<Vm> vm = hypervisor.adopt(std::move(guest.region));
-    if (vm) vm->attach(processes.adopt(vm, std::move(guest.handles)));
-  }
-  if (!guests.empty()) spdlog::info("adopted {} VMs", hypervisor.vms().size());
-  hypervisor.finish_adoption();
 }
 
 records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
@@ -238,7 +229,10 @@ Status run_agent(const AgentOptions& options) {
                          options.state_dir / (options.name + ".ports"));
   GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
-  adopt(std::move(orphans.guests), hypervisor, processes);
+  {
+    const Locked locked(lock);
+    processes.adopt(orphans, hypervisor);
+  }
   std::thread([&] { processes.serve(hypervisor); }).detach();
 
   // The residents are served from here on. All else waits for etcd.

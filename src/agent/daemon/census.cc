@@ -40,12 +40,16 @@ class Walk {
 
 void Walk::visit(const Vm& vm) {
   const auto index = static_cast<uint32_t>(guests_.size());
-  guests_.push_back({.gone = vm.notes().standing == Standing::kGone, .parent = index});
+  guests_.push_back({.gone = vm.metadata().standing == Standing::kGone, .parent = index});
   guests_.back().counts.set_name(vm.name());
   guests_.back().counts.set_pages(vm.memory().pages());
-  for (uint32_t page = 0; page < vm.memory().pages_held();) {
-    const FrameId frame = vm.memory().at(PageNumber{page}).frame;
-    if (frame != kZeroFrame) count(index, frame);
+  for (uint32_t page = 0; page < vm.frames().pages_held();) {
+    const FrameId frame = vm.frames().frame_held(PageNumber{page});
+    if (frame != kZeroFrame) {
+      count(index, frame);
+    } else if (vm.memory().identify(PageNumber{page}) == kPrivatePage) {
+      guests_[index].counts.set_private_pages(guests_[index].counts.private_pages() + 1);
+    }
     if (++page % kSliceEntries == 0) host_.environment().yield();
   }
   host_.environment().yield();

@@ -2,15 +2,17 @@
 
 #include <gtest/gtest.h>
 
+#include "hypervisor/simulated/backend.h"
+
 namespace caravan {
 namespace {
 
-class CensusTest : public testing::Test, public Environment, public Launcher {
+class CensusTest : public testing::Test, public Environment, public SimulatedBackend {
  protected:
   Instant now() const override { return {}; }
   void unlocked(absl::FunctionRef<void()> work) override { work(); }
   void yield() override { on_yield(); }
-  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>&) override {
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>&) override {
     return nullptr;
   }
 
@@ -18,7 +20,7 @@ class CensusTest : public testing::Test, public Environment, public Launcher {
 
   FrameId share(std::initializer_list<Vm*> users, uint32_t page) {
     const FrameId frame = reservation.allocate().value();
-    for (Vm* const vm : users) vm->memory().map(PageNumber{page}, {frame});
+    for (Vm* const vm : users) vm->memory().map(PageNumber{page}, frame);
     host.store().release(frame);
     return frame;
   }
@@ -58,7 +60,7 @@ TEST_F(CensusTest, ALeakCountsOnceItHasBeenSeenTwice) {
 TEST_F(CensusTest, FramesThatAreMappedBehindTheWalkAreNoLeak) {
   Vm& vm = add_vm("a");
   on_yield = [&] {
-    vm.memory().map(PageNumber{0}, {});
+    vm.memory().map(PageNumber{0}, kZeroFrame);
     share({&vm}, 0);  // The same frame each time, in a new life.
   };
   for (int i = 0; i < 4; ++i) EXPECT_EQ(census.take().frames_leaked(), 0);

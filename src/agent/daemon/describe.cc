@@ -12,18 +12,18 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
   description.set_name(vm.name());
   description.set_host(host.name());
   description.set_state(vm.paused() ? api::Vm::PAUSED : api::Vm::RUNNING);
-  description.set_address(vm.address().to_string());
+  description.set_address(vm.output().address().to_string());
   description.set_pid(vm.pid());
-  description.set_steps(vm.control().steps);
+  description.set_steps(vm.execution().steps());
   description.set_pages(vm.memory().pages());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
-    description.set_note(vm.busy);
+    description.set_note(vm.describe_activity());
   }
-  if (vm.supervisor != nullptr) {
+  if (vm.observer != nullptr) {
     description.set_state(api::Vm::MIGRATING);
-    description.set_migration(vm.notes().migration.str());
+    description.set_migration(vm.metadata().migration.str());
     if (const auto outbound = migrations.find(description.migration()); outbound.ok())
       (*outbound)->locate(vm, description);
   }
@@ -47,7 +47,7 @@ api::Host describe_host(const Host& host) {
   description.set_vms(host.hypervisor.vms().size());
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   const auto count = [&](Standing standing) {
-    return host.hypervisor.select([&](const Vm& vm) { return vm.notes().standing == standing; })
+    return host.hypervisor.select([&](const Vm& vm) { return vm.metadata().standing == standing; })
         .size();
   };
   description.set_vms_in_doubt(count(Standing::kInDoubt));

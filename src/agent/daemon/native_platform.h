@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
-#include "agent/host/host_lock.h"
 #include "agent/host/platform.h"
+#include "hypervisor/host_lock.h"
 #include "migration/transport/tls.h"
 
 namespace caravan {

@@ -135,7 +135,7 @@ grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
   return serve(context, [&]() -> Status {
     const Locked locked(host_->lock);
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_->owned(request->name()));
-    reply->set_boot(std::string(vm->region().boot()));
+    reply->set_boot(std::string(vm->execution().boot()));
     return ok();
   });
 }

@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "agent/daemon/orphans.h"
 #include "base/random.h"
+#include "hypervisor/simulated/orphans.h"
 
 namespace caravan {
 namespace {

@@ -18,8 +18,8 @@ Status Host::check_open() const {
 
 Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
   const std::shared_ptr<Vm> found = hypervisor.find(vm);
-  if (found && found->notes().standing != Standing::kCreating &&
-      (found->alive() || !found->busy.empty()))
+  if (found && found->metadata().standing != Standing::kCreating &&
+      (found->alive() || !found->idle()))
     return found;
   return error(Code::kNotFound, "no VM named '{}' is alive on host {}; see `caravan vm list`", vm,
                name());
@@ -27,17 +27,17 @@ Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
 
 Result<std::shared_ptr<Vm>> Host::idle(const std::string& vm) const {
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> found, owned(vm));
-  if (found->busy.empty()) return found;
+  if (found->idle()) return found;
   return error(Code::kFailedPrecondition, "VM {} is {}; try again when that is over", vm,
-               found->busy);
+               found->describe_activity());
 }
 
 records::Vm Host::record_of(const Vm& vm) const {
   records::Vm record;
   record.set_name(vm.name());
   record.set_host(name());
-  record.set_uid(raw(vm.notes().id));
-  record.set_epoch(raw(vm.notes().epoch));
+  record.set_uid(raw(vm.metadata().id));
+  record.set_epoch(raw(vm.metadata().epoch));
   record.set_pages(vm.memory().pages());
   return record;
 }

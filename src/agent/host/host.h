@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "agent/host/host_lock.h"
 #include "agent/host/platform.h"
+#include "hypervisor/host_lock.h"
 #include "hypervisor/hypervisor.h"
 #include "proto/model.pb.h"
 #include "registry/registry.h"

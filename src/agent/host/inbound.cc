@@ -144,9 +144,8 @@ Result<MigrationEntry> Inbound::settle_record() {
 bool Inbound::has_guests_of(const std::string& id) const {
   const Locked locked(host_.lock);
   return !host_.hypervisor
-              .select([&](const Vm& vm) {
-                return !vm.busy.empty() && vm.notes().migration.str() == id;
-              })
+              .select(
+                  [&](const Vm& vm) { return !vm.idle() && vm.metadata().migration.str() == id; })
               .empty();
 }
 

@@ -1,5 +1,5 @@
-// How a new agent settles what the last one left. Each guest's notes say where it stood, and the
-// registry says what has been decided since.
+// How a new agent settles what the last one left. Each guest's metadata says where it stood, and
+// the registry says what has been decided since.
 
 #include <spdlog/spdlog.h>
 
@@ -12,13 +12,13 @@ namespace caravan {
 namespace {
 
 bool awaits_outcome(const Vm& vm) {
-  return vm.notes().standing == Standing::kLent || vm.notes().standing == Standing::kInDoubt;
+  return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
 }
 
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
   return entry.record.vms().empty() ||
-         (member.notes().committed && entry.outcome != Outcome::kCommit);
+         (member.metadata().committed && entry.outcome != Outcome::kCommit);
 }
 
 }  // namespace
@@ -34,8 +34,8 @@ Status Migrations::recover() {
   {
     const Locked locked(host_.lock);
     for (const auto& vm : host_.hypervisor.select([](const Vm&) { return true; })) {
-      const Standing standing = vm->notes().standing;
-      if (awaits_outcome(*vm)) ids.insert(vm->notes().migration.str());
+      const Standing standing = vm->metadata().standing;
+      if (awaits_outcome(*vm)) ids.insert(vm->metadata().migration.str());
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
     }
   }
@@ -49,8 +49,8 @@ Status Migrations::recover() {
 
   const Locked locked(host_.lock);
   for (const MigrationEntry& entry : unsettled) take_up(entry);
-  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.busy.empty(); })) {
-    if (vm->notes().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
+  for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
+    if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
     if (awaits_outcome(*vm)) quarantine(*vm);
   }
   return ok();
@@ -61,11 +61,11 @@ void Migrations::take_up(const MigrationEntry& entry) {
   const std::string& id = status.id();
   spdlog::info("migration={} was under way when the last agent ended", id);
   const std::vector<std::shared_ptr<Vm>> members =
-      host_.hypervisor.select([&](const Vm& vm) { return vm.notes().migration.str() == id; });
+      host_.hypervisor.select([&](const Vm& vm) { return vm.metadata().migration.str() == id; });
   const auto forgotten = [&](const auto& vm) { return has_forgotten(entry, *vm); };
   if (std::ranges::any_of(members, forgotten)) return;
   Group group(members.begin(), members.end());
-  for (const auto& vm : group) vm->busy = fmt::format("in migration {}", id);
+  for (const auto& vm : group) vm->activity = Activity::kMigrating;
 
   if (status.source() == host_.name()) {
     api::Migration fresh = status;

@@ -214,7 +214,7 @@ void Outbound::cancel(const std::string& reason) {
 }
 
 void Outbound::locate(const Vm& vm, api::Vm& description) const {
-  if (source_ && vm.supervisor == &*source_) source_->locate(vm, description);
+  if (source_ && vm.observer == &*source_) source_->locate(vm, description);
 }
 
 }  // namespace caravan

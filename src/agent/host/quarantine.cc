@@ -8,9 +8,6 @@
 namespace caravan {
 namespace {
 
-constexpr const char* kQuarantined =
-    "quarantined from a migration that etcd has forgotten (see `caravan vm revive`)";
-
 Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name) {
   const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
   if (vm && is_quarantined(*vm)) return vm;
@@ -22,12 +19,12 @@ Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string
 }  // namespace
 
 void quarantine(Vm& vm) {
-  vm.busy = kQuarantined;
-  spdlog::warn("migration={} VM {} is kept, stopped, because it is {}", vm.notes().migration.str(),
-               vm.name(), vm.busy);
+  vm.activity = Activity::kQuarantined;
+  spdlog::warn("migration={} VM {} is kept, stopped, because it is {}",
+               vm.metadata().migration.str(), vm.name(), vm.describe_activity());
 }
 
-bool is_quarantined(const Vm& vm) { return vm.busy == kQuarantined; }
+bool is_quarantined(const Vm& vm) { return vm.activity == Activity::kQuarantined; }
 
 Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   const Locked locked(host.lock);
@@ -36,7 +33,7 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
     return error(Code::kFailedPrecondition,
                  "the process of that copy of {} has died; see `caravan vm discard`", vm->name());
   }
-  vm->busy = "being revived";
+  vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
   record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 1);
   Status recorded;
@@ -44,11 +41,11 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
     recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()});
   });
-  vm->busy = recorded.ok() ? "" : kQuarantined;
+  vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
   RETURN_IF_ERROR(recorded);
-  vm->notes().epoch = Epoch{record.epoch()};
+  vm->metadata().epoch = Epoch{record.epoch()};
   vm->take_residence();
-  vm->notes().migration = "";
+  vm->metadata().migration = "";
   return ok();
 }
 

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kLookInterval = 30s;
 
 bool at_rest(const Vm& vm) {
-  return vm.notes().standing == Standing::kResident && vm.alive() && vm.busy.empty();
+  return vm.metadata().standing == Standing::kResident && vm.alive() && vm.idle();
 }
 
 }  // namespace
@@ -36,14 +36,14 @@ Status Reconciler::end_deleted() {
   {
     const Locked locked(host_.lock);
     const auto is_deleted = [&](const Vm& vm) {
-      return std::ranges::count(deleted, vm.notes().id) > 0;
+      return std::ranges::count(deleted, vm.metadata().id) > 0;
     };
     for (const auto& vm : host_.hypervisor.select(is_deleted)) {
-      if (vm->busy.empty() || is_quarantined(*vm)) {
+      if (vm->idle() || is_quarantined(*vm)) {
         spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
         host_.hypervisor.destroy(*vm);
       } else {
-        std::erase(deleted, vm->notes().id);  // Its migration, or whatever has it, ends first.
+        std::erase(deleted, vm->metadata().id);  // Its migration, or whatever has it, ends first.
         next_look_ = host_.lock.now();
       }
     }
@@ -65,16 +65,16 @@ Status Reconciler::reinstate_forgotten() {
   std::vector<records::Vm> forgotten;
   for (const records::Vm& record : missing) {
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
-    if (!vm || !at_rest(*vm) || raw(vm->notes().id) != record.uid() ||
-        raw(vm->notes().epoch) != record.epoch())
+    if (!vm || !at_rest(*vm) || raw(vm->metadata().id) != record.uid() ||
+        raw(vm->metadata().epoch) != record.epoch())
       continue;
-    vm->busy = "being recorded in etcd again";
+    vm->activity = Activity::kReinstating;
     held.push_back(vm);
     forgotten.push_back(record);
   }
   Status status;
   host_.lock.unlocked([&] { status = reinstate(forgotten); });
-  for (const auto& vm : held) vm->busy.clear();
+  for (const auto& vm : held) vm->activity = Activity::kNone;
   locked.unlock();
   // One may be missing because it has been deleted since the look for those.
   return status.ok() && !held.empty() ? end_deleted() : status;

@@ -21,39 +21,36 @@ class VmBatch {
 
   Status make() {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
-    const AddressSpace& first = vms_.front()->memory();
+    const GuestMemory& first = vms_.front()->memory();
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.at(page).frame; }));
+      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare());
     RETURN_IF_ERROR(record_owners());
     for (const auto& vm : vms_) {
-      vm->notes().standing = Standing::kResident;
+      vm->metadata().standing = Standing::kResident;
       vm->set_paused(request_.paused());
-      vm->control().started = true;
-      vm->ring();
-      vm->busy.clear();
+      vm->execution().enter_service();
+      vm->activity = Activity::kNone;
     }
     vms_.clear();
     return ok();
   }
 
  private:
-  // Adds the next VM, with each page sharing the frame that `origin` gives. Empty means that the
-  // origin went away during a yield.
-  Status add(uint32_t pages, absl::FunctionRef<std::optional<FrameId>(PageNumber)> origin) {
+  // Adds the next VM, with each page sharing the frame that `origin` gives.
+  Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
                                               Epoch{1}, pages, guest.boot(), Standing::kCreating}));
-    vm->busy = "being created";
+    vm->activity = Activity::kCreating;
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {
       if (page % kSliceEntries == 0) host_.lock.yield();
-      const std::optional<FrameId> frame = origin(PageNumber{page});
-      if (!frame) return no_template();
-      vm->memory().map(PageNumber{page}, {*frame});
+      ASSIGN_OR_RETURN(const FrameId frame, origin(PageNumber{page}));
+      vm->memory().map(PageNumber{page}, frame);
     }
     return ok();
   }
@@ -64,9 +61,9 @@ class VmBatch {
     if (!slot) return no_template();
     const TemplateIndex::Entry& entry = index.entries().at(*slot);
     const TemplateIdentity identity = entry.identity;
-    return add(identity.pages, [&](PageNumber page) -> std::optional<FrameId> {
+    return add(identity.pages, [&](PageNumber page) -> Result<FrameId> {
       if (raw(page) % kSliceEntries == 0 && (!index.held(*slot) || entry.identity != identity))
-        return std::nullopt;
+        return no_template();
       return entry.frames[page];
     });
   }
@@ -79,15 +76,15 @@ class VmBatch {
   }
 
   Status fork_parent() {
-    return with_vm_stopped(host_, request_.clone_of(), "being cloned", [&](Vm& parent) {
+    return with_vm_stopped(host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) {
       return add(parent.memory().pages(),
-                 [&](PageNumber page) { return parent.memory().write_protect(page); });
+                 [&](PageNumber page) { return parent.memory().share(page); });
     });
   }
 
   Status merge_pages() {
     const api::CreateVmsRequest::Pool& wanted = request_.pool();
-    const AddressSpace& origin = vms_.front()->memory();
+    const GuestMemory& origin = vms_.front()->memory();
     const Arena& arena = host_.store().arena();
     Reservation reservation(host_.store());
     if (!reservation.grow_to(wanted.frames()))
@@ -99,7 +96,7 @@ class VmBatch {
       if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =
-          origin.at(static_cast<PageNumber>(to_range(seed, origin.pages()))).frame;
+          origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
       host_.lock.unlocked([&] {
         if (wanted.from_origin()) {
           std::ranges::copy(arena.read(model), frame.begin());
@@ -110,13 +107,13 @@ class VmBatch {
     }
 
     for (size_t i = 0; const api::CreateVmsRequest::Guest& guest : request_.guests()) {
-      AddressSpace& memory = vms_[i++]->memory();
+      GuestMemory& memory = vms_[i++]->memory();
       for (int n = 0; n < guest.merged_pages_size(); ++n) {
         if (n >= guest.merged_frames_size() || guest.merged_pages(n) >= memory.pages() ||
             guest.merged_frames(n) >= pool.size()) {
           return invalid("a merged page of {} is outside its memory or the pool", guest.name());
         }
-        memory.map(PageNumber{guest.merged_pages(n)}, {pool[guest.merged_frames(n)]});
+        memory.map(PageNumber{guest.merged_pages(n)}, pool[guest.merged_frames(n)]);
         if (n % kSliceEntries == 0) host_.lock.yield();
       }
     }
@@ -129,7 +126,7 @@ class VmBatch {
       vm->start();
     }
     const auto failed = [](const auto& vm) { return !vm->alive() || vm->waiting_for_memory(); };
-    const auto prepared = [](const auto& vm) { return vm->control().prepared.load(); };
+    const auto prepared = [](const auto& vm) { return vm->execution().prepared(); };
     if (!host_.lock.wait_until(
             [&] {
               return std::ranges::any_of(vms_, failed) || std::ranges::all_of(vms_, prepared);

@@ -4,7 +4,6 @@
 #include <endian.h>
 
 #include <algorithm>
-#include <cstring>
 #include <future>
 #include <set>
 #include <vector>
@@ -14,7 +13,7 @@
 namespace caravan {
 namespace {
 
-// A guest leaves its gate within microseconds, unless its process has been frozen there.
+// A guest pauses within milliseconds, unless its process has been frozen.
 constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for a reader that takes nothing, such as a pager.
 constexpr Duration kReaderPatience = 3s;
@@ -29,43 +28,38 @@ Status check_written(bool written) {
   return written ? ok() : error(Code::kCancelled, "the reader went away");
 }
 
-// Writes `bytes_per_page` for each page, from the frames that it maps.
-Status stream_pages(Host& host, const Vm& vm, size_t bytes_per_page,
-                    absl::FunctionRef<Status(api::Chunk)> write,
-                    absl::FunctionRef<void(FrameId, char*)> fill) {
-  constexpr size_t kChunkBytes = 1 << 20;
+Status stream_pages(Host& host, const GuestMemory& memory,
+                    absl::FunctionRef<Status(api::Chunk)> write) {
+  constexpr uint32_t kChunkPages = 256;
   Status written;
-  // Entries are atomic, and a caller that reads the frames has stopped the VM.
-  host.lock.unlocked([&] {
-    for (uint32_t page = 0; page < vm.memory().pages() && written.ok();) {
+  for (uint32_t next = 0; next < memory.pages() && written.ok();) {
+    std::vector<PageNumber> pages(std::min(kChunkPages, memory.pages() - next));
+    for (PageNumber& page : pages) page = PageNumber{next++};
+    const std::unique_ptr<PageReader> reader = memory.read(pages);
+    host.lock.unlocked([&] {
       api::Chunk chunk;
-      const size_t count =
-          std::min<size_t>(kChunkBytes / bytes_per_page, vm.memory().pages() - page);
-      chunk.mutable_data()->resize(count * bytes_per_page);
-      for (size_t i = 0; i < count; ++i) {
-        fill(vm.memory().at(PageNumber{page++}).frame,
-             chunk.mutable_data()->data() + i * bytes_per_page);
-      }
+      chunk.mutable_data()->resize(pages.size() * kPageBytes);
+      reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
       written = write(std::move(chunk));
-    }
-  });
+    });
+  }
   return written;
 }
 
 }  // namespace
 
-Status with_vm_stopped(Host& host, const std::string& name, const std::string& busy,
+Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) {
   // Those that only stop it for a while can simply take turns.
   host.lock.wait_until(
       [&] {
         const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
-        return !vm || vm->busy.empty() || vm->supervisor != nullptr;
+        return !vm || vm->idle() || vm->observer != nullptr;
       },
       1min);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.idle(name));
-  vm->busy = busy;
-  const absl::Cleanup done = [&] { vm->busy.clear(); };
+  vm->activity = activity;
+  const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };
   const Vm::Stop stop(*vm);
   RETURN_IF_ERROR(wait_until_stopped(host, *vm));
   return work(*vm);
@@ -110,12 +104,12 @@ Status delete_vms(Host& host, const api::Names& names) {
     records.push_back(host.owned(name).ok() ? host.record_of(*vms.back()) : *record);
   }
 
-  for (const auto& vm : vms) vm->busy = "being deleted";
+  for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
   host.lock.unlocked([&] { removed = host.registry.tombstone_vms(records); });
   for (const auto& vm : vms) {
-    vm->busy.clear();
+    vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
   wait_for_frames(host);
@@ -127,8 +121,8 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   // on.
   std::future<bool> writing;
   const Locked locked(host.lock);
-  const Arena& arena = host.store().arena();
-  return with_vm_stopped(host, name, "being dumped", [&](const Vm& vm) {
+
+  return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) {
     const auto send = [&](api::Chunk chunk) {
       writing = std::async(std::launch::async, write, std::move(chunk));
       if (vm.paused() || writing.wait_for(kReaderPatience) == std::future_status::ready)
@@ -138,9 +132,7 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
                    "dump it to a file, or run `caravan vm pause {1}` first",
                    format_duration(kReaderPatience), name);
     };
-    return stream_pages(host, vm, kPageBytes, send, [&](FrameId frame, char* to) {
-      std::memcpy(to, arena.read(frame).data(), kPageBytes);
-    });
+    return stream_pages(host, vm.memory(), send);
   });
 }
 
@@ -148,12 +140,19 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   // The guest runs on, so each entry is only as of the moment when it was read.
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
-  if (vm->supervisor != nullptr) return host.idle(name).status();
-  const auto send = [&](const api::Chunk& chunk) { return check_written(write(chunk)); };
-  return stream_pages(host, *vm, sizeof(uint64_t), send, [](FrameId frame, char* to) {
-    const uint64_t number = htole64(raw(frame));
-    std::memcpy(to, &number, sizeof number);
-  });
+  if (vm->observer != nullptr) return host.idle(name).status();
+  bool written = true;
+  for (uint32_t next = 0; next < vm->memory().pages() && written;) {
+    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
+    for (uint64_t& number : numbers)
+      number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));
+    host.lock.unlocked([&] {
+      api::Chunk chunk;
+      chunk.set_data(numbers.data(), numbers.size() * sizeof(uint64_t));
+      written = write(chunk);
+    });
+  }
+  return check_written(written);
 }
 
 }  // namespace caravan

@@ -22,8 +22,8 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
 
 // These need the lock, and release it meanwhile.
 
-// Runs `work` with the VM stopped, and marked `busy` so that nobody else changes it.
-Status with_vm_stopped(Host& host, const std::string& name, const std::string& busy,
+// Runs `work` with the VM stopped, and marked with `activity` so that nobody else changes it.
+Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work);
 // Returns once the frames of the VMs that were destroyed are free.
 void wait_for_frames(Host& host);

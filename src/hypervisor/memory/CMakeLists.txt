@@ -1,1 +1,1 @@
-caravan_library(memory USES caravan::abi)
+caravan_library(memory USES caravan::base)

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "base/bitmap.h"
-#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/memory/arena.h"
 
 namespace caravan {
 

@@ -8,7 +8,6 @@
 
 #include "base/check.h"
 #include "base/prefault.h"
-#include "hypervisor/simulated/abi/page_table.h"
 
 namespace caravan {
 namespace {
@@ -35,7 +34,7 @@ Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem:
 
 Result<std::unique_ptr<FrameStore>> FrameStore::create(
     uint32_t capacity, const std::optional<std::filesystem::path>& file) {
-  CHECK(capacity < PageTable::kMaxFrames);
+  CHECK(capacity < Arena::kMaxFrames);
   ASSIGN_OR_RETURN(Fd frames, create_frames_file(Arena::frames_file_bytes(capacity), file));
   ASSIGN_OR_RETURN(Fd ledger, create_memory_file("caravan-ledger", ledger_bytes(capacity)));
   ASSIGN_OR_RETURN(Arena arena, Arena::map(std::move(frames), std::move(ledger)));
@@ -98,7 +97,7 @@ bool FrameStore::take_over(FrameId frame) {
   return true;
 }
 
-void FrameStore::prefault_books(uint32_t count) const {
+void FrameStore::prefault_records(uint32_t count) const {
   constexpr uint32_t kStep = 1 << 16;
   for (uint32_t first = 0; first < count; first += kStep) {
     const uint32_t frames = std::min(kStep, count - first);

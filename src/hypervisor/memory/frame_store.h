@@ -9,9 +9,9 @@
 #include "base/ids.h"
 #include "base/sparse_array.h"
 #include "base/status.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/memory/free_list.h"
 #include "hypervisor/memory/template_index.h"
-#include "hypervisor/simulated/abi/arena.h"
 
 namespace caravan {
 
@@ -74,7 +74,7 @@ class FrameStore {
   }
 
   // Prefaults what is kept about the lowest `count` frames, which are the first to be used.
-  void prefault_books(uint32_t count) const;
+  void prefault_records(uint32_t count) const;
 
   // Gives a frame a new life as private memory, if its one reference is all that it has.
   [[nodiscard]] bool take_over(FrameId frame);
@@ -101,6 +101,8 @@ class FrameStore {
   uint32_t reserved_ = 0;
   uint32_t peak_ = 0;
 };
+
+inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame is free"); }
 
 // What a new frame holds. kAnything may be another guest's data: overwrite all of it, or keep the
 // frame absent, before any guest can see it.

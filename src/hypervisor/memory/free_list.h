@@ -5,8 +5,8 @@
 
 #include "base/bitmap.h"
 #include "base/ids.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/memory/disk_space.h"
-#include "hypervisor/simulated/abi/arena.h"
 
 namespace caravan {
 

@@ -1,6 +1,6 @@
 #include "migration/transfer/audit.h"
 
-#include "base/random.h"
+#include <array>
 
 namespace caravan {
 
@@ -46,67 +46,83 @@ std::optional<Mismatch> Audit::compare(GuestIndex guest, const wire::Digests& th
   return std::nullopt;
 }
 
-void Audit::capture(GuestIndex guest, PageNumber page) {
-  if (guests_[guest].captured.contains(raw(page))) return;
-  record(guest, page, hash(group_[guest]->memory().at(page).frame));
+void Audit::capture(GuestIndex guest, std::span<const PageNumber> pages) {
+  std::vector<PageNumber> fresh;
+  for (const PageNumber page : pages) {
+    if (!guests_[guest].captured.contains(raw(page))) fresh.push_back(page);
+  }
+  if (fresh.empty()) return;
+  group_[guest]->memory().read(fresh)->visit(
+      [&](size_t i, PageView bytes) { record(guest, fresh[i], hash(bytes)); });
 }
 
 std::optional<GuestIndex> Audit::next_guest() {
   for (const GuestIndex guest : to_sweep_) {
-    const Mapping next = group_[guest]->memory().at(PageNumber{guests_[guest].next_page});
-    if (!store_.arena().absent(next.frame)) return guest;
+    if (group_[guest]->memory().present(PageNumber{guests_[guest].next_page})) return guest;
   }
   return std::nullopt;
 }
 
+bool Audit::extend(Sweep& sweep, Unknown& unknown) {
+  constexpr uint32_t kStepPages = 128;
+  const GuestMemory& memory = group_[sweep.guest]->memory();
+  const PageNumber first{sweep.end_page};
+  std::array<FrameId, kStepPages> buffer{};
+  const std::span frames = std::span(buffer).first(
+      memory.count_present(first, std::min(kStepPages, memory.pages() - sweep.end_page)));
+  memory.identify(first, frames);
+
+  for (const FrameId frame : frames) {
+    const PageNumber page{sweep.end_page++};
+    if (guests_[sweep.guest].captured.contains(raw(page))) continue;
+    // A shared frame is hashed once, for all of its pages.
+    if (frame == kPrivatePage || store_.references(frame) == 1) {
+      unknown.private_pages.push_back(page);
+    } else if (const std::optional<uint64_t> known = recall(frame)) {
+      record(sweep.guest, page, *known);
+    } else {
+      unknown.shared_frames.add(frame);
+      unknown.shared_pages.push_back(page);
+    }
+  }
+  return frames.size() == kStepPages && sweep.end_page < memory.pages();
+}
+
 std::optional<Audit::Sweep> Audit::sweep_some() {
-  constexpr size_t kFramesPerSweep = 512;
-  constexpr uint32_t kPrefetchPages = 48;
+  constexpr size_t kHashesPerSweep = 512;
   if (sweeping_ > 0 && !wants_more_threads()) return std::nullopt;
   const std::optional<GuestIndex> guest = next_guest();
   if (!guest) return std::nullopt;
-  const AddressSpace& memory = group_[*guest]->memory();
-  Guest& state = guests_[*guest];
 
+  const GuestMemory& memory = group_[*guest]->memory();
+  Guest& state = guests_[*guest];
   Sweep sweep{*guest, state.next_page, state.next_page};
-  const uint32_t limit = std::min(memory.pages(), sweep.first_page + kSliceEntries / 2);
-  Pins frames(store_);
-  std::vector<PageNumber> pages;
-  for (; sweep.end_page < limit && pages.size() < kFramesPerSweep; ++sweep.end_page) {
-    const PageNumber page{sweep.end_page};
-    store_.prefetch(memory.at(PageNumber{std::min(raw(page) + kPrefetchPages, limit - 1)}).frame);
-    const FrameId frame = memory.at(page).frame;
-    if (store_.arena().absent(frame)) break;
-    if (state.captured.contains(raw(page))) continue;
-    // A shared frame is hashed once, for all of its pages.
-    if (const auto known = store_.references(frame) != 1 ? recall(frame) : std::nullopt) {
-      record(*guest, page, *known);
-    } else {
-      frames.add(frame);
-      pages.push_back(page);
-    }
+  Unknown unknown{Pins(store_)};
+  while (extend(sweep, unknown) && sweep.end_page - sweep.first_page < kSliceEntries / 2 &&
+         unknown.shared_pages.size() + unknown.private_pages.size() < kHashesPerSweep) {
   }
   state.next_page = sweep.end_page;
   if (state.next_page == memory.pages()) to_sweep_.remove(*guest);
 
-  std::vector<uint64_t> hashes(pages.size());
+  const std::unique_ptr<PageReader> reader = memory.read(unknown.private_pages);
+  std::vector<uint64_t> shared_hashes(unknown.shared_pages.size());
+  std::vector<uint64_t> private_hashes(unknown.private_pages.size());
   ++sweeping_;
   host_.environment().unlocked([&] {
-    for (size_t i = 0; i < pages.size(); ++i) hashes[i] = hash(frames[i]);
+    for (size_t i = 0; i < shared_hashes.size(); ++i)
+      shared_hashes[i] = hash(store_.arena().read(unknown.shared_frames[i]));
+    reader->visit([&](size_t i, PageView page) { private_hashes[i] = hash(page); });
   });
   --sweeping_;
 
-  for (size_t i = 0; i < pages.size(); ++i) {
-    if (store_.references(frames[i]) != 1) remember(frames[i], hashes[i]);
-    record(*guest, pages[i], hashes[i]);
+  for (size_t i = 0; i < shared_hashes.size(); ++i) {
+    const FrameIdentity identity = store_.identity(unknown.shared_frames[i]);
+    remembered_[identity.frame] = {shared_hashes[i], identity.generation + 1UL};
+    record(*guest, unknown.shared_pages[i], shared_hashes[i]);
   }
+  for (size_t i = 0; i < private_hashes.size(); ++i)
+    record(*guest, unknown.private_pages[i], private_hashes[i]);
   return sweep;
-}
-
-uint64_t Audit::hash(FrameId frame) const { return hash_bytes(store_.arena().read(frame), seed_); }
-
-void Audit::remember(FrameId frame, uint64_t hash) {
-  remembered_[frame] = {hash, store_.identity(frame).generation + 1UL};
 }
 
 std::optional<uint64_t> Audit::recall(FrameId frame) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bitmap.h"
+#include "base/random.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
 #include "migration/transfer/group.h"
@@ -18,26 +19,27 @@ namespace caravan {
 // Hashes every page of each guest as it was at its handover. Both ends run one, and the commit
 // needs them to agree.
 //
-// It trusts neither the dirty log nor the transfer's books: it reads the frames that the page
-// tables point at. It runs in the background, while the guest is already running on loan, so
+// It trusts neither the dirty log nor the transfer's tables: it reads what the guest would
+// read. It runs in the background, while the guest is already running on loan, so
 // anything that is about to change a page (a lent guest's first write, or a checkpoint) must
 // `capture` that page first.
 //
 // There is one Digest for each block of pages, so what crosses the wire is small.
 //
-// Its verdict comes too late for the pages that a lent guest uses. A ReadSet checks those.
+// Its verdict comes too late for the pages that a lent guest uses. Checkpoints' reads
+// check those.
 class Audit {
  public:
   static constexpr uint32_t kBlockPages = 256;
 
   Audit(Hypervisor& host, const Group& group, uint64_t seed);
 
-  // Makes the guest's books while it still runs, and not when it has stopped. It yields.
+  // Makes the guest's tables while it still runs, and not when it has stopped. It yields.
   void prepare(GuestIndex guest);
   // The guest's memory is as it should be compared, apart from pages that are absent.
   void begin(GuestIndex guest);
-  // The page must be present. Capturing it again does nothing.
-  void capture(GuestIndex guest, PageNumber page);
+  // The pages must be present. Capturing one again does nothing.
+  void capture(GuestIndex guest, std::span<const PageNumber> pages);
 
   struct Sweep {
     GuestIndex guest;
@@ -57,12 +59,10 @@ class Audit {
   wire::Digests digests(GuestIndex guest) const;
   std::optional<Mismatch> compare(GuestIndex guest, const wire::Digests& theirs) const;
 
-  // A frame's hash, as a ReadSet has it too. It needs no lock if the frame is pinned.
-  uint64_t hash(FrameId frame) const;
-  // Saves hashing a frame again, for the rest of its life. Nobody may write it in place meanwhile.
-  void remember(FrameId frame, uint64_t hash);
+  // A page's hash, as a checkpoint's reads have it too. It needs no lock.
+  uint64_t hash(PageView page) const { return hash_bytes(page, seed_); }
+  // That of a shared frame which a sweep has come across in this life of it.
   std::optional<uint64_t> recall(FrameId frame) const;
-  void prefetch(FrameId frame) const { __builtin_prefetch(&remembered_[frame]); }
 
  private:
   struct Guest {
@@ -76,7 +76,16 @@ class Audit {
     uint64_t generation_plus_one;
   };
 
+  // The pages of a sweep that have to be hashed.
+  struct Unknown {
+    Pins shared_frames;
+    std::vector<PageNumber> shared_pages;
+    std::vector<PageNumber> private_pages;
+  };
+
   std::optional<GuestIndex> next_guest();
+  // Goes through the present pages from the sweep's end on, and returns whether it may go on.
+  bool extend(Sweep& sweep, Unknown& unknown);
   void record(GuestIndex guest, PageNumber page, uint64_t hash);
 
   Hypervisor& host_;

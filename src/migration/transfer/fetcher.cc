@@ -4,29 +4,36 @@
 
 namespace caravan {
 
-void Fetcher::wait(GuestIndex guest, PageNumber page, FrameId frame, Instant now) {
-  std::vector<Waiter>& waiters = waiters_[frame];
-  if (std::ranges::find(waiters, guest, &Waiter::guest) != waiters.end()) return;
-  if (waiters.empty()) {
+void Fetcher::wait(GuestIndex guest, PageNumber page, Instant now) {
+  const FrameId identity = group_[guest]->memory().identify(page);
+  bool requested = false;
+  for (const Waiter& waiter : waiters_) {
+    if (waiter.identity != identity) continue;
+    if (waiter.guest == guest && waiter.page == page) return;
+    requested |= identity != kPrivatePage;
+  }
+  if (!requested) {
     add_page(*unsent_.mutable_pages(), guest, page);
     ++requests_;
   }
-  waiters.push_back({guest, now});
+  waiters_.push_back({guest, page, identity, now});
   ++faults_;
 }
 
-std::vector<GuestIndex> Fetcher::landed(std::span<const FrameId> frames, Instant now) {
+std::vector<GuestIndex> Fetcher::landed(Instant now) {
   std::vector<GuestIndex> woken;
-  for (const FrameId frame : frames) {
-    if (waiters_.empty()) break;
-    const auto waiters = waiters_.extract(frame);
-    if (waiters.empty()) continue;
-    for (const Waiter& waiter : waiters.mapped()) {
-      latency_.record(now - waiter.since);
-      woken.push_back(waiter.guest);
-    }
-  }
+  std::erase_if(waiters_, [&](const Waiter& waiter) {
+    if (!group_[waiter.guest]->memory().present(waiter.page)) return false;
+    latency_.record(now - waiter.since);
+    woken.push_back(waiter.guest);
+    return true;
+  });
   return woken;
+}
+
+void Fetcher::forget(GuestIndex guest) {
+  // Another guest may be counting on its request, which is answered all the same.
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.guest == guest; });
 }
 
 void Fetcher::tally(wire::Tally& tally) const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "base/meters.h"
@@ -9,25 +7,33 @@
 
 namespace caravan {
 
-// The absent frames that lent guests are waiting for. However many guests fault on one frame, it is
-// asked for once.
+// The absent pages that lent guests are waiting for. However many guests fault on one shared frame,
+// it is asked for once.
 class Fetcher {
  public:
-  void wait(GuestIndex guest, PageNumber page, FrameId frame, Instant now);
+  explicit Fetcher(const Group& group) : group_(group) {}
+
+  void wait(GuestIndex guest, PageNumber page, Instant now);
   bool has_requests() const { return !unsent_.pages().empty(); }
   wire::Fetch take_requests() { return std::exchange(unsent_, {}); }
 
-  // Returns the guests that waited for these frames.
-  std::vector<GuestIndex> landed(std::span<const FrameId> frames, Instant now);
+  // Call it after pages have landed. Returns the guests that waited for them.
+  std::vector<GuestIndex> landed(Instant now);
+  // The guest waits for nothing any more.
+  void forget(GuestIndex guest);
+
   void tally(wire::Tally& tally) const;
 
  private:
   struct Waiter {
     GuestIndex guest;
+    PageNumber page;
+    FrameId identity;
     Instant since;
   };
 
-  std::unordered_map<FrameId, std::vector<Waiter>> waiters_;
+  const Group& group_;
+  std::vector<Waiter> waiters_;  // Few, since a guest stops at its fault.
   wire::Fetch unsent_;
   uint64_t faults_ = 0;
   uint64_t requests_ = 0;

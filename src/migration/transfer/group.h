@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,11 @@ class Group : public PerGuest<std::shared_ptr<Vm>> {
   static constexpr int kMaxGuests = 1000;
 
   using PerGuest::PerGuest;
+
+  // Guests are lent all or none, since the plan and the commit are the whole group's.
+  bool lendable() const {
+    return std::ranges::all_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
+  }
 
   // These turn a peer's numbers into ones that can be trusted.
   Result<GuestIndex> check(uint32_t guest) const {

@@ -1,7 +1,5 @@
 #include "migration/transfer/message.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -37,20 +35,10 @@ void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex 
   list.rbegin()->add_pages(raw(page));
 }
 
-wire::Cpu to_wire(const CpuState& cpu) {
-  wire::Cpu encoded;
-  encoded.set_steps(cpu.steps);
-  encoded.mutable_registers()->Add(cpu.registers.begin(), cpu.registers.end());
-  return encoded;
-}
-
-Result<CpuState> from_wire(const wire::Cpu& cpu) {
-  CpuState decoded{.steps = cpu.steps()};
-  if (cpu.registers_size() != std::ssize(decoded.registers)) {
-    return protocol_error("a CPU has {} registers", cpu.registers_size());
-  }
-  std::ranges::copy(cpu.registers(), decoded.registers.begin());
-  return decoded;
+std::vector<PageNumber> to_pages(const google::protobuf::RepeatedField<uint32_t>& numbers) {
+  std::vector<PageNumber> pages(numbers.size());
+  std::ranges::transform(numbers, pages.begin(), [](uint32_t page) { return PageNumber{page}; });
+  return pages;
 }
 
 wire::Digest to_wire(const Digest& digest) {
@@ -61,24 +49,5 @@ wire::Digest to_wire(const Digest& digest) {
 }
 
 Digest from_wire(const wire::Digest& digest) { return {digest.sum(), digest.weighted_sum()}; }
-
-void copy_out(const Arena& arena, std::span<const FrameId> frames, std::span<std::byte> to) {
-  for (size_t i = 0; i < frames.size(); ++i) {
-    std::memcpy(&to[i * kPageBytes], arena.read(frames[i]).data(), kPageBytes);
-  }
-}
-
-void copy_in(const Arena& arena, std::span<const FrameId> frames, std::span<const std::byte> from) {
-  constexpr size_t kWorthOneCall = 4;
-  for (size_t first = 0, end = 1; first < frames.size(); first = end++) {
-    if (frames[first] == kZeroFrame) continue;
-    while (end < frames.size() && raw(frames[end]) == raw(frames[end - 1]) + 1) ++end;
-    std::byte* const to = arena.write(frames[first]).data();
-    const size_t bytes = (end - first) * kPageBytes;
-    // One system call is cheaper than a page fault for each frame of a run.
-    if (end - first >= kWorthOneCall) ::madvise(to, bytes, MADV_POPULATE_WRITE);
-    std::memcpy(to, &from[first * kPageBytes], bytes);
-  }
-}
 
 }  // namespace caravan

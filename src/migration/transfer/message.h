@@ -5,11 +5,11 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
-#include "hypervisor/simulated/abi/arena.h"
-#include "hypervisor/simulated/abi/control_block.h"
+#include "hypervisor/digest.h"
 #include "proto/wire.pb.h"
 
 namespace caravan {
@@ -69,8 +69,8 @@ std::string tidy_text(std::string_view text);
 void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex guest,
               PageNumber page);
 
-wire::Cpu to_wire(const CpuState& cpu);
-Result<CpuState> from_wire(const wire::Cpu& cpu);
+std::vector<PageNumber> to_pages(const google::protobuf::RepeatedField<uint32_t>& numbers);
+
 wire::Digest to_wire(const Digest& digest);
 Digest from_wire(const wire::Digest& digest);
 
@@ -83,10 +83,5 @@ inline bool get_bit(const std::string& bits, uint32_t n) { return (bits[n / 8] >
 inline void set_bit(std::string& bits, uint32_t n) {
   bits[n / 8] = static_cast<char>(bits[n / 8] | 1 << n % 8);
 }
-
-// The copies that are done without the host's lock. The frames must be pinned.
-void copy_out(const Arena& arena, std::span<const FrameId> frames, std::span<std::byte> to);
-// It skips the bytes that belong to the zero frame.
-void copy_in(const Arena& arena, std::span<const FrameId> frames, std::span<const std::byte> from);
 
 }  // namespace caravan

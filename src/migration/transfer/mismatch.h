@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "hypervisor/simulated/abi/digest.h"
+#include "hypervisor/digest.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {

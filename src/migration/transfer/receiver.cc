@@ -13,10 +13,6 @@ TemplateIdentity identity_of(const wire::Offer::Template& offered) {
   return {offered.name(), offered.digest(), offered.pages()};
 }
 
-Status out_of_frames() {
-  return error(Code::kResourceExhausted, "the destination is out of frames");
-}
-
 }  // namespace
 
 Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
@@ -103,15 +99,15 @@ Result<bool> Receiver::place_some() {
 
 void Receiver::prefault_tables(GuestIndex guest) {
   host_.environment().unlocked(
-      [table = group_[guest]->region().page_table(), stamps = guests_[guest].stamps.slots()] {
-        prefault(table.entries());
+      [&memory = group_[guest]->memory(), stamps = guests_[guest].stamps.slots()] {
+        memory.warm_up();
         prefault(stamps);
       });
 }
 
 Status Receiver::install(const wire::Map& map) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(map.guest()));
-  AddressSpace& memory = group_[guest]->memory();
+  GuestMemory& memory = group_[guest]->memory();
   const uint32_t first = map.first_page();
   const auto count = static_cast<uint32_t>(map.codes_size());
   if (first >= memory.pages() || first % kSliceEntries != 0 ||
@@ -121,16 +117,22 @@ Status Receiver::install(const wire::Map& map) {
   }
 
   MapCodec codec;
-  for (PageNumber page{first}; const uint64_t code : map.codes()) {
+  std::vector<FrameId> frames(count, kZeroFrame);
+  std::vector<PageNumber> private_pages;
+  for (uint32_t i = 0; i < count; ++i) {
+    const PageNumber page{first + i};
+    const uint64_t code = map.codes(static_cast<int>(i));
     if (code == MapCodec::kPrivate) {
-      if (!memory.vacate(page, reservation_)) return out_of_frames();
+      frames[i] = kPrivatePage;
+      private_pages.push_back(page);
     } else if (code != MapCodec::kZero) {
       const ShareId share = codec.decode(page, code);
       RETURN_IF_ERROR(check(share));
-      memory.map(page, {shares_[share].frame});
+      frames[i] = shares_[share].frame;
     }
-    page = PageNumber{raw(page) + 1};
   }
+  memory.map(PageNumber{first}, frames);
+  RETURN_IF_ERROR(memory.forget(private_pages, reservation_));
   pages_to_map_ -= count;
   return ok();
 }
@@ -144,25 +146,43 @@ Status Receiver::forget(const wire::Stale& stale) {
   for (const wire::Pages& list : stale.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
     if (guests_[guest].sealed) return protocol_error("a page went stale after its handover");
-    for (const uint32_t page : list.pages()) {
-      RETURN_IF_ERROR(claim(guest, PageNumber{page}, stale.stamp()).status());
+    std::vector<PageNumber> pages;
+    for (const PageNumber page : to_pages(list.pages())) {
+      ASSIGN_OR_RETURN(const bool news, supersedes(guest, page, stale.stamp()));
+      if (news) pages.push_back(page);
     }
+    RETURN_IF_ERROR(group_[guest]->memory().forget(pages, reservation_));
   }
   return ok();
 }
 
-Result<FrameId> Receiver::claim(GuestIndex guest, PageNumber page, uint32_t stamp) {
+Result<bool> Receiver::supersedes(GuestIndex guest, PageNumber page, uint32_t stamp) {
   uint32_t& newest = guests_[guest].stamps[page];
-  if (stamp <= newest || guests_[guest].finished) return kZeroFrame;
-  AddressSpace& memory = group_[guest]->memory();
-  if (guests_[guest].sealed && !store_.arena().absent(memory.at(page).frame)) {
+  if (stamp <= newest || guests_[guest].finished) return false;
+  if (guests_[guest].sealed && group_[guest]->memory().present(page))
     return protocol_error("a page was sent again after its handover");
-  }
-  // If an older copy is landing at this moment, its pin sends this one to a frame of its own.
-  const std::optional<FrameId> frame = memory.vacate(page, reservation_);
-  if (!frame) return out_of_frames();
   newest = stamp;
-  return *frame;
+  return true;
+}
+
+Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
+                       std::vector<Landing>& landings) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+  const std::vector<PageNumber> pages = to_pages(list.pages());
+  // A page that is old news ends a run.
+  for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
+    for (; end < pages.size(); ++end) {
+      ASSIGN_OR_RETURN(const bool news, supersedes(guest, pages[end], stamp));
+      if (!news) break;
+    }
+    if (end == first) continue;
+    ASSIGN_OR_RETURN(std::unique_ptr<PageWriter> writer,
+                     group_[guest]->memory().install(std::span(pages).subspan(first, end - first),
+                                                     reservation_));
+    landings.push_back(
+        {std::move(writer), bytes.subspan(first * kPageBytes, (end - first) * kPageBytes)});
+  }
+  return ok();
 }
 
 FrameId Receiver::claim(ShareId share) {
@@ -175,7 +195,7 @@ FrameId Receiver::claim(ShareId share) {
 }
 
 Status Receiver::land(const wire::Frames& frames, const Payload& payload,
-                      absl::FunctionRef<void(std::span<const FrameId>)> landed) {
+                      absl::FunctionRef<void(std::span<const FrameId>)> filled) {
   size_t count = frames.shares_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
@@ -183,33 +203,39 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload,
   if (!mapped() && !frames.private_pages().empty())
     return protocol_error("pages came before their table");
 
-  Pins targets(store_);
+  Pins shares(store_);
   for (const uint32_t share : frames.shares()) {
     RETURN_IF_ERROR(check(ShareId{share}));
-    targets.add(claim(ShareId{share}));
+    shares.add(claim(ShareId{share}));
   }
-  for (const wire::Pages& list : frames.private_pages()) {
-    ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
-    for (const uint32_t page : list.pages()) {
-      ASSIGN_OR_RETURN(const FrameId frame, claim(guest, PageNumber{page}, frames.stamp()));
-      targets.add(frame);
-    }
+  std::vector<Landing> landings;
+  for (size_t first = shares.size(); const wire::Pages& list : frames.private_pages()) {
+    RETURN_IF_ERROR(claim(list, frames.stamp(), payload.pages(first, list.pages_size()), landings));
+    first += list.pages_size();
   }
 
-  host_.environment().unlocked([&] { copy_in(store_.arena(), targets.frames(), payload.bytes()); });
+  host_.environment().unlocked([&] {
+    store_.arena().copy_in(shares.frames(), payload.bytes());
+    for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
+  });
 
-  // A page that went stale meanwhile has moved to another frame, so these are all good.
-  for (const FrameId frame : targets.frames()) {
+  for (const FrameId frame : shares.frames()) {
     if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
-  landed(targets.frames());
+  filled(shares.frames());
+  for (const Landing& landing : landings) {
+    landing.writer->publish();
+    filled(landing.writer->arena_frames());
+  }
   return ok();
 }
 
-void Receiver::unprotect(GuestIndex guest, PageNumber page) {
-  AddressSpace& memory = group_[guest]->memory();
-  const FrameId frame = memory.at(page).frame;
-  if (guests_[guest].stamps[page] != 0 && store_.take_over(frame)) memory.map(page, {frame, true});
+void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page) {
+  std::vector<PageNumber> pages;
+  for (uint32_t page = first_page; page < end_page; ++page) {
+    if (guests_[guest].stamps[PageNumber{page}] != 0) pages.push_back(PageNumber{page});
+  }
+  group_[guest]->memory().unprotect(pages);
 }
 
 void Receiver::index_templates() {

@@ -42,16 +42,17 @@ class Receiver {
   bool pins_shares() const { return pins_.size() > 0; }
 
   Status forget(const wire::Stale& stale);
-  // Releases the lock for the copy, then calls `landed` with the frames that are no longer absent.
+  // Releases the lock for the copy, then calls `filled` with the parts of the arena that it wrote.
   // The zero frame may be among them.
   Status land(const wire::Frames& frames, const Payload& payload,
-              absl::FunctionRef<void(std::span<const FrameId>)> landed);
+              absl::FunctionRef<void(std::span<const FrameId>)> filled);
+
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest) { guests_[guest].sealed = true; }
   // The guest has committed: nothing more may be done to it.
   void finish(GuestIndex guest) { guests_[guest].finished = true; }
-  // Makes a page that arrived as private writable, to save the guest a fault.
-  void unprotect(GuestIndex guest, PageNumber page);
+  // Makes those of these pages that arrived as private writable, to save the guest a fault.
+  void unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page);
 
   // After the commit: indexes the template frames that arrived, for later groups to link. It
   // yields.
@@ -70,9 +71,18 @@ class Receiver {
     bool finished = false;
   };
 
+  // A run of private pages, and its part of a payload.
+  struct Landing {
+    std::unique_ptr<PageWriter> writer;
+    std::span<const std::byte> bytes;
+  };
+
   Status check(ShareId share) const;
-  // The frame that the bytes with this stamp belong in, or the zero frame if they are old news.
-  Result<FrameId> claim(GuestIndex guest, PageNumber page, uint32_t stamp);
+  Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
+               std::vector<Landing>& landings);
+  // Whether this is the newest word on the page, which it then records.
+  Result<bool> supersedes(GuestIndex guest, PageNumber page, uint32_t stamp);
+  // The frame that its bytes belong in, or the zero frame if they are old news.
   FrameId claim(ShareId share);
 
   Hypervisor& host_;

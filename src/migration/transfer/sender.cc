@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "migration/transfer/map_codec.h"
+#include "migration/transfer/page_readers.h"
 
 namespace caravan {
 
@@ -17,7 +18,7 @@ bool Sender::survey_some() {
   if (raw(surveying_) == group_.size()) return false;
   const Vm& vm = *group_[surveying_];
   // From here on, whatever changes behind the survey's back is in the dirty log.
-  if (surveyed_pages_ == 0) vm.region().dirty_log().harvest([](PageNumber) {});
+  if (surveyed_pages_ == 0) vm.memory().harvest([](PageNumber) {});
 
   wire::Map map;
   map.set_guest(raw(surveying_));
@@ -25,12 +26,13 @@ bool Sender::survey_some() {
   MapCodec codec;
   const uint32_t end = std::min(surveyed_pages_ + kSliceEntries, vm.memory().pages());
   backlogs_[surveying_].grow_to(end, vm.memory().pages());
-  for (; surveyed_pages_ < end; ++surveyed_pages_) {
-    const PageNumber page{surveyed_pages_};
-    const Mapping mapping = vm.memory().at(page);
-    if (sharing_ && mapping.frame == kZeroFrame) {
+  std::vector<FrameId> frames(end - surveyed_pages_);
+  vm.memory().identify(PageNumber{surveyed_pages_}, frames);
+  for (const FrameId frame : frames) {
+    const PageNumber page{surveyed_pages_++};
+    if (sharing_ && frame == kZeroFrame) {
       map.add_codes(MapCodec::kZero);
-    } else if (const auto share = sharing_ ? shares_.enrol(mapping) : std::nullopt) {
+    } else if (const auto share = sharing_ ? shares_.enrol(frame) : std::nullopt) {
       map.add_codes(codec.encode(page, *share));
     } else {
       map.add_codes(MapCodec::kPrivate);
@@ -52,7 +54,7 @@ void Sender::describe(wire::Offer& offer) const {
     wire::Offer::Guest& guest = *offer.add_guests();
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());
-    guest.set_boot(std::string(vm->region().boot()));
+    guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
   }
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
@@ -92,7 +94,7 @@ bool Sender::pack_map(Message& message) {
 
 uint32_t Sender::harvest(GuestIndex guest, wire::Stale& stale) {
   uint32_t fresh = 0;
-  group_[guest]->region().dirty_log().harvest([&](PageNumber page) {
+  group_[guest]->memory().harvest([&](PageNumber page) {
     if (!backlogs_[guest].add_written(page)) return;
     add_page(*stale.mutable_pages(), guest, page);
     ++fresh;
@@ -102,7 +104,7 @@ uint32_t Sender::harvest(GuestIndex guest, wire::Stale& stale) {
 }
 
 std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const {
-  return shares_.find(group_[guest]->memory().at(page).frame);
+  return shares_.find(group_[guest]->memory().identify(page));
 }
 
 void Sender::seek(GuestIndex guest, PageNumber page) {
@@ -151,23 +153,28 @@ void Sender::Batch::add_share(ShareId share) {
 
 void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
   // The guest may write it during the copy. If so it is marked dirty, and the torn copy goes stale.
-  pages_.push_back(sender_.group_[guest]->memory().at(page).frame);
+  ++pages_;
   caravan::add_page(*frames_.mutable_private_pages(), guest, page);
   ++sender_.counts_.pages_sent;
 }
 
 bool Sender::Batch::pack(Message& message) {
+  if (shares_.empty() && pages_ == 0) return false;
   // The pin makes even a share's last user copy it, and not write it while it is being read.
-  Pins pins(sender_.host_.store());
-  pins.add(shares_);
-  pins.add(pages_);
-  if (pins.size() == 0) return false;
+  Pins shares(sender_.host_.store());
+  shares.add(shares_);
+  PageReaders pages;
+  for (const wire::Pages& list : frames_.private_pages())
+    pages.add(sender_.group_[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
   frames_.set_stamp(++sender_.stamp_);
   *message.header.mutable_frames() = std::move(frames_);
+
   const Arena& arena = sender_.host_.store().arena();
   sender_.host_.environment().unlocked([&] {
-    message.payload.resize(pins.size() * kPageBytes);
-    copy_out(arena, pins.frames(), message.payload.bytes());
+    message.payload.resize((shares.size() + pages.size()) * kPageBytes);
+    for (size_t i = 0; i < shares.size(); ++i)
+      std::ranges::copy(arena.read(shares[i]), message.payload.pages(i, 1).begin());
+    pages.copy_to(message.payload.pages(shares.size(), pages.size()));
   });
   return true;
 }

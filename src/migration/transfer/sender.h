@@ -17,13 +17,13 @@ namespace caravan {
 // gets it.
 class Sender {
  public:
-  // The frames for one message. Choosing a frame takes it off the books, so pack it before
+  // The frames for one message. Choosing a frame counts it as sent, so pack it before
   // releasing the lock.
   class Batch {
    public:
     Batch(Sender& sender, size_t capacity) : sender_(sender), capacity_(capacity) {}
 
-    bool full() const { return shares_.size() + pages_.size() >= capacity_; }
+    bool full() const { return shares_.size() + pages_ >= capacity_; }
     void add_shares();
     void add_pages(GuestIndex guest, int heat);
     // Whatever this page needs, unless that has been sent already.
@@ -40,7 +40,7 @@ class Sender {
     size_t capacity_;
     wire::Frames frames_;
     std::vector<FrameId> shares_;
-    std::vector<FrameId> pages_;
+    size_t pages_ = 0;
   };
 
   struct Counts {

@@ -5,8 +5,8 @@
 
 #include "base/environment.h"
 #include "base/sparse_array.h"
+#include "hypervisor/guest_memory.h"
 #include "hypervisor/memory/frame_store.h"
-#include "hypervisor/simulated/abi/page_table.h"
 #include "migration/transfer/message.h"
 
 namespace caravan {
@@ -21,18 +21,19 @@ class ShareMap {
  public:
   explicit ShareMap(FrameStore& store) : store_(store), numbers_(store.capacity() + 1UL) {}
 
-  // The share that a page with this mapping belongs to, which may be new. Empty for a private page.
-  std::optional<ShareId> enrol(Mapping mapping) {
-    if (mapping.writable) return std::nullopt;
-    if (const std::optional<ShareId> known = find(mapping.frame)) return known;
+  // The share that a page with this identity belongs to, which may be new. Empty for a private
+  // page.
+  std::optional<ShareId> enrol(FrameId frame) {
+    if (frame == kPrivatePage) return std::nullopt;
+    if (const std::optional<ShareId> known = find(frame)) return known;
     // A template's frame is a share even with one user: the destination may have it, or want it for
     // a later group.
-    if (store_.references(mapping.frame) == 1 && !store_.templates().origin(mapping.frame))
-      return std::nullopt;
-    return add(mapping.frame);
+    if (store_.references(frame) == 1 && !store_.templates().origin(frame)) return std::nullopt;
+    return add(frame);
   }
 
   std::optional<ShareId> find(FrameId frame) const {
+    if (frame == kPrivatePage) return std::nullopt;
     const ShareId share = numbers_[frame];
     if (raw(share) < numbers() && this->frame(share) == frame) return share;
     return std::nullopt;

@@ -1,1 +1,1 @@
-caravan_library(abi USES caravan::base)
+caravan_library(abi USES caravan::memory)

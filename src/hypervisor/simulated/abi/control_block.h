@@ -11,7 +11,8 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
-#include "hypervisor/simulated/abi/digest.h"
+#include "hypervisor/digest.h"
+#include "hypervisor/memory/access.h"
 #include "hypervisor/simulated/abi/gate.h"
 
 namespace caravan {
@@ -20,12 +21,6 @@ namespace caravan {
 struct CpuState {
   uint64_t steps = 0;
   std::array<uint64_t, 7> registers{};  // Opaque to the agent.
-};
-
-enum class Access : uint32_t {
-  kRead,
-  kWrite,
-  kReplace,  // A write of the whole page that does not look at it first. It may be given zeros.
 };
 
 // Accesses that the page table did not allow. The guest fills in `access` and `pages`, sets `count`
@@ -40,7 +35,7 @@ struct FaultLine {
 };
 
 struct ControlBlock {
-  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0003;
+  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0004;
   static constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
   static constexpr size_t kMaxBootBytes = 1023;
 
@@ -88,6 +83,9 @@ struct ControlBlock {
   // `checkpoints_acknowledged` is above n. The first changes only while the guest is stopped.
   std::atomic<uint64_t> checkpoints_taken = 0;
   std::atomic<uint64_t> checkpoints_acknowledged = kUnlimited;
+  // When this grows, the guest drops every reply that it has and closes every connection. It
+  // changes only while the guest is stopped, and before `checkpoints_acknowledged` does.
+  std::atomic<uint64_t> discards = 0;
   // The agent is busy with checkpoints and will soon look at `checkpoint_wanted` anyway. It looks
   // once more after clearing this.
   std::atomic<bool> polled = false;
@@ -99,7 +97,7 @@ struct ControlBlock {
   std::atomic<Instant> exit_at = kNever;
 
   // Set by the agent. The guest clears it and rings, gate or no gate, which shows that it lives.
-  std::atomic<bool> roll_call = false;
+  std::atomic<bool> ping = false;
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

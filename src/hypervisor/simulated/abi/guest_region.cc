@@ -7,9 +7,9 @@
 namespace caravan {
 namespace {
 
-constexpr size_t kNotesOffset = kPageBytes;
-constexpr size_t kDirtyLogOffset = kNotesOffset + GuestRegion::kNotesBytes;
-static_assert(sizeof(ControlBlock) <= kNotesOffset);
+constexpr size_t kAgentAreaOffset = kPageBytes;
+constexpr size_t kDirtyLogOffset = kAgentAreaOffset + GuestRegion::kAgentAreaBytes;
+static_assert(sizeof(ControlBlock) <= kAgentAreaOffset);
 
 constexpr size_t log_bytes(uint32_t pages) {
   return DirtyLog::words_for(pages) * sizeof(DirtyLog::Word);
@@ -70,8 +70,8 @@ PageTable GuestRegion::page_table() const {
   return PageTable({file_.at<PageTable::Entry>(page_table_offset(pages_)), pages_});
 }
 
-std::span<std::byte, GuestRegion::kNotesBytes> GuestRegion::notes() const {
-  return std::span<std::byte, kNotesBytes>(file_.at(kNotesOffset), kNotesBytes);
+std::span<std::byte, GuestRegion::kAgentAreaBytes> GuestRegion::agent_area() const {
+  return std::span<std::byte, kAgentAreaBytes>(file_.at(kAgentAreaOffset), kAgentAreaBytes);
 }
 
 }  // namespace caravan

@@ -26,10 +26,10 @@ enum GuestFd : int {
 
 // The shared memory of one guest:
 //
-//   | control block | the agent's notes | dirty log | read set | page table |
+//   | control block | the agent's area | dirty log | read set | page table |
 class GuestRegion {
  public:
-  static constexpr size_t kNotesBytes = 64 * 1024;
+  static constexpr size_t kAgentAreaBytes = 64 * 1024;
 
   // Every page starts on the zero frame, and the gate starts closed.
   static Result<GuestRegion> create(uint32_t pages, std::string_view boot);
@@ -43,7 +43,7 @@ class GuestRegion {
   ReadSet read_set() const;
   PageTable page_table() const;
   // What the agent must remember even if it is killed. It starts as zeros; the guest ignores it.
-  std::span<std::byte, kNotesBytes> notes() const;
+  std::span<std::byte, kAgentAreaBytes> agent_area() const;
 
  private:
   GuestRegion(SharedFile file, uint32_t pages) : file_(std::move(file)), pages_(pages) {}

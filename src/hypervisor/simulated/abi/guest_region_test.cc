@@ -21,7 +21,7 @@ std::vector<uint32_t> harvest(const GuestRegion& region) {
 
 TEST(GuestRegion, ASecondMappingSeesTheSameGuest) {
   const GuestRegion first = GuestRegion::create(100, "zipf=0").value();
-  const Mapping last{FrameId{PageTable::kMaxFrames - 1}, true};
+  const Mapping last{FrameId{Arena::kMaxFrames - 1}, true};
   first.page_table().set(PageNumber{99}, last);
 
   const GuestRegion second = GuestRegion::map(Fd(::dup(first.fd()))).value();

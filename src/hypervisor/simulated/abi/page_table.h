@@ -21,7 +21,6 @@ struct Mapping {
 class PageTable {
  public:
   using Entry = std::atomic<uint32_t>;
-  static constexpr uint32_t kMaxFrames = (1U << 31) - 1;
 
   explicit PageTable(std::span<Entry> entries) : entries_(entries) {}
 

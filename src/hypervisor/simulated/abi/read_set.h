@@ -4,8 +4,8 @@
 
 #include "base/ids.h"
 #include "base/random.h"
+#include "hypervisor/digest.h"
 #include "hypervisor/simulated/abi/control_block.h"
-#include "hypervisor/simulated/abi/digest.h"
 #include "hypervisor/simulated/abi/dirty_log.h"
 
 namespace caravan {

@@ -13,7 +13,8 @@ else()
   add_dependencies(caravan-guest caravan_guest)
   target_link_libraries(caravan-guest PRIVATE
     caravan_options $<TARGET_FILE:caravan_guest> $<TARGET_FILE:caravan_scenario>
-    $<TARGET_FILE:caravan_abi> $<TARGET_FILE:caravan_base> ${statusor_STATIC_LIBRARIES} xxhash)
+    $<TARGET_FILE:caravan_abi> $<TARGET_FILE:caravan_memory> $<TARGET_FILE:caravan_base>
+    ${statusor_STATIC_LIBRARIES} xxhash)
   target_link_options(caravan-guest PRIVATE -static)
 endif()
 

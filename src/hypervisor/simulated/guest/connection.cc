@@ -42,6 +42,11 @@ void Connection::answer(Reply reply, uint64_t checkpoint) {
   parse_input();
 }
 
+void Connection::abandon() {
+  *this = {};
+  input_ended_ = true;
+}
+
 std::string_view Connection::output() const {
   if (output_.empty() || output_.front().checkpoint > acknowledged_) return {};
   return output_.front().bytes;

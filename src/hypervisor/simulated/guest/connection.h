@@ -31,6 +31,8 @@ class Connection {
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
+  // Drops every request and reply, so that the connection is finished.
+  void abandon();
   size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:

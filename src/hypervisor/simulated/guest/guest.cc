@@ -38,7 +38,7 @@ Guest::Effects Guest::run(Instant now) {
   now_ = now;
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
-  if (control_.roll_call) effects_.ring_agent |= control_.roll_call.exchange(false);
+  if (control_.ping) effects_.ring_agent |= control_.ping.exchange(false);
 
   const uint64_t moved_to = control_.moved_to;
   if (moved_to != 0) {
@@ -49,17 +49,25 @@ Guest::Effects Guest::run(Instant now) {
   }
   // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
   if (!effects_.retired && control_.gate.try_enter()) {
+    discard_if_told();
     if (now < control_.lease_end.load()) execute_batch(/*serve=*/moved_to == 0);
     effects_.ring_agent |= control_.gate.leave_and_ring();
   }
 
   const uint64_t acknowledged = control_.checkpoints_acknowledged;
+  discard_if_told();
   for (auto& [id, client] : connections_) client.release(acknowledged);
 
   const Instant exit_at = control_.exit_at;
   effects_.exit = now >= exit_at;
   effects_.wake_at = std::min(effects_.wake_at, exit_at);
   return effects_;
+}
+
+void Guest::discard_if_told() {
+  const uint64_t discards = control_.discards;
+  if (std::exchange(discards_, discards) == discards) return;
+  for (auto& [id, client] : connections_) client.abandon();
 }
 
 void Guest::execute_batch(bool serve) {

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
-#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
@@ -45,6 +45,8 @@ class Guest {
  private:
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec);
 
+  void discard_if_told();
+
   // These run inside the gate.
   void execute_batch(bool serve);
   void prepare();
@@ -63,6 +65,7 @@ class Guest {
   Workload workload_;
   StepPacer pacer_;
   std::map<int, Connection> connections_;
+  uint64_t discards_ = control_.discards;     // Those that it has carried out.
   int last_answered_ = 0;                     // The next batch starts with the connection after it.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 

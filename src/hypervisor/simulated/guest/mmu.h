@@ -3,7 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
-#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/memory.h"
 

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "hypervisor/simulated/abi/arena.h"
+#include "hypervisor/memory/arena.h"
 #include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/twin.h"
 

@@ -3,11 +3,12 @@
 #include <map>
 #include <memory>
 
-#include "agent/daemon/guest_ports.h"
-#include "agent/daemon/spawner.h"
-#include "agent/host/host_lock.h"
+#include "hypervisor/host_lock.h"
 #include "hypervisor/hypervisor.h"
 #include "hypervisor/simulated/abi/doorbell.h"
+#include "hypervisor/simulated/backend.h"
+#include "hypervisor/simulated/guest_ports.h"
+#include "hypervisor/simulated/spawner.h"
 
 namespace caravan {
 
@@ -18,14 +19,15 @@ struct GuestHandles {
   Doorbell from_guest;
 };
 
+struct Orphans;
+
 // Runs guests as processes, and is the thread that answers their doorbells.
-class GuestProcesses final : public Launcher {
+class GuestProcesses final : public SimulatedBackend {
  public:
   GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
 
-  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>& vm) override;
-  // Listens to a process that is running already. Call it with the lock.
-  std::unique_ptr<GuestProcess> adopt(const std::shared_ptr<Vm>& vm, GuestHandles handles);
+  // Takes over the guests that an earlier agent left. Call it with the lock.
+  void adopt(Orphans& orphans, Hypervisor& hypervisor);
 
   // Passes on the guests' events, and does the hypervisor's housekeeping in between.
   [[noreturn]] void serve(Hypervisor& hypervisor);
@@ -38,6 +40,7 @@ class GuestProcesses final : public Launcher {
     GuestPorts::Lease port;
   };
 
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override;
   Result<GuestHandles> spawn(const Vm& vm, const Fd& listener) const;
   std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
                                       Endpoint address, GuestPorts::Lease port);

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 
 #include "base/fixed_string.h"
 #include "base/ids.h"
-#include "hypervisor/simulated/abi/control_block.h"
-#include "hypervisor/simulated/abi/guest_region.h"
 
 namespace caravan {
 
@@ -21,36 +18,19 @@ enum class Standing : uint32_t {
   kGone,      // Deleted, or moved away. Its page table means nothing any more.
 };
 
-inline constexpr uint32_t kMaxCheckpointPages = 4096;
-
-// What the agent keeps beside a guest's memory, so that its successor can carry on if it is killed.
-struct Notes {
-  // A checkpoint that is being applied. It counts once `pending` is set, and is safe to apply
-  // twice.
-  struct Redo {
-    struct Page {
-      PageNumber page;
-      FrameId frame;
-    };
-    std::atomic<bool> pending;
-    uint32_t count;
-    CpuState cpu;
-    std::array<Page, kMaxCheckpointPages> pages;
-  };
-
+// What the agent keeps with a guest, so that its successor can carry on if it is killed.
+struct Metadata {
   FixedString<kMaxNameBytes> name;
   VmId id;
   // While it is kArriving or kInDoubt, the one that it will have after the commit.
   Epoch epoch;
-  uint64_t address;  // A packed Endpoint.
+
   std::atomic<bool> paused;
   std::atomic<Standing> standing;
   FixedString<kMaxNameBytes> migration;
-  Redo redo;
+
   // While it is kLent or kInDoubt: this host has seen the commit, whatever etcd may say later.
   std::atomic<bool> committed;
 };
-
-static_assert(sizeof(Notes) <= GuestRegion::kNotesBytes);
 
 }  // namespace caravan

@@ -4,11 +4,13 @@
 
 #include <random>
 
+#include "hypervisor/simulated/instance.h"
+
 namespace caravan {
 namespace {
 
 // Its guests and its frames each take several slices.
-class RecountTest : public testing::Test, public Environment, public Launcher {
+class RecountTest : public testing::Test, public Environment, public SimulatedBackend {
  protected:
   static constexpr uint32_t kPages = 2 * kSliceEntries + 1;
 
@@ -19,7 +21,7 @@ class RecountTest : public testing::Test, public Environment, public Launcher {
   Instant now() const override { return {}; }
   void unlocked(absl::FunctionRef<void()> work) override { work(); }
   void yield() override {}
-  Result<std::unique_ptr<GuestProcess>> launch(const std::shared_ptr<Vm>&) override {
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>&) override {
     return nullptr;
   }
 
@@ -29,9 +31,10 @@ class RecountTest : public testing::Test, public Environment, public Launcher {
     for (uint32_t number = 0; number < kPages; ++number) {
       const PageNumber page{number};
       if (newest) {
-        vm->memory().map(page, {newest->memory().write_protect(page)});
+        SimulatedGuest::of(*vm).frames().map(
+            page, {SimulatedGuest::of(*newest).frames().write_protect(page)});
       } else {
-        vm->memory().vacate(page, reservation);
+        SimulatedGuest::of(*vm).frames().vacate(page, reservation);
       }
     }
     newest = vm;
@@ -41,7 +44,8 @@ class RecountTest : public testing::Test, public Environment, public Launcher {
   void carry_on(int slice) {
     for (const auto& [name, vm] : host.vms()) {
       for (int i = 0; i < 200; ++i) {
-        vm->memory().vacate(PageNumber{static_cast<uint32_t>(chance() % kPages)}, reservation);
+        SimulatedGuest::of(*vm).frames().vacate(
+            PageNumber{static_cast<uint32_t>(chance() % kPages)}, reservation);
       }
     }
     if (slice == 1 || slice == 12) add_guest();
@@ -82,13 +86,14 @@ TEST_F(RecountTest, FindsALeakAndAWrongCountAmongAllThatChange) {
   EXPECT_EQ(first.wrong, 1);
   EXPECT_EQ(first.mapped, host.store().used() - 2);
 
-  host.store().retain(newest->memory().at(PageNumber{0}).frame);
+  host.store().retain(SimulatedGuest::of(*newest).frames().at(PageNumber{0}).frame);
   EXPECT_EQ(count_on_a_busy_host().wrong, 2);
 }
 
 TEST_F(RecountTest, FindsAWritablePageThatSharesItsFrame) {
   const PageNumber page{kPages - 1};
-  newest->region().page_table().set(page, {newest->memory().at(page).frame, true});
+  SimulatedGuest::of(*newest).region().page_table().set(
+      page, {SimulatedGuest::of(*newest).frames().at(page).frame, true});
   EXPECT_EQ(Recount::of(host).wrong, 1);
 }
 

@@ -2,8 +2,9 @@
 
 #include <cstdint>
 
+#include "hypervisor/frame_account.h"
+#include "hypervisor/guest_memory.h"
 #include "hypervisor/memory/frame_store.h"
-#include "hypervisor/simulated/abi/control_block.h"
 #include "hypervisor/simulated/abi/page_table.h"
 
 namespace caravan {
@@ -12,13 +13,13 @@ namespace caravan {
 //
 // Each change puts a whole frame in place with a single store. If the agent is killed at any
 // point, the table is therefore right, and the counts can be rebuilt from it.
-class AddressSpace {
+class AddressSpace final : public FrameAccount {
  public:
   // Takes over the references that `table` holds.
   AddressSpace(FrameStore& store, PageTable table) : store_(store), table_(table) {}
   AddressSpace(const AddressSpace&) = delete;
   AddressSpace& operator=(const AddressSpace&) = delete;
-  ~AddressSpace() { release_some(pages()); }
+  ~AddressSpace() override { release_some(pages()); }
 
   uint32_t pages() const { return table_.pages(); }
   Mapping at(PageNumber page) const { return table_.get(page); }
@@ -28,26 +29,23 @@ class AddressSpace {
   // Makes a page fault on its next write, so that its frame can be shared.
   FrameId write_protect(PageNumber page);
 
+  // Makes a page writable, if its frame has no other user.
+  void unprotect(PageNumber page);
+
   // Serves a write fault: copy on write, or in place for a frame's last user.
-  enum class Grant { kInPlace, kSplit, kNoFrame };
+  using Grant = GuestMemory::Grant;
   Grant allow_write(PageNumber page, Access access, Reservation& reservation);
 
   // Gives a page an absent frame of its own, read-only, for bytes that are yet to come.
   std::optional<FrameId> vacate(PageNumber page, Reservation& reservation);
 
-  // Lets go of up to `most` pages, from the end. Returns whether any are left. The table keeps its
-  // entries, which from then on mean nothing.
-  bool release_some(uint32_t most);
-  // The pages below this still hold their references.
-  uint32_t pages_held() const { return held_; }
-
-  // For a recount: adds up to `most` further pages to `references`, and keeps that up to date with
-  // them until `stop_counting`. Returns how many of them are writable although their frame is
-  // shared.
-  using References = SparseArray<FrameId, uint32_t>;
-  uint32_t count_some(References& references, uint32_t most);
-  bool counted() const { return counted_ >= held_; }
-  void stop_counting() { counted_ = 0; }
+  uint32_t pages_held() const override { return held_; }
+  FrameId frame_held(PageNumber page) const override { return at(page).frame; }
+  // The table keeps its entries, which from then on mean nothing.
+  bool release_some(uint32_t most) override;
+  uint32_t count_some(References& references, uint32_t most) override;
+  bool counted() const override { return counted_ >= held_; }
+  void stop_counting() override { counted_ = 0; }
 
  private:
   // Like map, for a frame whose reference the caller already has.

@@ -9,15 +9,16 @@
 #include <string>
 #include <vector>
 
-#include "agent/daemon/guest_processes.h"
-#include "hypervisor/simulated/abi/arena.h"
-#include "hypervisor/simulated/abi/guest_region.h"
+#include "hypervisor/memory/arena.h"
+#include "hypervisor/simulated/guest_processes.h"
 
 namespace caravan {
 
+class GuestRegion;
+
 struct Orphans {
   struct Guest {
-    GuestRegion region;
+    std::shared_ptr<GuestRegion> region;
     GuestHandles handles;
   };
 

@@ -1,4 +1,4 @@
-#include "agent/daemon/spawner.h"
+#include "hypervisor/simulated/spawner.h"
 
 #include <poll.h>
 #include <sys/syscall.h>

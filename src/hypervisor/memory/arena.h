@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "base/file.h"
 #include "base/ids.h"
@@ -18,6 +19,8 @@ namespace caravan {
 // agent's.
 class Arena {
  public:
+  static constexpr uint32_t kMaxFrames = (1U << 31) - 1;
+
   // The zero frame comes first, so frames 1 to `capacity` are the real ones.
   static size_t frames_file_bytes(uint32_t capacity) { return (capacity + 1UL) * kPageBytes; }
   static size_t flags_bytes(uint32_t capacity) { return (capacity / kPageBytes + 1) * kPageBytes; }
@@ -32,6 +35,9 @@ class Arena {
   MutablePageView write(FrameId frame) const {
     return MutablePageView(frames_.at(raw(frame) * kPageBytes), kPageBytes);
   }
+
+  // Fills each frame with its page of `bytes`, and passes over those of the zero frame.
+  void copy_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const;
 
   bool absent(FrameId frame) const { return flag(frame).load(std::memory_order_acquire); }
   void set_absent(FrameId frame, bool absent) const {

@@ -1,4 +1,4 @@
-#include "hypervisor/memory/address_space.h"
+#include "hypervisor/simulated/address_space.h"
 
 #include <algorithm>
 
@@ -27,6 +27,11 @@ FrameId AddressSpace::write_protect(PageNumber page) {
   const FrameId frame = at(page).frame;
   table_.set(page, {frame});
   return frame;
+}
+
+void AddressSpace::unprotect(PageNumber page) {
+  const FrameId frame = at(page).frame;
+  if (store_.take_over(frame)) table_.set(page, {frame, true});
 }
 
 AddressSpace::Grant AddressSpace::allow_write(PageNumber page, Access access,

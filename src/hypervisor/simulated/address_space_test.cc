@@ -1,4 +1,4 @@
-#include "hypervisor/memory/address_space.h"
+#include "hypervisor/simulated/address_space.h"
 
 #include <gtest/gtest.h>
 

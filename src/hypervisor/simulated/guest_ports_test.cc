@@ -1,4 +1,4 @@
-#include "agent/daemon/guest_ports.h"
+#include "hypervisor/simulated/guest_ports.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "agent/daemon/orphans.h"
+#include "hypervisor/simulated/orphans.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/process.h"
-#include "hypervisor/vm.h"
+#include "hypervisor/simulated/agent_area.h"
 
 namespace caravan {
 namespace {
@@ -47,13 +47,13 @@ Status add_guest(ProcessHandle process, Orphans& orphans) {
   const int pid = process.pid();
   ASSIGN_OR_RETURN(Fd region_file, reopen(pid, kRegionFd));
   ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::map(std::move(region_file)));
-  if (Vm::notes_of(region).standing == Standing::kGone) return ok();
+  if (AgentArea::of(region).metadata.standing == Standing::kGone) return ok();
 
   ASSIGN_OR_RETURN(Fd to_guest, reopen(pid, kGuestDoorbellFd));
   ASSIGN_OR_RETURN(Fd from_guest, reopen(pid, kAgentDoorbellFd));
   RETURN_IF_ERROR(find_arena(pid, orphans));
   orphans.guests.push_back(
-      {std::move(region),
+      {std::make_shared<GuestRegion>(std::move(region)),
        {std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}});
   return ok();
 }

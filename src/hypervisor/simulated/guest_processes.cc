@@ -1,9 +1,12 @@
-#include "agent/daemon/guest_processes.h"
+#include "hypervisor/simulated/guest_processes.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
 #include <array>
+
+#include "hypervisor/simulated/instance.h"
+#include "hypervisor/simulated/orphans.h"
 
 namespace caravan {
 namespace {
@@ -43,10 +46,10 @@ GuestProcesses::GuestProcesses(HostLock& lock, const Arena& arena, const Spawner
   CHECK(epoll_);
 }
 
-Result<std::unique_ptr<GuestProcess>> GuestProcesses::launch(const std::shared_ptr<Vm>& vm) {
+Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::shared_ptr<Vm>& vm) {
   Result<GuestPorts::Listener> listener;
   Result<GuestHandles> handles;
-  lock_.unlocked([&, id = vm->notes().id, port = vm->address().port()] {
+  lock_.unlocked([&, id = vm->metadata().id, port = vm->output().address().port()] {
     listener = port == 0 ? ports_.listen(id) : ports_.listen_again(port);
     handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
   });
@@ -54,9 +57,16 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::launch(const std::shared_p
   return watch(vm, *std::move(handles), Endpoint::of_socket(listener->socket), listener->lease);
 }
 
-std::unique_ptr<GuestProcess> GuestProcesses::adopt(const std::shared_ptr<Vm>& vm,
-                                                    GuestHandles handles) {
-  return watch(vm, std::move(handles), vm->address(), ports_.lease(vm->address().port()));
+void GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
+  for (Orphans::Guest& guest : std::exchange(orphans.guests, {})) {
+    const std::shared_ptr<Vm> vm = SimulatedGuest::adopt(hypervisor, std::move(*guest.region));
+    if (!vm) continue;
+    const Endpoint address = vm->output().address();
+    SimulatedGuest::of(*vm).attach(
+        watch(vm, std::move(guest.handles), address, ports_.lease(address.port())));
+  }
+  if (!hypervisor.vms().empty()) spdlog::info("adopted {} VMs", hypervisor.vms().size());
+  hypervisor.finish_adoption();
 }
 
 Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) const {
@@ -65,9 +75,9 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   // In the order of GuestFd.
   ASSIGN_OR_RETURN(
       ProcessHandle process,
-      spawner_.spawn({"--vm", vm.name()},
-                     {arena_.frames_file().fd(), arena_.ledger_file().fd(), vm.region().fd(),
-                      to_guest.fd(), from_guest.fd(), listener.get()}));
+      spawner_.spawn({"--vm", vm.name()}, {arena_.frames_file().fd(), arena_.ledger_file().fd(),
+                                           SimulatedGuest::of(vm).region().fd(), to_guest.fd(),
+                                           from_guest.fd(), listener.get()}));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
 }
 
@@ -113,7 +123,7 @@ void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
   const std::shared_ptr<Vm> vm = found->second.vm.lock();
   if ((event & kExited) == 0) {
     handles->from_guest.reset();
-    if (vm) hypervisor.guest_rang(*vm);
+    if (vm) hypervisor.guest_signalled(*vm);
     return;
   }
 
@@ -122,9 +132,9 @@ void GuestProcesses::dispatch(Hypervisor& hypervisor, uint64_t event) {
   ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, handles->process.fd(), nullptr);
   handles->process.reap();
   if (!vm) return;
-  if (vm->notes().standing != Standing::kGone)
+  if (vm->metadata().standing != Standing::kGone)
     spdlog::warn("the process of VM {} has died", vm->name());
-  hypervisor.guest_exited(*vm);
+  report_exit(hypervisor, *vm);
 }
 
 }  // namespace caravan

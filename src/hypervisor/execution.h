@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace caravan {
+
+// A guest's processors and devices, and the process that runs them.
+//
+// No method waits for the guest. Whatever takes time is asked for here and shows later, and the
+// guest's Backend then calls Hypervisor::guest_signalled.
+class Execution {
+ public:
+  static constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
+
+  virtual ~Execution() = default;
+
+  // The process.
+
+  // What another host needs to make a guest like this one.
+  virtual std::string_view boot() const = 0;
+  // From its launch until its exit has been reported.
+  virtual bool alive() const = 0;
+  virtual bool booted() const = 0;  // Its latest process got that far.
+  virtual int pid() const = 0;      // While it is alive.
+  virtual void kill() = 0;
+
+  // A new VM fills its memory first, and serves no client until `enter_service`. A guest that
+  // arrives from another host is past both.
+  virtual bool prepared() const = 0;
+  virtual void enter_service() = 0;
+  // It will never run again, and should let go of its memory. It may stay to redirect clients.
+  virtual void retire() = 0;
+
+  // Pausing. A guest starts paused. Pausing may take milliseconds, or for ever if its process is
+  // frozen. Once it is paused it touches no memory, and its state can be saved without waiting.
+
+  enum class RunState { kRunning, kPausing, kPaused };
+  virtual RunState run_state() const = 0;
+  virtual void pause() = 0;
+  virtual void resume() = 0;
+
+  // All of a paused guest that changes, apart from its memory, as a blob of any size. Loading
+  // fails, and changes nothing, if the blob is not one that this kind of guest saves.
+  virtual std::string save_state() const = 0;
+  virtual Status load_state(std::string_view state) = 0;
+  // A count of the work that it has done in its life. It may be read while the guest runs.
+  virtual uint64_t steps() const = 0;
+
+  // Limits. The guest must keep the first two by itself, since it can outlive its agent.
+
+  // It executes only before this instant.
+  virtual void set_lease(Instant until) = 0;
+  // Its process exits at this instant.
+  virtual void set_expiry(Instant at) = 0;
+  // The throttle: it waits while GuestMemory::pages_dirtied has reached the limit, and signals when
+  // it starts to.
+  virtual void set_dirty_limit(uint64_t limit) = 0;
+  virtual uint64_t dirty_limit() const = 0;
+
+  // Liveness. A process that was killed can take seconds to exit, and looks alive meanwhile.
+
+  enum class PingResult { kPending, kAnswered, kDead };
+  // It answers even while it is paused.
+  virtual void ping() = 0;
+  virtual PingResult ping_result() const = 0;
+  // One that is frozen cannot answer, but the system vouches for it. This costs a few system calls.
+  virtual void answer_if_frozen() = 0;
+};
+
+}  // namespace caravan

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <span>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "hypervisor/memory/access.h"
+#include "hypervisor/memory/frame_store.h"
+
+namespace caravan {
+
+// In place of a frame: the page is the guest's own, and only the guest knows where its bytes are.
+inline constexpr FrameId kPrivatePage{~uint32_t{0}};
+
+// A batch of one guest's pages, on their way out. It is made and destroyed with the host's lock,
+// and used without it, whatever has become of the guest meanwhile.
+class PageReader {
+ public:
+  virtual ~PageReader() = default;
+
+  // Shows each page in turn, with its place in the batch. A view lasts only for that call. A page
+  // that changes meanwhile may be seen torn.
+  virtual void visit(absl::FunctionRef<void(size_t, PageView)> see) const = 0;
+
+  void copy_to(std::span<std::byte> to) const {
+    visit([&](size_t i, PageView page) {
+      std::memcpy(&to[i * kPageBytes], page.data(), kPageBytes);
+    });
+  }
+};
+
+// A batch of one guest's pages, on their way in. Only `fill` is called without the host's lock.
+class PageWriter {
+ public:
+  virtual ~PageWriter() = default;
+
+  virtual void fill(std::span<const std::byte> bytes) = 0;
+  // Makes the pages present, except for those that have been forgotten or installed again since.
+  virtual void publish() = 0;
+  // The part of the arena that it fills, if any, so that huge pages can be put ahead of it.
+  virtual std::span<const FrameId> arena_frames() const { return {}; }
+};
+
+// A guest's memory. Each page is either *private*, or maps a frame of the host's store read-only,
+// which other pages may map too. A private page counts against the host's cap, but its bytes need
+// not lie in the arena, so they are reached only through `read` and `install`.
+//
+// A page is *absent* while its bytes are yet to come from another host. A guest that touches an
+// absent page faults, and so does one that writes a page which it has not been allowed to.
+class GuestMemory {
+ public:
+  virtual ~GuestMemory() = default;
+
+  virtual uint32_t pages() const = 0;
+
+  // Identity.
+
+  // The frame that each page of a range maps read-only, or kPrivatePage.
+  virtual void identify(PageNumber first, std::span<FrameId> frames) const = 0;
+  FrameId identify(PageNumber page) const {
+    FrameId frame{};
+    identify(page, {&frame, 1});
+    return frame;
+  }
+  // How many of the `most` pages from `first` on are present, up to the first that is not.
+  virtual uint32_t count_present(PageNumber first, uint32_t most) const = 0;
+  bool present(PageNumber page) const { return count_present(page, 1) == 1; }
+
+  // The dirty log. It has every page that was written, or that left a shared frame.
+
+  // Empties the log, and calls `visit` with each of its pages, in rising order. A write that races
+  // this is in the next harvest.
+  virtual void harvest(absl::FunctionRef<void(PageNumber)> visit) = 0;
+  // How many times a page has joined the log.
+  virtual uint64_t pages_dirtied() const = 0;
+
+  // Bytes. The pages must be present.
+  virtual std::unique_ptr<PageReader> read(std::span<const PageNumber> pages) const = 0;
+
+  // Changes from outside. The guest must be paused, unless the pages are absent. Those that take
+  // memory fail with RESOURCE_EXHAUSTED when there is none, perhaps having done a part.
+
+  // Says that much is about to be mapped and installed. It is called without the host's lock.
+  virtual void warm_up() const {}
+  // Makes each page of a range share a frame, and passes over those that are kPrivatePage.
+  virtual void map(PageNumber first, std::span<const FrameId> frames) = 0;
+  void map(PageNumber page, FrameId frame) { map(page, {&frame, 1}); }
+  // Makes pages private and absent.
+  virtual Status forget(std::span<const PageNumber> pages, Reservation& reservation) = 0;
+  // Forgets pages, and returns the way to give them their bytes. They land write-protected.
+  virtual Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
+                                                      Reservation& reservation) = 0;
+  // Puts a page in a frame that others may map, if it is not in one already.
+  virtual Result<FrameId> share(PageNumber page) = 0;
+
+  // Faults. The guest signals when it has a new one.
+
+  // Offers each to `resolve`, which says whether the access can go ahead now. Returns whether all
+  // could.
+  virtual bool serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) = 0;
+  // Forgets the faults of a paused guest. It makes them again if it still needs to.
+  virtual void drop_faults() = 0;
+  // Lets the guest write a page that is present, and puts that in the dirty log.
+  enum class Grant { kInPlace, kSplit, kNoFrame };
+  virtual Grant allow_write(PageNumber page, Access access, Reservation& reservation) = 0;
+  // These pages were installed and are present, and nobody needs to hear of their first write.
+  virtual void unprotect(std::span<const PageNumber> pages) = 0;
+};
+
+}  // namespace caravan

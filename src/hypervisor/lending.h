@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/status.h"
+#include "hypervisor/digest.h"
+#include "hypervisor/memory/frame_store.h"
+
+namespace caravan {
+
+// What a guest has done since its last checkpoint. GuestMemory::read gives the written bytes.
+struct Checkpoint {
+  // The pages that it used, written ones included, and a digest of what it first found in them. The
+  // source's copy is as of the last checkpoint, so it must hold the same bytes.
+  struct Reads {
+    std::vector<PageNumber> pages;  // In rising order.
+    Digest found;
+  };
+
+  std::vector<PageNumber> written;
+  std::string state;
+  // Empty if the hypervisor cannot see reads. Then only the audit finds damage, and that may be
+  // after a client has seen it.
+  std::optional<Reads> reads;
+};
+
+// A checkpoint that has the memory it needs, beside the copy that it is for. Only `fill` is called
+// without the host's lock. Destroying it changes nothing.
+class StagedCheckpoint {
+ public:
+  virtual ~StagedCheckpoint() = default;
+
+  virtual void fill(std::span<const std::byte> bytes) = 0;
+  // Replaces the paused guest's pages and state: all of them or none, even if the agent is killed
+  // meanwhile.
+  virtual void apply() = 0;
+};
+
+// The capability to run on one host while another still owns the VM, and to be rolled back. A guest
+// that lacks it, such as one with a writable disk, stays paused from its handover to the commit.
+//
+// What a loan costs is the time that the guest is paused for checkpoints, which Borrower measures.
+class Lending {
+ public:
+  static constexpr uint32_t kMaxCheckpointPages = 4096;
+
+  virtual ~Lending() = default;
+
+  // On the destination. The guest must be paused for the first two.
+
+  // The guest as it is now is the base of its first checkpoint. Reads are hashed with `seed`.
+  virtual void begin(uint64_t seed) = 0;
+  // It empties the dirty log.
+  virtual Checkpoint take_checkpoint() = 0;
+  virtual void end() = 0;
+
+  // On the source. It fails with RESOURCE_EXHAUSTED if there is no memory for the pages, and
+  // otherwise only if the state is not one that this kind of guest saves.
+  virtual Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
+                                                          std::string_view state,
+                                                          Reservation& reservation) = 0;
+};
+
+}  // namespace caravan

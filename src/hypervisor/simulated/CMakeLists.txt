@@ -1,0 +1,1 @@
+caravan_library(simulated USES caravan::hypervisor caravan::abi spdlog::spdlog)

@@ -1,0 +1,28 @@
+#include "hypervisor/simulated/instance.h"
+
+namespace caravan {
+
+SimulatedGuest::SimulatedGuest(Hypervisor& host, GuestRegion region)
+    : region_(std::move(region)),
+      execution_(host.environment(), region_),
+      memory_(host.store(), region_, execution_),
+      output_(region_, execution_),
+      lending_(host.store(), region_, execution_, memory_.address_space()) {}
+
+std::shared_ptr<Vm> SimulatedGuest::adopt(Hypervisor& host, GuestRegion region) {
+  const Metadata& metadata = AgentArea::of(region).metadata;
+  if (metadata.standing == Standing::kGone || host.find(metadata.name.str())) return nullptr;
+  SimulatedLending::redo_checkpoint(region);
+  const PageTable table = region.page_table();
+  for (uint32_t page = 0; page < table.pages(); ++page) {
+    host.store().recover(table.get(PageNumber{page}).frame);
+  }
+  return host.adopt(std::make_unique<SimulatedGuest>(host, std::move(region)));
+}
+
+void SimulatedGuest::attach(std::unique_ptr<GuestProcess> process) {
+  AgentArea::of(region_).address = process->address().pack();
+  execution_.attach(std::move(process));
+}
+
+}  // namespace caravan

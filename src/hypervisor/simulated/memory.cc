@@ -1,0 +1,141 @@
+#include "hypervisor/simulated/memory.h"
+
+#include <algorithm>
+
+#include "base/prefault.h"
+
+namespace caravan {
+namespace {
+
+class Reader final : public PageReader {
+ public:
+  Reader(FrameStore& store, std::span<const FrameId> frames) : arena_(store.arena()), pins_(store) {
+    pins_.add(frames);
+  }
+
+  void visit(absl::FunctionRef<void(size_t, PageView)> see) const override {
+    for (size_t i = 0; i < pins_.size(); ++i) see(i, arena_.read(pins_[i]));
+  }
+
+ private:
+  const Arena& arena_;
+  Pins pins_;
+};
+
+// A page that is forgotten or installed again meanwhile cannot keep a frame that is pinned. So it
+// moves to another, and these frames can be filled and published whatever has happened.
+class Writer final : public PageWriter {
+ public:
+  explicit Writer(FrameStore& store) : arena_(store.arena()), pins_(store) {}
+
+  Pins& pins() { return pins_; }
+
+  void fill(std::span<const std::byte> bytes) override { arena_.copy_in(pins_.frames(), bytes); }
+  void publish() override {
+    for (const FrameId frame : pins_.frames()) arena_.set_absent(frame, false);
+  }
+  std::span<const FrameId> arena_frames() const override { return pins_.frames(); }
+
+ private:
+  const Arena& arena_;
+  Pins pins_;
+};
+
+}  // namespace
+
+void SimulatedMemory::identify(PageNumber first, std::span<FrameId> frames) const {
+  for (uint32_t page = raw(first); FrameId & frame : frames) {
+    const Mapping mapping = space_.at(PageNumber{page++});
+    frame = mapping.writable ? kPrivatePage : mapping.frame;
+  }
+}
+
+uint32_t SimulatedMemory::count_present(PageNumber first, uint32_t most) const {
+  const auto frame = [&](uint32_t i) { return space_.at(PageNumber{raw(first) + i}).frame; };
+  for (uint32_t i = 0; i < most; ++i) store_.prefetch(frame(i));
+  uint32_t count = 0;
+  while (count < most && !store_.arena().absent(frame(count))) ++count;
+  return count;
+}
+
+void SimulatedMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
+  region_.dirty_log().harvest(visit);
+}
+
+std::vector<FrameId> SimulatedMemory::frames_of(std::span<const PageNumber> pages) const {
+  std::vector<FrameId> frames(pages.size());
+  std::ranges::transform(pages, frames.begin(),
+                         [&](PageNumber page) { return space_.at(page).frame; });
+  return frames;
+}
+
+std::unique_ptr<PageReader> SimulatedMemory::read(std::span<const PageNumber> pages) const {
+  return std::make_unique<Reader>(store_, frames_of(pages));
+}
+
+void SimulatedMemory::warm_up() const { prefault(region_.page_table().entries()); }
+
+void SimulatedMemory::map(PageNumber first, std::span<const FrameId> frames) {
+  for (uint32_t number = raw(first); const FrameId frame : frames) {
+    const PageNumber page{number++};
+    if (frame == kPrivatePage || (frame == kZeroFrame && space_.at(page).frame == frame)) continue;
+    space_.map(page, {frame});
+  }
+}
+
+Status SimulatedMemory::forget(std::span<const PageNumber> pages, Reservation& reservation) {
+  for (const PageNumber page : pages) {
+    if (!space_.vacate(page, reservation)) return out_of_frames();
+  }
+  return ok();
+}
+
+Result<std::unique_ptr<PageWriter>> SimulatedMemory::install(std::span<const PageNumber> pages,
+                                                             Reservation& reservation) {
+  auto writer = std::make_unique<Writer>(store_);
+  writer->pins().reserve(pages.size());
+  for (const PageNumber page : pages) store_.prefetch(space_.at(page).frame);
+  for (const PageNumber page : pages) {
+    const std::optional<FrameId> frame = space_.vacate(page, reservation);
+    if (!frame) return out_of_frames();
+    writer->pins().add(*frame);
+  }
+  return writer;
+}
+
+bool SimulatedMemory::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
+  bool all_served = true;
+  bool any_served = false;
+  for (FaultLine* line : {&control_.client_faults, &control_.workload_faults}) {
+    const uint32_t count = std::min(line->count.load(), FaultLine::kMaxPages);
+    if (count == 0) continue;
+    const bool served = std::all_of(
+        line->pages.begin(), line->pages.begin() + count,
+        [&](PageNumber page) { return raw(page) >= pages() || resolve(page, line->access); });
+    if (served) line->count = 0;
+    all_served &= served;
+    any_served |= served;
+  }
+  if (any_served) execution_.ring();
+  return all_served;
+}
+
+void SimulatedMemory::drop_faults() {
+  control_.workload_faults.count = 0;
+  control_.client_faults.count = 0;
+}
+
+GuestMemory::Grant SimulatedMemory::allow_write(PageNumber page, Access access,
+                                                Reservation& reservation) {
+  const Grant grant = space_.allow_write(page, access, reservation);
+  // The page leaves its share now, even if the guest is stopped before it writes. A migration
+  // learns of that from the dirty log, as it does of any other change.
+  if (grant != Grant::kNoFrame && region_.dirty_log().mark(page)) ++control_.pages_dirtied;
+  return grant;
+}
+
+void SimulatedMemory::unprotect(std::span<const PageNumber> pages) {
+  for (const PageNumber page : pages) space_.unprotect(page);
+}
+
+}  // namespace caravan

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "hypervisor/guest_memory.h"
+
+namespace caravan {
+
+// Pages of several guests, for one message. Like a PageReader, it is filled and destroyed with the
+// host's lock, and read without it.
+class PageReaders {
+ public:
+  void add(const GuestMemory& memory, std::span<const PageNumber> pages) {
+    if (pages.empty()) return;
+    readers_.emplace_back(size_, memory.read(pages));
+    size_ += pages.size();
+  }
+  size_t size() const { return size_; }
+
+  void visit(absl::FunctionRef<void(size_t, PageView)> see) const {
+    for (const auto& reader : readers_)
+      reader.second->visit([&](size_t i, PageView page) { see(reader.first + i, page); });
+  }
+  void copy_to(std::span<std::byte> to) const {
+    for (const auto& [first, reader] : readers_) reader->copy_to(to.subspan(first * kPageBytes));
+  }
+
+ private:
+  std::vector<std::pair<size_t, std::unique_ptr<PageReader>>> readers_;  // With their first places.
+  size_t size_ = 0;
+};
+
+}  // namespace caravan

@@ -27,7 +27,9 @@ void Borrower::set_limits(uint32_t checkpoint_pages, double pages_per_s) {
       max_stall_);
 }
 
-bool Borrower::can_borrow() const { return policy::allows_loan(checkpoint_pages_) && group_.lendable(); }
+bool Borrower::can_borrow() const {
+  return policy::allows_loan(checkpoint_pages_) && group_.lendable();
+}
 
 void Borrower::borrow(GuestIndex guest) {
   const Vm& vm = *group_[guest];
@@ -63,14 +65,13 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
   const Vm& vm = *group_[guest];
   const Guest& state = guests_[guest];
   const uint64_t dirtied = vm.memory().pages_dirtied();
-  return policy::checkpoint_due(
-      {.time = destination_.now() - state.checkpointed_at,
-       .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
-       .steps = vm.execution().steps() - state.steps_at_checkpoint,
-       .reply_held = vm.output().waiting(),
-       .out_of_credit = dirtied >= vm.execution().dirty_limit(),
-       .acknowledged = state.sent.empty()},
-      max_stall_);
+  return policy::checkpoint_due({.time = destination_.now() - state.checkpointed_at,
+                                 .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
+                                 .steps = vm.execution().steps() - state.steps_at_checkpoint,
+                                 .reply_held = vm.output().waiting(),
+                                 .out_of_credit = dirtied >= vm.execution().dirty_limit(),
+                                 .acknowledged = state.sent.empty()},
+                                max_stall_);
 }
 
 bool Borrower::pack(Message& message) {
@@ -87,7 +88,7 @@ bool Borrower::pack(Message& message) {
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;
   std::vector<Instant> stops_asked_at;
-policy::Gathered gathered;
+  policy::Gathered gathered;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
     const GuestIndex guest = *next;
@@ -156,8 +157,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                   .round_trip = destination_.round_trip(),
                   .guests_slowed = slowed_ > 0},
                  state.checkpointed_at);
-  state.sent.push_back({state.dirtied_at_checkpoint,
-                        *std::exchange(state.due_at, std::nullopt), holds_reply});
+  state.sent.push_back(
+      {state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt), holds_reply});
   return ok();
 }
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "migration/participant.h"
-#include "migration/transfer/page_readers.h"
 #include "migration/policy/credit.h"
+#include "migration/transfer/page_readers.h"
 
 namespace caravan {
 
@@ -88,8 +88,8 @@ class Borrower {
   uint32_t checkpoint_pages_ = 0;
   std::optional<policy::Credit> credit_;  // From the first handover on.
   uint32_t slowed_ = 0;
-Duration paused_for_{};
-int64_t pauses_ = 0;
+  Duration paused_for_{};
+  int64_t pauses_ = 0;
 };
 
 }  // namespace caravan

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "migration/transfer/page_readers.h"
 #include "migration/policy/checkpoints.h"
+#include "migration/transfer/page_readers.h"
 
 namespace caravan {
 

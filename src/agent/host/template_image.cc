@@ -105,7 +105,7 @@ Status import_template(Host& host, TemplateImage& image, const TemplateIdentity&
         return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
       }
     }
-    host.lock.unlocked([&] { host.store().arena().copy_in( to_fill, *bytes); });
+    host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
   }
   return ok();
 }

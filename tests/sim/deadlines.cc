@@ -150,7 +150,9 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
   const bool won = member.fate > Move::Fate::kAborted;
   if (!circuit.severed() && (!unwanted || won) && member.fate != Move::Fate::kLeftOut) return;
   const std::string& name = member.life->spec.name;
-  const std::string state = name + (won ? " is kept" : " is lent");
+  // A guest can come home and leave with another migration between two patrols.
+  const std::string state =
+      fmt::format("{} is {} in {}", name, won ? "kept" : "lent", member.life->move->id);
   // Faults that follow each other count from the latest, but one that lasts has its own clock.
   bool late = has_lasted(state + " in vain", kResumeWithin, circuit.faults());
   for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1)

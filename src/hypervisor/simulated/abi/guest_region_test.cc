@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
 #include <unistd.h>
+#include "hypervisor/memory/arena.h"
 
 #include <thread>
 #include <vector>

@@ -214,7 +214,7 @@ void Agent::unlocked(absl::FunctionRef<void()> work) {
 
 void Agent::linger(Gap gap) {
   Dice& dice = scheduler_.dice();
-  sleep(dice.chance(0.2) ? dice.scale(50us, 5ms) : 0s);
+  sleep(!machine_.world().calm && dice.chance(0.2) ? dice.scale(50us, 5ms) : 0s);
   while (machine_.holds_thread(scheduler_.thread_name(), gap)) sleep(100us);
 }
 

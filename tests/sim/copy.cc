@@ -41,7 +41,8 @@ std::shared_ptr<Socket> Copy::connect() {
 
 void Copy::live() {
   while (true) {
-    const bool slow = scheduler_.dice().chance(0.1) && control().gate.try_enter();
+    const bool slow =
+        !machine_.world().calm && scheduler_.dice().chance(0.1) && control().gate.try_enter();
     const Guest::Effects effects = slow ? run_slow_batch() : run_batch();
     if (effects.ring_agent) {
       rang_agent = true;

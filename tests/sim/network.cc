@@ -12,6 +12,21 @@ constexpr Duration kKeepAliveInterval = 500ms;
 constexpr Duration kRecheck = 5ms;  // For the end of a cut or a hold, which nothing announces.
 constexpr size_t kWindowMessages = 32;
 
+// These follow the transport. See Link, Outflow and WindowLimiter.
+constexpr size_t kQueuedWindowMessages = 1024;
+constexpr Duration kLinger = 1ms;
+Duration time_for(double bytes, double bits_per_s) { return from_seconds(bytes * 8 / bits_per_s); }
+Duration socket_queue(double bits_per_s) {
+  return std::max<Duration>(4ms, time_for(32e3, bits_per_s));
+}
+Duration bottleneck_queue(double bits_per_s) {
+  return std::max<Duration>(700us, time_for(24e3, bits_per_s));
+}
+
+Time stretched(Time time, Time now, double factor) {
+  return time > now ? now + std::chrono::duration_cast<Duration>((time - now) * factor) : time;
+}
+
 Status silence() { return error(Code::kUnavailable, "nothing moved for too long"); }
 Status closed() { return error(Code::kUnavailable, "the connection was closed"); }
 
@@ -53,6 +68,16 @@ uint32_t Circuit::faults() const {
 void Circuit::hang_up(const Process& agent) {
   for (End* end : {&source_, &destination_}) {
     if (end->side.agent == &agent) shut_down(*end);
+  }
+}
+
+void Circuit::retime(const Wire& wire, double factor) {
+  ++retimings_;
+  for (Pipe& pipe : pipes_) {
+    if (pipe.from.side.outgoing != &wire) continue;
+    for (InFlight& each : pipe.queue)
+      each.arrival = stretched(each.arrival, scheduler_.now() + wire.latency, factor);
+    pipe.changed.wake_all();
   }
 }
 
@@ -121,33 +146,52 @@ Status Circuit::send(Pipe& pipe) {
       message->clear();
     }
     last_sent = scheduler_.now();
+    const bool linger = message->can_gather && end.side.outgoing->queues;
     put(pipe, std::exchange(message, std::make_unique<Message>()));
+    if (linger) scheduler_.sleep(kLinger);
   }
 }
 
 Status Circuit::wait_for_room(Pipe& pipe) {
   const auto ended = [&] { return pipe.from.closed; };
-  if (pipe.lane == Lane::kBulk) {
-    pipe.changed.wait_until(ended, pipe.from.side.outgoing->busy_until - scheduler_.now());
-    const auto room = [&] {
-      return ended() || (pipe.queue.size() < kWindowMessages && !held(pipe));
-    };
-    if (!pipe.changed.wait_until(room, kSilenceLimit)) return silence();
+  if (pipe.lane == Lane::kControl) return ended() ? closed() : ok();
+
+  const Wire& wire = *pipe.from.side.outgoing;
+  for (int seen = -1; std::exchange(seen, retimings_) != retimings_;) {
+    const double rate = limited(wire.bits_per_s);
+    const Duration queued = wire.queues ? socket_queue(rate) + bottleneck_queue(rate) : 0s;
+    pipe.changed.wait_until([&] { return ended() || seen != retimings_; },
+                            wire.busy_until - queued - scheduler_.now());
   }
+  const auto room = [&] {
+    if (ended() || pipe.queue.empty()) return true;
+    if (held(pipe)) return false;
+    if (!wire.queues) return pipe.queue.size() < kWindowMessages;
+    return pipe.queue.size() < kQueuedWindowMessages && !cut(pipe);
+  };
+  if (!pipe.changed.wait_until(room, kSilenceLimit)) return silence();
   return ended() ? closed() : ok();
+}
+
+double Circuit::limited(double bits_per_s) const {
+  const auto limit = static_cast<double>(bandwidth_bits_per_s_);
+  return limit > 0 ? std::min(limit, bits_per_s) : bits_per_s;
 }
 
 void Circuit::put(Pipe& pipe, std::unique_ptr<Message> message) {
   Wire& wire = *pipe.from.side.outgoing;
   const Time now = scheduler_.now();
-  const auto limit = static_cast<double>(bandwidth_bits_per_s_);
-  const double rate = limit > 0 ? std::min(limit, wire.bits_per_s) : wire.bits_per_s;
-  const Duration sending =
-      from_seconds(message ? static_cast<double>(message->wire_bytes()) * 8 / rate : 0);
-  wire.busy_until = std::max(wire.busy_until, now) + sending;
+  const double rate = limited(wire.bits_per_s);
+  const Duration sending = time_for(message ? static_cast<double>(message->wire_bytes()) : 0, rate);
+  const Time free_at = std::max(wire.busy_until, now);
+  wire.busy_until = free_at + sending;
 
-  // What is urgent overtakes bulk.
-  const Time left = pipe.lane == Lane::kBulk ? wire.busy_until : now + sending;
+  // What is urgent overtakes the bulk that has not reached the bottleneck.
+  Time left = pipe.lane == Lane::kBulk ? wire.busy_until : now + sending;
+  if (pipe.lane == Lane::kControl && wire.queues) {
+    const Time turn = std::min(free_at, now + bottleneck_queue(rate));
+    left = wire.urgent_until = std::max(wire.urgent_until, turn) + sending;
+  }
   const Duration jitter = from_seconds(scheduler_.dice().real(0, to_seconds(wire.jitter)));
   pipe.queue.push_back({left + wire.latency + jitter, std::move(message)});
   if (pipe.queue.size() == 1) pipe.changed.wake_all();
@@ -181,8 +225,10 @@ Status Circuit::wait_for_message(Pipe& pipe) {
       wait = std::min(wait, blocked ? kRecheck : pipe.queue.front().arrival - now);
     }
     if (clock.at(now) >= deadline) return silence();
-    pipe.changed.wait_until([&] { return pipe.to.closed || pipe.queue.empty() != empty; },
-                            wait + 1us);
+    const auto news = [&, seen = retimings_] {
+      return pipe.to.closed || pipe.queue.empty() != empty || seen != retimings_;
+    };
+    pipe.changed.wait_until(news, wait + 1us);
   }
   return closed();
 }
@@ -200,6 +246,13 @@ Crossing Circuit::crossing(const Pipe& pipe, const Message& message) const {
 Circuit* Network::circuit_of(const std::string& migration) {
   const auto found = std::ranges::find(circuits_, migration, &Circuit::migration);
   return found == circuits_.end() ? nullptr : &*found;
+}
+
+void Network::set_rate(Wire& wire, double bits_per_s) {
+  const double factor = std::exchange(wire.bits_per_s, bits_per_s) / bits_per_s;
+  for (Time* const time : {&wire.busy_until, &wire.urgent_until})
+    *time = stretched(*time, scheduler_.now(), factor);
+  for (Circuit& circuit : circuits_) circuit.retime(wire, factor);
 }
 
 void Network::listen(const std::string& host, Process& agent, Accept accept) {

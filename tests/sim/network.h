@@ -14,11 +14,16 @@ namespace caravan::sim {
 
 // One direction between two hosts. What is sent during a cut arrives after it, as with TCP.
 struct Wire {
-  double bits_per_s = 100e6;
+  double bits_per_s = 100e6;  // Network::set_rate changes it under a migration.
   Duration latency = 100us;
   Duration jitter = 0us;  // Each message is late by up to this, and holds up only its own stream.
+  // With queues it has the delays of a Link over TCP: bulk waits in its socket, all messages wait
+  // in the bottleneck's queue, and urgent ones wait for each other. Without, bulk is put only on an
+  // idle wire and what is urgent never waits, which lets a test decide what is in flight.
+  bool queues = false;
   int cuts = 0;
   Time busy_until{};
+  Time urgent_until{};
 };
 
 // A message on its way.
@@ -65,6 +70,8 @@ class Circuit {
   size_t streams() const { return pipes_.size(); }
   // A stream is cut for as long as this is above 0.
   int& cuts_of_stream(size_t stream) { return pipes_.at(stream).cuts; }
+  // What has yet to leave by this wire takes `factor` times as long.
+  void retime(const Wire& wire, double factor);
   // The kernel closes the sockets of an agent that has died.
   void hang_up(const Process& agent);
 
@@ -104,6 +111,7 @@ class Circuit {
 
   Status send(Pipe& pipe);
   Status wait_for_room(Pipe& pipe);
+  double limited(double bits_per_s) const;
   void put(Pipe& pipe, std::unique_ptr<Message> message);
   Status receive(Pipe& pipe);
   Status wait_for_message(Pipe& pipe);
@@ -119,6 +127,7 @@ class Circuit {
   End source_;
   End destination_;
   std::deque<Pipe> pipes_;
+  int retimings_ = 0;  // Each wakes those who wait for a time that it has moved.
 };
 
 class Network {
@@ -128,6 +137,7 @@ class Network {
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   Wire& wire(const std::string& from, const std::string& to) { return wires_[{from, to}]; }
+  void set_rate(Wire& wire, double bits_per_s);
   std::deque<Circuit>& circuits() { return circuits_; }
   Circuit* circuit_of(const std::string& migration);
 

@@ -27,6 +27,10 @@ struct World {
   // The same, and returns once the process has taken this long to exit.
   void kill_slowly(Copy& copy, Duration exiting);
 
+  // In a calm world no thread is held up in the middle of its work. That is for measuring, since
+  // hold-ups are what brings out races.
+  bool calm = false;
+
   Scheduler scheduler;
   Dice& dice = scheduler.dice();
   Chronicle chronicle;

@@ -1,0 +1,49 @@
+#pragma once
+
+// Runs one drain in simulated time, and gives the figures that `caravan bench` gives for a real
+// one. Agents and guests are the real code, and the oracle watches as it does any seed.
+//
+// Computing takes no time here, and of TCP there are only its queues: no loss, no slow start, no
+// window. So these figures judge the policy, and say nothing of the transport or of speed.
+
+#include <cstdint>
+#include <string>
+
+#include "base/fixed_string.h"
+#include "hypervisor/simulated/scenario/scenario.h"
+#include "proto/model.pb.h"
+#include "sim/outcomes/weather.h"
+
+namespace caravan::sim {
+
+struct Drain {
+  Scenario scenario;  // The hosts, their templates and their guests. Its link is not used.
+  Weather weather;
+  api::MigrationOptions options;
+  uint64_t seed = 1;       // For the timing of threads and clients.
+  Duration limit = 10min;  // A drain that has not ended by then is a failure.
+  bool trace = false;
+};
+
+struct Figures {
+  api::Migration::State state{};
+  FixedString<1000> reason;
+
+  double seconds = 0;
+  double over_floor = 0;  // See Weather::floor, of the footprint at the start.
+  // A guest's stall is the longest that its client, which asks every 5 ms, waited for a reply.
+  double worst_stall_ms = 0;
+  double median_stall_ms = 0;
+  double work_kept = 0;  // Steps done over steps due, for the guest that kept least.
+  double guest_seconds_on_loan = 0;
+  uint64_t bytes_there = 0;
+  uint64_t bytes_back = 0;
+
+  std::string to_string() const;
+};
+
+// The same Drain always gives the same figures. It fails if a promise is broken, or the code
+// crashes. Each call has a process of its own, since a World never gives its memory back.
+Result<Figures> measure(const Drain& drain);
+
+}  // namespace caravan::sim

@@ -28,8 +28,3 @@ add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c
   $<TARGET_FILE:simulate>)
 
 add_test(NAME Simulation.MutantsStillApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutants/run.py --check)
-
-# Its drains are large, and a sanitizer would find nothing in them that the seeds do not.
-if(NOT CARAVAN_SANITIZE)
-  add_subdirectory(outcomes)
-endif()

@@ -2,7 +2,7 @@
 
 // Every number that the policy goes by, and why. None of them can break a promise: those that the
 // promises rest on are in protocol/timing.h. The measurements behind them are in the journal
-// (relay.md, credit.md and admission.md), and tests/sim/outcomes holds them to their
+// (relay.md, credit.md and admission.md), and tests/outcomes holds them to their
 // results.
 
 #include <array>

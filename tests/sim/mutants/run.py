@@ -45,16 +45,41 @@ def planted(edits, tree):
         (tree / file).write_text(text)
 
 
-def try_out(tree, jobs):
-    """Returns what a seed that fails says, if one does, and the scripted tests that fail."""
-    build = tree / "build"
-    must("ninja", "-C", build, f"-j{jobs}", "simulate", "sim_test")
-    seeds = output_of(
+def failing_tests(build, jobs, program, folder, *choice):
+    must("ninja", "-C", build, f"-j{jobs}", program)
+    tests = output_of("ctest", "--test-dir", build / folder, *choice, f"-j{jobs}")
+    return ", ".join(re.findall(r"^\s+\d+ - (\S+)", tests.stdout, re.MULTILINE))
+
+
+# Each judge says what fails, which is nothing if it has missed the bug.
+
+
+def seeds(build, jobs):
+    must("ninja", "-C", build, f"-j{jobs}", "simulate")
+    run = output_of(
         build / "test/simulate", f"--seeds={SEEDS}", f"--jobs={jobs}", "--most-failures=1"
     )
-    tests = output_of("ctest", "--test-dir", build / "tests/sim", "-E", "Simulation", f"-j{jobs}")
-    failure = re.search(r"^seed \d+: .*", seeds.stdout, re.MULTILINE)
-    return failure and failure[0], re.findall(r"^\s+\d+ - (\S+)", tests.stdout, re.MULTILINE)
+    return "".join(re.findall(r"^seed \d+: .*", run.stdout, re.MULTILINE)[:1])
+
+
+def scripted(build, jobs):
+    return failing_tests(build, jobs, "sim_test", "tests/sim", "-E", "Simulation")
+
+
+def exploration(build, jobs):
+    return failing_tests(build, jobs, "explore_test", "tests/explore")
+
+
+def outcomes(build, jobs):
+    return failing_tests(build, jobs, "outcomes_test", "tests/outcomes")
+
+
+def judges_of(mutant):
+    """The first must catch it. What the others say is only reported."""
+    if mutant.get("caught_by") == "outcomes":
+        return [outcomes]
+    in_protocol = any("/protocol/" in file for file, _, _ in mutant["edits"])
+    return [seeds, scripted, exploration] if in_protocol else [seeds, scripted]
 
 
 def main():
@@ -78,16 +103,19 @@ def main():
         tree = Path(scratch) / "caravan"
         shutil.copytree(PROJECT, tree, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
         must("cmake", "-S", tree, "--preset", "release")
-        if any(unplanted := try_out(tree, options.jobs)):
-            sys.exit(f"something fails with no bug planted: {unplanted}")
+        build, names = tree / "build", options.names or mutants
+        for judge in {judge for name in names for judge in judges_of(mutants[name])}:
+            if failure := judge(build, options.jobs):
+                sys.exit(f"something fails with no bug planted: {failure}")
 
-        for name in options.names or mutants:
+        for name in names:
+            print(f"{name}: {mutants[name]['what']}")
             with planted(mutants[name]["edits"], tree):
-                failure, tests = try_out(tree, options.jobs)
-            print(f"{name}: {mutants[name]['what']}\n  {failure or 'MISSED by every seed'}")
-            print(f"  scripted tests that fail: {', '.join(tests) or 'none'}", flush=True)
-            if not failure:
-                missed.append(name)
+                for rank, judge in enumerate(judges_of(mutants[name])):
+                    failure = judge(build, options.jobs)
+                    print(f"  {judge.__name__}: {failure or 'missed'}", flush=True)
+                    if rank == 0 and not failure:
+                        missed.append(name)
     if missed:
         sys.exit(f"missed: {', '.join(missed)}")
 

@@ -11,8 +11,8 @@
 
 #include "base/fixed_string.h"
 #include "hypervisor/simulated/scenario/scenario.h"
+#include "outcomes/weather.h"
 #include "proto/model.pb.h"
-#include "sim/outcomes/weather.h"
 
 namespace caravan::sim {
 

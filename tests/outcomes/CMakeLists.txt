@@ -1,3 +1,8 @@
+# Its drains are large, and a sanitizer would find nothing in them that the seeds do not.
+if(CARAVAN_SANITIZE)
+  return()
+endif()
+
 caravan_library(outcomes USES caravan::sim)
 
 add_executable(simulate-drain main.cc)

@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "sim/outcomes/drain.h"
+#include "outcomes/drain.h"
 
 namespace caravan::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/outcomes/drain.h"
+#include "outcomes/drain.h"
 
 #include <sys/mman.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "sim/outcomes/weather.h"
+#include "outcomes/weather.h"
 
 namespace caravan::sim {
 

@@ -1,0 +1,103 @@
+// What the policy achieves, on the benchmark's scenarios at a small scale.
+//
+// The figures are exact, but any change to the code shuffles the timing of threads as another seed
+// would. So each limit lies a little beyond what three seeds gave. They are what holds now, and not
+// goals: tighten them when the policy gets better. `simulate-drain` runs one case by hand.
+
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+#include "outcomes/drain.h"
+
+namespace caravan::sim {
+namespace {
+
+using Options = api::MigrationOptions;
+
+struct Case {
+  const char* name;
+  const char* scenario;
+  Options::Mode mode;
+  Weather weather;
+  double most_over_floor;
+  double longest_stall_ms;
+  double least_work_kept;
+};
+
+std::vector<Case> cases() {
+  const Weather fast;
+  const Weather slow{{300, 300}};
+  const Weather far{{400, 400}, 30ms};
+  const Weather slow_back{{1000, 400}};
+  const Weather dip{.changes = {{500ms, {300, 300}}, {1s, {}}}};
+  const Weather cut{.changes = {{700ms, {0, 0}}, {1700ms, {}}}};
+  // clang-format off
+  return {
+      {"Lumenfield",              "lumenfield", Options::AUTO,     fast,      1.04,   20, 0.99},
+      {"LumenfieldByPreCopy",     "lumenfield", Options::PRECOPY,  fast,      1.23,   20, 0.99},
+      {"LumenfieldByPostCopy",    "lumenfield", Options::POSTCOPY, fast,      1.03,   25, 0.50},
+      {"Uniform",                 "uniform",    Options::AUTO,     fast,      1.06,   20, 0.99},
+      {"Heavy",                   "heavy",      Options::AUTO,     fast,      1.07,   50, 0.90},
+      {"HeavyByPreCopy",          "heavy",      Options::PRECOPY,  fast,      1.65,   50, 0.85},
+      {"Storm",                   "storm",      Options::AUTO,     fast,      1.06,   20, 0.99},
+      {"StormByPostCopy",         "storm",      Options::POSTCOPY, fast,      1.03,   25, 0.18},
+      {"LumenfieldOnASlowLink",   "lumenfield", Options::AUTO,     slow,      1.16,   40, 0.95},
+      {"LumenfieldOnALongLink",   "lumenfield", Options::AUTO,     far,       1.15,   90, 0.95},
+      {"UniformOnALongLink",      "uniform",    Options::AUTO,     far,       1.23,  150, 0.90},
+      {"LumenfieldWithASlowWayBack", "lumenfield", Options::AUTO,  slow_back, 1.05,   50, 0.75},
+      {"LumenfieldThroughADip",   "lumenfield", Options::AUTO,     dip,       1.05,   80, 0.85},
+      {"LumenfieldThroughACut",   "lumenfield", Options::AUTO,     cut,       1.04, 1200, 0.54},
+  };
+  // clang-format on
+}
+
+Drain drain_of(const char* scenario, double scale) {
+  const std::string path = fmt::format("{}/scenarios/{}.toml", CARAVAN_SOURCE_DIR, scenario);
+  return {.scenario = load_scenario(path, {scale}).value(), .limit = 10s};
+}
+
+class Outcome : public testing::TestWithParam<Case> {};
+
+TEST_P(Outcome, IsWithinItsLimits) {
+  const Case& expected = GetParam();
+  Drain drain = drain_of(expected.scenario, 1.0 / 512);
+  drain.weather = expected.weather;
+  drain.options.set_mode(expected.mode);
+  const Result<Figures> figures = measure(drain);
+  ASSERT_TRUE(figures.ok()) << figures.status();
+  std::cout << figures->to_string() << "\n";
+
+  EXPECT_EQ(figures->state, api::Migration::COMMITTED);
+  EXPECT_GE(figures->over_floor, 1) << "the wire carries more than it should";
+  EXPECT_LE(figures->over_floor, expected.most_over_floor);
+  EXPECT_LE(figures->worst_stall_ms, expected.longest_stall_ms);
+  EXPECT_GE(figures->work_kept, expected.least_work_kept);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drains, Outcome, testing::ValuesIn(cases()),
+                         [](const auto& each) { return each.param.name; });
+
+TEST(OutcomeHarness, GivesTheSameFiguresEveryTime) {
+  const Drain drain = drain_of("lumenfield", 1.0 / 4096);
+  EXPECT_EQ(measure(drain).value().to_string(), measure(drain).value().to_string());
+}
+
+TEST(OutcomeHarness, DelaysRepliesOnlyWhileTheWayBackIsFull) {
+  Drain drain = drain_of("lumenfield", 1.0 / 4096);
+  drain.options.set_mode(Options::POSTCOPY);
+  EXPECT_LT(measure(drain).value().median_stall_ms, 20);
+  // What is queued at that rate would take seconds, unless it too speeds up again.
+  drain.weather.changes = {{50ms, {1000, 0.1}}, {150ms, {}}};
+  EXPECT_NEAR(measure(drain).value().median_stall_ms, 110, 20);
+}
+
+TEST(OutcomeHarness, AddsOutagesToTheFloor) {
+  constexpr double kMbit = 1e6 / 8;
+  const Weather weather{.rates = {100, 1}, .changes = {{1s, {100, 0}}, {3s, {50, 1}}}};
+  EXPECT_EQ(weather.floor(50 * kMbit), 500ms);
+  EXPECT_EQ(weather.floor(200 * kMbit), 5s);
+}
+
+}  // namespace
+}  // namespace caravan::sim

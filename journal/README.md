@@ -18,6 +18,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |
 | [relay.md](relay.md) | The order of pages and guests: pre-copy, post-copy, relay, auto |
 | [credit.md](credit.md) | How lent guests are slowed when checkpoints fall behind |
+| [policy.md](policy.md) | How the policy is kept apart, and held to its outcomes in simulated time |
 | [queues.md](queues.md) | How a link is kept full and its queue empty |
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
 | [huge-pages.md](huge-pages.md) | How the destination touches its memory, and what it does before the first frame |

@@ -79,6 +79,12 @@ Result<Report> bench(const Program& program, const BenchFlags& flags) {
                 result.problems.empty() ? Exit::kDone : Exit::kFailed};
 }
 
+Result<ClientPlace> parse_client_place(std::string_view text) {
+  if (text == "source") return ClientPlace::kSource;
+  if (text == "destination") return ClientPlace::kDestination;
+  return invalid("'{}' is neither source nor destination", text);
+}
+
 void add_network_flags(CLI::App& command, BenchFlags& flags) {
   add_parsed(command, "--mbit", "N", flags.mbit, number_between(0.0, 1e6),
              "The link's rate each way; 0 is unshaped");
@@ -88,6 +94,24 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
              "The link's packet loss each way");
   add_parsed(command, "--etcd-rtt", "TIME", flags.options.etcd_round_trip, parse_duration,
              "The round trip from each host to etcd");
+  const auto add_spells = [&flags](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      Result<Spell> spell = Spell::parse(text);
+      reject_unless_ok("--weather", spell.status());
+      flags.options.weather.push_back(*std::move(spell));
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--weather", add_spells,
+          "Conditions in the drain, with commas between; may be repeated. Rates: there, back, "
+          "tenants-there, tenants-back. Cuts (silent or reset): link, source-etcd, "
+          "destination-etcd. When: at (a time, or a percentage of the floor), for, every")
+      ->allow_extra_args(false)
+      ->type_name("KEY=VALUE,...");
+  add_parsed(
+      command, "--clients-at", "HOST", flags.options.clients, parse_client_place,
+      "Put the VMs' clients beside the source or the destination, so that they use the link");
 }
 
 }  // namespace
@@ -96,13 +120,19 @@ void add_bench_command(Program& program) {
   CLI::App& command = add_command(
       program.root(), "bench", "Measure and verify a scenario's drain, on a cluster of its own",
       "caravan bench scenarios/lumenfield.toml --scale 1/16\n"
-      "caravan bench scenarios/lumenfield.toml --scale 1/16 --mbit 400 --rtt 30ms --loss 0.1");
+      "caravan bench scenarios/lumenfield.toml --scale 1/16 --mbit 400 --rtt 30ms --loss 0.1\n"
+      "caravan bench scenarios/lumenfield.toml --scale 1/32 --weather link=silent,at=70%,for=5s");
   BenchFlags& flags = program.on<BenchFlags>(
       command, [&](const BenchFlags& given) { return bench(program, given); });
   add_scenario_flags(command, flags.scenario);
   command.get_option("--seed")->description("Default: a fresh one");
   add_migration_flags(command, flags.options.migration);
   add_network_flags(command, flags);
+  add_parsed(command, "--source-free", "SIZE", flags.options.source_free_bytes, parse_memory_size,
+             "Leave the source only this much memory as its VMs start");
+  command.add_option("--programs", flags.options.programs, "Run another build's agents and VMs")
+      ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
+      ->type_name("DIR");
   command.add_option("--timeline", flags.options.timeline, "Write a CSV row for each status")
       ->type_name("FILE");
   command

@@ -28,6 +28,33 @@ Json json_of(const HostFigures& host) {
           {"peak_store_bytes", host.usage.peak_store_bytes}};
 }
 
+Json json_of(const Neighbours::Flow& flow) {
+  return {{"due_mbit", flow.due_bits_per_s / 1e6},
+          {"achieved_mbit", flow.achieved_bits_per_s / 1e6}};
+}
+
+Json json_of(const Neighbours& neighbours) {
+  const auto& [there, back, pings] = neighbours;
+  return {{"tenants", {{"there", json_of(there)}, {"back", json_of(back)}}},
+          {"ping_ms",
+           {{"median", pings.median_ms},
+            {"p99", pings.p99_ms},
+            {"sent", pings.sent},
+            {"answered", pings.answered}}}};
+}
+
+std::string describe(const Neighbours& neighbours) {
+  const auto& [there, back, pings] = neighbours;
+  std::string text = fmt::format("pings {:.2f} ms median, {:.2f} p99, {} of {} answered",
+                                 pings.median_ms, pings.p99_ms, pings.answered, pings.sent);
+  for (const auto& [flow, way] : {std::pair(there, "there"), std::pair(back, "back")}) {
+    if (flow.due_bits_per_s == 0) continue;
+    text += fmt::format("; tenants sent {} of {} {}", format_bits_per_s(flow.achieved_bits_per_s),
+                        format_bits_per_s(flow.due_bits_per_s), way);
+  }
+  return text;
+}
+
 std::string describe_link(const BenchOptions& options, const BenchResult& result) {
   const auto [bits_per_s, impairment] = shape_of(options.scenario.link);
   std::string text = bits_per_s == 0 ? "unshaped" : format_bits_per_s(bits_per_s);
@@ -125,6 +152,9 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
                {"stolen_cores", result.stolen_cores},
                {"wire_bytes", result.traffic.sent_bytes},
                {"reverse_wire_bytes", result.traffic.received_bytes}};
+  json["weather"] = Json::array();
+  for (const Spell& spell : options.weather) json["weather"].push_back(spell.text);
+  if (result.neighbours) json.update(json_of(*result.neighbours));
   json.update(json_of(result.in_drain));
   json["at_rest"] = json_of(result.at_rest);
   for (const HostFigures& host : result.hosts) json[host.after.name()] = json_of(host);
@@ -147,6 +177,8 @@ std::string bench_text(const ScenarioFlags& flags, const BenchOptions& options,
                            {"footprint", describe_footprint(result)},
                            {"drain", describe_drain(options, result)},
                            {"wire", describe_wire(result)}};
+  for (const Spell& spell : options.weather) rows.push_back({"weather", spell.text});
+  if (result.neighbours) rows.push_back({"neighbours", describe(*result.neighbours)});
   if (result.migration.faults() > 0) rows.push_back({"faults", describe_faults(result.migration)});
   rows.push_back({"at rest", describe(result.at_rest)});
   rows.push_back({"in the drain", describe(result.in_drain)});

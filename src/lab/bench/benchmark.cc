@@ -48,7 +48,7 @@ api::StartMigrationRequest drain_request(const Testbed& testbed) {
   }
   api::MigrationOptions& options = *request.mutable_options() = testbed.options().migration;
   const auto goodput =
-      static_cast<uint64_t>(shape_of(testbed.options().scenario.link).goodput_bits_per_s());
+      static_cast<uint64_t>(goodput_of(shape_of(testbed.options().scenario.link).bits_per_s));
   const uint64_t asked = options.bandwidth_bits_per_s();
   if (testbed.network() == nullptr && goodput > 0 && (asked == 0 || asked > goodput)) {
     options.set_bandwidth_bits_per_s(goodput);
@@ -56,22 +56,25 @@ api::StartMigrationRequest drain_request(const Testbed& testbed) {
   return request;
 }
 
-std::vector<ClientCrowd::Target> targets_of(const Testbed& testbed) {
+Result<std::unique_ptr<ClientCrowd>> start_clients(const Testbed& testbed) {
   std::vector<ClientCrowd::Target> targets;
   for (const BenchGuest& guest : testbed.guests()) {
     targets.push_back({guest.name(), guest.first_address});
   }
-  return targets;
+  std::unique_ptr<ClientCrowd> clients;
+  RETURN_IF_ERROR(testbed.among_clients([&] {
+    clients = std::make_unique<ClientCrowd>(targets, testbed.options().scenario.seed);
+    return ok();
+  }));
+  return clients;
 }
 
 // From running guests to verified figures.
 class Trial {
  public:
-  Trial(const Testbed& testbed, const Baseline& baseline, const BenchObserver& observer)
-      : testbed_(testbed),
-        baseline_(baseline),
-        observer_(observer),
-        clients_(targets_of(testbed), testbed.options().scenario.seed) {
+  Trial(const Testbed& testbed, const Baseline& baseline, ClientCrowd& clients,
+        const BenchObserver& observer)
+      : testbed_(testbed), baseline_(baseline), observer_(observer), clients_(clients) {
     result_.shaped_by_kernel = testbed.network() != nullptr;
     result_.think_time = ClientCrowd::think_time(testbed.guests().size());
   }
@@ -84,9 +87,10 @@ class Trial {
 
     observer_.on_stage("Draining");
     RETURN_IF_ERROR(read_hosts(&HostFigures::before));
-    RETURN_IF_ERROR(find_floor());
+    footprint_measured_at_ = Clock::now();
+    ASSIGN_OR_RETURN(result_.footprint, measure_footprint(testbed_, baseline_));
     ASSIGN_OR_RETURN(const StepCounts drain_begin, count_steps(testbed_));
-    RETURN_IF_ERROR(drain());
+    RETURN_IF_ERROR(drain_in_weather());
     ASSIGN_OR_RETURN(const StepCounts drain_end, count_steps(testbed_));
     result_.note(come_late());
     std::this_thread::sleep_for(kAftermath);
@@ -107,12 +111,18 @@ class Trial {
     return ok();
   }
 
-  Status find_floor() {
-    footprint_measured_at_ = Clock::now();
-    ASSIGN_OR_RETURN(result_.footprint, measure_footprint(testbed_, baseline_));
-    const double goodput = shape_of(testbed_.options().scenario.link).goodput_bits_per_s();
-    if (goodput > 0) {
-      result_.floor = from_seconds(static_cast<double>(result_.footprint.bytes) * 8 / goodput);
+  Status drain_in_weather() {
+    const BenchOptions& options = testbed_.options();
+    const Weather weather(options.weather, shape_of(options.scenario.link).bits_per_s,
+                          result_.footprint.bytes);
+    std::unique_ptr<WeatherMaker> maker;
+    if (testbed_.network() != nullptr) {
+      ASSIGN_OR_RETURN(maker, WeatherMaker::start(*testbed_.network(), weather));
+    }
+    RETURN_IF_ERROR(drain());
+    result_.floor = weather.floor(result_.drain_time);
+    if (maker) {
+      ASSIGN_OR_RETURN(result_.neighbours, maker->finish());
     }
     return ok();
   }
@@ -170,7 +180,7 @@ class Trial {
   const Testbed& testbed_;
   const Baseline& baseline_;
   const BenchObserver& observer_;
-  ClientCrowd clients_;
+  ClientCrowd& clients_;
   Instant footprint_measured_at_;
   BenchResult result_;
 };
@@ -199,7 +209,8 @@ Result<BenchResult> run_benchmark(const BenchOptions& options, const BenchObserv
   ASSIGN_OR_RETURN(const Baseline baseline, take_baseline(*testbed));
   observer.on_stage("Measuring at rest");
   RETURN_IF_ERROR(testbed->resume_vms());
-  Result<BenchResult> result = Trial(*testbed, baseline, observer).run();
+  ASSIGN_OR_RETURN(const std::unique_ptr<ClientCrowd> clients, start_clients(*testbed));
+  Result<BenchResult> result = Trial(*testbed, baseline, *clients, observer).run();
   if (!result.ok()) RETURN_IF_ERROR(testbed->check_agents_live());
   return result;
 }

@@ -95,6 +95,23 @@ TEST(ClientCrowd, FollowsAGuestAwayAndBackAndTimesTheWholeWait) {
   }
 }
 
+TEST(ClientCrowd, CountsAWaitBetweenTwoAddressesThatNameEachOtherAsOneStall) {
+  ClientValues memory;
+  const Instant start = Clock::now();
+  std::atomic<const FakePort*> home = nullptr;
+  const FakePort destination(memory, [&](int request) -> std::optional<std::string> {
+    if (request >= 10) return std::nullopt;
+    std::this_thread::sleep_for(5ms);
+    return moved_to(*home);
+  });
+  const FakePort source(memory, after(20, moved_to(destination)));
+  home = &source;
+  ClientCrowd crowd({{"a", source.address()}}, 1);
+  destination.wait_for_requests(20);
+  ASSERT_EQ(crowd.finish(kPatience), ok());
+  EXPECT_GE(crowd.waits_between(start, Clock::now()).max_stall_ms, 50);
+}
+
 TEST(ClientCrowd, CatchesAnAcknowledgedWriteThatWasLost) {
   ClientValues memory;
   const FakePort port(memory, [&](int) {

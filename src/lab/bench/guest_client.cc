@@ -112,11 +112,16 @@ Result<std::optional<GuestClient::Reply>> GuestClient::handle(const redisReply& 
   if (reply.type == REDIS_REPLY_ERROR && text.starts_with(kMoved)) {
     ASSIGN_OR_RETURN(address_, Endpoint::parse(text.substr(kMoved.size())));
     socket_ = Fd();
-    send();
+    // While a guest is on its way home, each of its two addresses may name the other.
+    if (std::exchange(request_->redirected, true)) {
+      wake_in(kRetryDelay);
+    } else {
+      send();
+    }
     return std::nullopt;
   }
 
-  const auto [page, value, asked] = *std::exchange(request_, std::nullopt);
+  const auto [page, value, asked, redirected] = *std::exchange(request_, std::nullopt);
   const bool right = value ? reply.type == REDIS_REPLY_STATUS && text == "OK"
                            : reply.type == REDIS_REPLY_STRING && page_holds(text, values_[page]);
   if (!right) {

@@ -57,6 +57,7 @@ class GuestClient {
     uint32_t page;
     std::optional<std::string> value;  // A read has none.
     Instant asked;
+    bool redirected = false;
   };
   using Reader = std::unique_ptr<redisReader, void (*)(redisReader*)>;
 

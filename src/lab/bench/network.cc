@@ -1,6 +1,7 @@
 #include "lab/bench/network.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/units.h"
 
@@ -43,14 +44,22 @@ Status plug_in(const Node& node, const Node& peer, double bits_per_s) {
   // A tap holds packets in this queue while its delay line waits for a processor.
   RETURN_IF_ERROR(node.space->run(
       fmt::format("ip link set dev {} mtu 1500 txqueuelen 10000 addrgenmode none", device)));
-  if (bits_per_s > 0) {
-    RETURN_IF_ERROR(node.space->run(
-        fmt::format("tc qdisc add dev {} root {}", device, shaper_for(bits_per_s))));
-  }
+  if (bits_per_s > 0) RETURN_IF_ERROR(Network::shape(node, peer, bits_per_s));
   if (bits_per_s > kOneProcessorBitsPerS) RETURN_IF_ERROR(steer_streams(node, device));
   RETURN_IF_ERROR(node.space->run(fmt::format("ip link set dev {} up", device)));
   return node.space->run(fmt::format("ip route add {} dev {} src {} table {}", peer.ip, device,
                                      node.ip, node.routing_table));
+}
+
+// Packets are dropped as they arrive. A sender would be told of those dropped as they leave.
+Status filter_arrivals(const Node& node, const Node& peer, Cut cut) {
+  const char* const rules =
+      cut == Cut::kReset ? "tcp flags rst accept; meta l4proto tcp reject with tcp reset;" : "";
+  const std::string device = device_of(node, peer);
+  return node.space->run(fmt::format(
+      "nft 'add table ip {0}; delete table ip {0}; table ip {0} {{ chain cut {{ {1} {2} }}; "
+      "chain input {{ type filter hook input priority 0; iifname {0} jump cut; }}; }}'",
+      device, rules, cut == Cut::kNone ? "" : "drop;"));
 }
 
 Result<Fd> tap_towards(const Node& node, const Node& peer) {
@@ -75,6 +84,17 @@ Result<std::unique_ptr<Network>> Network::build(const LinkShape& link, Duration 
 
 Result<Traffic> Network::link_traffic() const {
   return source_.space->traffic_of(device_of(source_, destination_));
+}
+
+Status Network::shape(const Node& from, const Node& to, double bits_per_s) {
+  return from.space->run(fmt::format("tc qdisc replace dev {} root {}", device_of(from, to),
+                                     bits_per_s > 0 ? shaper_for(bits_per_s) : "pfifo"));
+}
+
+Status Network::cut(const Node& one, const Node& other, Cut cut) {
+  auto far_end = std::async(std::launch::async, [&] { return filter_arrivals(other, one, cut); });
+  RETURN_IF_ERROR(filter_arrivals(one, other, cut));
+  return far_end.get();
 }
 
 Status Network::add_nodes() {

@@ -14,10 +14,14 @@ namespace caravan {
 struct LinkShape {
   double bits_per_s = 0;  // Each way. 0 is unshaped.
   Impairment impairment;
-
-  // What is left for TCP's payload on a clean link with an MTU of 1500, as iperf3 measures it.
-  double goodput_bits_per_s() const { return 0.954 * bits_per_s; }
 };
+
+// What is left for TCP's payload on a clean link with an MTU of 1500, as iperf3 measures it.
+inline double goodput_of(double bits_per_s) { return 0.954 * bits_per_s; }
+
+// A cut cable loses every packet, out of its sender's sight. One that resets also answers each TCP
+// packet with a reset, as a middlebox does that has forgotten its connections.
+enum class Cut { kNone, kSilent, kReset };
 
 // An address on the network.
 struct Node {
@@ -48,6 +52,10 @@ class Network {
 
   // Over the link between the hosts, as the source sees it.
   Result<Traffic> link_traffic() const;
+
+  // These change the cable between two nodes while it is in use. A rate of 0 is unshaped.
+  static Status shape(const Node& from, const Node& to, double bits_per_s);
+  static Status cut(const Node& one, const Node& other, Cut cut);
 
  private:
   Network() = default;

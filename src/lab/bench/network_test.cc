@@ -71,6 +71,34 @@ TEST_F(NetworkTest, HoldsTheLinkToItsRateBothWaysAndCountsIt) {
   EXPECT_NEAR(traffic.received_bytes, 1'500'000, 500'000);
 }
 
+TEST_F(NetworkTest, ChangesOneDirectionsRate) {
+  const auto network = Network::build({}, 0s).value();
+  const auto [source, destination] = call(network->source(), network->destination()).value();
+  ASSERT_EQ(Network::shape(network->destination(), network->source(), 8e6), ok());
+  EXPECT_GT(carry(destination, source, 200'000), 100ms);
+}
+
+TEST_F(NetworkTest, AConnectionOutlivesASilentCutButNotOneThatResets) {
+  const auto network = Network::build({}, 0s).value();
+  const auto cut = [&](Cut how) {
+    return Network::cut(network->source(), network->destination(), how);
+  };
+  const auto [source, destination] = call(network->source(), network->destination()).value();
+  char byte = 0;
+  ASSERT_EQ(cut(Cut::kSilent), ok());
+  ::send(source.get(), &byte, 1, 0);
+  EXPECT_FALSE(wait_for(destination.get(), POLLIN, 50ms));
+  EXPECT_TRUE(call(network->source(), network->etcd()).ok());
+  ASSERT_EQ(cut(Cut::kNone), ok());
+  EXPECT_TRUE(wait_for(destination.get(), POLLIN, kPatience));
+
+  ASSERT_EQ(cut(Cut::kReset), ok());
+  ::send(source.get(), &byte, 1, 0);
+  ASSERT_TRUE(wait_for(source.get(), POLLIN, kPatience));
+  EXPECT_EQ(::recv(source.get(), &byte, 1, 0), -1);
+  EXPECT_EQ(errno, ECONNRESET);
+}
+
 TEST_F(NetworkTest, DelaysBothWaysAndSurvivesLoss) {
   if (::access("/dev/net/tun", W_OK) != 0 && errno == EACCES)
     GTEST_SKIP() << "this user may not open /dev/net/tun";

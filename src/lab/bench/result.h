@@ -8,6 +8,7 @@
 #include "lab/bench/client_crowd.h"
 #include "lab/bench/drain_meter.h"
 #include "lab/bench/page_maps.h"
+#include "lab/bench/weather_maker.h"
 #include "lab/bench/work_kept.h"
 #include "proto/model.pb.h"
 
@@ -36,6 +37,7 @@ struct BenchResult {
   Duration drain_time{};
   std::optional<Duration> floor;  // An unshaped link has none.
   Traffic traffic;
+  std::optional<Neighbours> neighbours;  // Loopback has none.
   double stolen_cores = 0;  // What a hypervisor kept from this machine. It shows in the stall.
   Duration think_time{};
   Experience at_rest;

@@ -37,8 +37,10 @@ Result<uint64_t> BenchHost::store_bytes() const {
 Result<std::unique_ptr<Testbed>> Testbed::start(const BenchOptions& options) {
   std::unique_ptr<Testbed> testbed(new Testbed(options));
   RETURN_IF_ERROR(testbed->build_network());
-  RETURN_IF_ERROR(testbed->start_hosts());
+  RETURN_IF_ERROR(testbed->start_hosts(*options.scenario.source_memory_bytes));
   RETURN_IF_ERROR(testbed->make_guests());
+  if (options.source_free_bytes)
+    RETURN_IF_ERROR(testbed->restart_with_source_free(*options.source_free_bytes));
   return testbed;
 }
 
@@ -50,18 +52,24 @@ Status Testbed::build_network() {
   const LinkShape link = shape_of(options_.scenario.link);
   auto network = Network::build(link, options_.etcd_round_trip);
   if (absl::IsPermissionDenied(network.status())) {
-    if (!link.impairment.any() && options_.etcd_round_trip == 0s) return ok();
-    return error(Code::kFailedPrecondition,
-                 "delay and loss need network namespaces, and so root: run this with sudo, or with "
-                 "--rtt 0ms --loss 0 and no --etcd-rtt");
+    if (!link.impairment.any() && options_.etcd_round_trip == 0s && options_.weather.empty() &&
+        options_.clients == ClientPlace::kApart) {
+      return ok();
+    }
+    return error(
+        Code::kFailedPrecondition,
+        "delay, loss and weather need network namespaces, and so root: run this with sudo, "
+        "or with --rtt 0ms --loss 0 and no --etcd-rtt, --weather or --clients-at");
   }
   ASSIGN_OR_RETURN(network_, std::move(network));
   return network_->clients().space->enter();
 }
 
-Status Testbed::start_hosts() {
-  ClusterOptions cluster{.directory = options_.scratch, .insecure = options_.insecure};
-  HostSpec source{kSourceName, *options_.scenario.source_memory_bytes};
+Status Testbed::start_hosts(uint64_t source_cap_bytes) {
+  ClusterOptions cluster{.directory = options_.scratch,
+                         .insecure = options_.insecure,
+                         .other_build = options_.programs};
+  HostSpec source{kSourceName, source_cap_bytes};
   HostSpec destination{kDestinationName, *options_.scenario.destination_memory_bytes};
   if (!options_.store.empty()) source.flags = {"--store-file", options_.store / "frames"};
   if (network_) {
@@ -91,6 +99,22 @@ Status Testbed::make_guests() {
     }
   }
   return ok();
+}
+
+// A cap is fixed as its agent starts, and only making the guests shows what they take.
+Status Testbed::restart_with_source_free(uint64_t bytes) {
+  ASSIGN_OR_RETURN(const api::Host figures, source().agent.get_host());
+  guests_.clear();
+  hosts_.clear();
+  cluster_.reset();
+  RETURN_IF_ERROR(start_hosts(figures.frames_used() * kPageBytes + bytes));
+  return make_guests();
+}
+
+Status Testbed::among_clients(const std::function<Status()>& work) const {
+  if (options_.clients == ClientPlace::kApart) return work();
+  const bool at_source = options_.clients == ClientPlace::kSource;
+  return (at_source ? network_->source() : network_->destination()).space->visit(work);
 }
 
 Result<Testbed::Vms> Testbed::list_vms() const {

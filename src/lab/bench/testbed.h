@@ -55,6 +55,9 @@ class Testbed {
     return guest.set->on_destination ? destination() : source();
   }
 
+  // Calls `work` on a thread that is where the guests' clients are.
+  Status among_clients(const std::function<Status()>& work) const;
+
   // These act on every VM of both hosts.
   using Vms = std::map<std::string, api::Vm>;
   Result<Vms> list_vms() const;
@@ -70,8 +73,9 @@ class Testbed {
   explicit Testbed(const BenchOptions& options) : options_(options) {}
 
   Status build_network();
-  Status start_hosts();
+  Status start_hosts(uint64_t source_cap_bytes);
   Status make_guests();
+  Status restart_with_source_free(uint64_t bytes);
   Status on_each_host(Command command) const;
 
   const BenchOptions& options_;

@@ -105,6 +105,7 @@ Result<std::unique_ptr<Cluster>> Cluster::start(const ClusterOptions& options) {
   const fs::path directory = fs::absolute(options.directory);
   ASSIGN_OR_RETURN(Fd lock, claim(directory));
   std::unique_ptr<Cluster> cluster(new Cluster(directory, std::move(lock)));
+  cluster->other_build_ = options.other_build;
   cluster->settings_.insecure = options.insecure;
   if (!options.insecure) {
     const fs::path& certs = cluster->settings_.certs = directory / "certs";
@@ -150,6 +151,7 @@ Status Cluster::admit(const std::vector<HostSpec>& hosts) const {
     RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
     names.insert(host.name);
   }
+  if (!other_build_.empty()) return ok();
   return secure_etcd(settings_.etcd_urls, client_->security(), {}, names).status();
 }
 
@@ -184,9 +186,10 @@ Result<Endpoint> Cluster::start_page() {
   return address;
 }
 
-// This very program, pointed at the cluster.
+// This very program, or the other build's, pointed at the cluster.
 std::vector<std::string> Cluster::own_command(std::initializer_list<std::string> words) const {
-  std::vector<std::string> command = {own_program()};
+  std::vector<std::string> command = {
+      other_build_.empty() ? own_program() : fs::absolute(other_build_ / "caravan")};
   command.insert(command.end(), words);
   command.push_back("--etcd=" + settings_.etcd_urls);
   command.push_back(settings_.insecure ? "--insecure" : "--certs=" + settings_.certs.string());

@@ -27,6 +27,9 @@ struct ClusterOptions {
   std::filesystem::path directory;  // For all of its state. The cluster makes it and removes it.
   bool insecure = false;
   std::string etcd_ip = "127.0.0.1";  // Must be an address of this network namespace.
+  // The directory of another build's programs, to run in place of these. Its agents may write other
+  // keys than ours, so etcd then has no access control.
+  std::filesystem::path other_build;
 };
 
 struct HostSpec {
@@ -74,6 +77,7 @@ class Cluster {
 
   std::filesystem::path directory_;
   Fd lock_;  // On the directory, so that nobody takes a cluster that is starting for a dead one.
+  std::filesystem::path other_build_;
   Settings settings_;
   std::optional<Client> client_;
   std::optional<Daemon> etcd_;

@@ -12,6 +12,8 @@
 //                             write that added it cannot bring it back
 //   hosts/HOST/templates/NAME an index of templates/
 //
+//   ports/IP                  records::Ports, shared by the hosts on that address
+//
 //   templates/NAME/HOST       records::Template, the same for every holder
 //
 //   vms/NAME                  records::Vm: the VM's own key
@@ -48,6 +50,8 @@ inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
+
+inline std::string ports(Name ip = "") { return "/caravan/ports/" + ip; }
 
 inline std::string templates() { return "/caravan/templates/"; }
 inline std::string template_holder(Name name, Name host = "") {

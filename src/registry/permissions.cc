@@ -116,8 +116,8 @@ Status name_clash(const std::string& name) {
 std::vector<Permission> permissions_of_every_host() {
   std::vector<Permission> all = {{KeyRange::under(keys::hosts())}};
   for (const std::string& prefix :
-       {keys::templates(), keys::vm(), keys::vms_on(), keys::migrations(), keys::open(),
-        keys::moving(), keys::claims(), keys::unused()}) {
+       {keys::ports(), keys::templates(), keys::vm(), keys::vms_on(), keys::migrations(),
+        keys::open(), keys::moving(), keys::claims(), keys::unused()}) {
     all.push_back({KeyRange::under(prefix), /*writable=*/true});
   }
   return all;

@@ -57,6 +57,7 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   Registry as_b(std::make_shared<StrictStore>(store, "a-2"));
   const Incarnation a = must(as_a.register_host(host_at("a", "192.0.2.1:7400")));
   const Incarnation b = must(as_b.register_host(host_at("a-2", "192.0.2.2:7400")));
+  must(as_a.hold_ports(a, "192.0.2.1", 1min, [](auto&) { return PortBlocks{{16384}}; }));
   records::Template web;
   web.set_name("web");
   must(as_a.hold_template(a, web));

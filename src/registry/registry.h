@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/outcome.h"
+#include "base/port_blocks.h"
 #include "base/status.h"
 #include "proto/records.pb.h"
 #include "registry/account.h"
@@ -83,6 +84,14 @@ class Registry {
   // A host that is cordoned already stays in the name of whoever did that.
   Status cordon(const std::string& host, const std::string& by);
   Status uncordon(const std::string& host);
+
+  // Ports.
+
+  // Replaces the blocks of `ip` that `self` holds. `choose` is asked again if another agent gets in
+  // first. Those that an earlier agent of the host held stay taken for `cooldown` from this agent's
+  // first call.
+  Status hold_ports(const Incarnation& self, const std::string& ip, Duration cooldown,
+                    const PortBlocks::Choice& choose);
 
   // Templates. A name means one thing for as long as any host holds it.
 

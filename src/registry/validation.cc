@@ -3,6 +3,7 @@
 #include <google/protobuf/stubs/common.h>
 
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -127,6 +128,12 @@ Status validate(const api::Host& figures, const std::string& key) {
     RETURN_IF_ERROR(check_place(key == keys::figures(held.host()), held.host()));
   }
   return check_names("VM", figures.vms_set_aside());
+}
+
+Status validate(const records::Ports& ports, const std::string& /*key*/) {
+  for (const records::Ports::Holding& holding : ports.holdings())
+    RETURN_IF_ERROR(check_name("host", holding.host()));
+  return std::in_range<uint16_t>(ports.latest()) ? ok() : invalid("{} is no port", ports.latest());
 }
 
 Status validate(const records::Template& record, const std::string& key) {

@@ -1,5 +1,7 @@
 """An address that was once one guest's is not given to another."""
 
+import shutil
+
 import pytest
 import redis
 from harness import GuestClient, apply_herd, free_address
@@ -43,3 +45,22 @@ def test_deleted_guests_keep_their_addresses_across_agents_and_restarts(cluster)
         cluster.cli("vm", "delete", *names)
         host.kill_agent()
         host.start()
+
+
+@pytest.mark.parametrize("folder", ["old", "empty"])
+def test_addresses_are_kept_whatever_happens_to_the_state_folder(cluster, tmp_path, folder):
+    # Eight blocks of ports, of which each agent uses one.
+    host = cluster.add_host("a", flags=("--guest-ports", "20000-20127"))
+    owners = Owners()
+    for turn in range(8):
+        cluster.cli("template", "create", f"t{turn}", "--host", "a", "--size", "256KiB")
+        cluster.cli("vm", "create", f"vm{turn}", "--host", "a", "--template", f"t{turn}")
+        owners.note(cluster)
+        host.kill()
+        if turn == 0:
+            shutil.copytree(host.state_dir, tmp_path / "old")
+            (tmp_path / "empty").mkdir()
+        shutil.rmtree(host.state_dir)
+        shutil.copytree(tmp_path / folder, host.state_dir)
+        host.start()
+        cluster.cli("vm", "delete", f"vm{turn}", "--force")

@@ -172,8 +172,8 @@ Cached<api::Census> census_of(Host& host) {
 }
 
 // Settles what the last agent left, and only then takes commands and migrations.
-[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports, Orphans& orphans,
-                        const sigset_t& endings) {
+[[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
+                        GuestPorts& guest_ports, Orphans& orphans, const sigset_t& endings) {
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
   Migrations migrations(host);
@@ -185,12 +185,17 @@ Cached<api::Census> census_of(Host& host) {
   catch_up([&] { return migrations.recover(); });
   catch_up([&] { return reconciler.reconcile(); });
   orphans.end_forwarders();
+  guest_ports.open([&](const PortBlocks::Choice& choose) {
+    return host.registry.hold_ports(host.self, options.listen.ip(), GuestPorts::kCooldown, choose);
+  });
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
   });
-  std::thread([&] { keep_house(host, templates, migrations, options.history); }).detach();
+  std::thread([&] {
+    keep_house(host, templates, migrations, guest_ports, options.history);
+  }).detach();
   Cached<api::Census> census = census_of(host);
   ports.open(host, templates, migrations, census);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
@@ -225,8 +230,7 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   NativePlatform platform(tls);
   NativeLock lock;
-  GuestPorts guest_ports(options.listen, options.guest_ports,
-                         options.state_dir / (options.name + ".ports"));
+  GuestPorts guest_ports(options.listen, options.guest_ports);
   GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
@@ -239,7 +243,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok()) self = join_fleet(registry, options, record, endings);
   if (!self.ok()) quit(self.status());
   Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
-  serve(options, host, ports, orphans, endings);
+  serve(options, host, ports, guest_ports, orphans, endings);
 }
 
 }  // namespace caravan

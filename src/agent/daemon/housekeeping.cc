@@ -36,7 +36,7 @@ void expire_migrations(Host& host, const Migrations& migrations, Duration histor
 }  // namespace
 
 void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
-                Duration history) {
+                GuestPorts& ports, Duration history) {
   ::pthread_setname_np(::pthread_self(), "housekeeping");
   const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
   std::optional<api::Host> published;
@@ -51,6 +51,7 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
       if (host.registry.publish_figures(host.self, figures).ok()) published = figures;
       published_at = Clock::now();
     }
+    ports.tend().IgnoreError();  // A VM that finds no port reserved asks again, and says why not.
     if (Clock::now() >= next_sweep) {
       expire_migrations(host, migrations, history);
       next_sweep = Clock::now() + sweep_interval;

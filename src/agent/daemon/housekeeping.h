@@ -4,12 +4,14 @@
 
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
+#include "hypervisor/simulated/guest_ports.h"
 
 namespace caravan {
 
-// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, and
-// lets the records of migrations expire once they are older than `history`.
+// Publishes the host's figures when they change, so that nobody has to ask a thousand agents, keeps
+// ports reserved for new VMs, and lets the records of migrations expire once they are older than
+// `history`.
 [[noreturn]] void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
-                             Duration history);
+                             GuestPorts& ports, Duration history);
 
 }  // namespace caravan

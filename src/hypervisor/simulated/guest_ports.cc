@@ -1,49 +1,22 @@
 #include "hypervisor/simulated/guest_ports.h"
 
-#include <spdlog/spdlog.h>
-
-#include <fstream>
 #include <utility>
 
 #include "base/random.h"
 #include "base/units.h"
 
 namespace caravan {
-namespace {
 
-constexpr int64_t kInUse = 0;  // In the file, in place of a time.
-
-}  // namespace
-
-GuestPorts::GuestPorts(Endpoint host, PortRange range, std::filesystem::path file,
-                       Duration cooldown)
+GuestPorts::GuestPorts(Endpoint host, PortRange range, Duration cooldown)
     : host_(host),
       first_port_(first_of_block(range.first + kBlockPorts - 1)),
       blocks_in_range_(std::max(0, (range.last + 1 - first_port_) / kBlockPorts)),
-      file_(std::move(file)),
       cooldown_(cooldown),
-      cursor_(first_port_ +
-              static_cast<int>(to_range(fresh_seed(), blocks_in_range_)) * kBlockPorts) {
-  load();
-}
+      ledger_([](const auto&) { return error(Code::kUnavailable, "the agent is starting"); }) {}
 
-Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
+GuestPorts::Lease GuestPorts::lease(uint16_t port) {
   const std::lock_guard lock(mutex_);
-  end_cooldowns();
-  // A port for each copy lets a client tell them apart, but retries of a large group would use up
-  // the range. So once half of it is taken, a VM gets its own port again.
-  const bool scarce = 2 * std::ssize(blocks_) > blocks_in_range_;
-  Result<Listener> listener = scarce ? listen_at_own(vm) : listen_at_next();
-  if (!listener.ok()) listener = scarce ? listen_at_next() : listen_at_own(vm);
-  if (!listener.ok()) {
-    return error(Code::kResourceExhausted,
-                 "no port for a VM can be opened on {}: each is in use, or was another VM's "
-                 "less than {} ago; wait, or widen --guest-ports",
-                 host_.ip(), format_duration(cooldown_));
-  }
-  latest_ports_[vm] = Endpoint::of_socket(listener->socket).port();
-  save();
-  return listener;
+  return lease_of(keep(first_of_block(port)));
 }
 
 Result<GuestPorts::Listener> GuestPorts::listen_again(uint16_t port) {
@@ -51,17 +24,102 @@ Result<GuestPorts::Listener> GuestPorts::listen_again(uint16_t port) {
   return listen_at(port);
 }
 
-GuestPorts::Lease GuestPorts::lease(uint16_t port) {
-  const std::lock_guard lock(mutex_);
-  return lease_of(keep(first_of_block(port)));
+void GuestPorts::open(Ledger ledger) {
+  const std::lock_guard reserving(reserving_);
+  ledger_ = std::move(ledger);
+}
+
+Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
+  const std::lock_guard reserving(reserving_);
+  // A port for each copy lets a client tell them apart, but retries of a large group would use up
+  // the range. So once half of it is taken, a VM gets its own port again.
+  if (scarce()) {
+    if (Result<Listener> own = listen_at_own(vm); own.ok()) return own;
+  }
+  Result<Listener> next = listen_at_next();
+  if (next.ok()) {
+    latest_ports_[vm] = Endpoint::of_socket(next->socket).port();
+    return next;
+  }
+  if (Result<Listener> own = listen_at_own(vm); own.ok()) return own;
+  return error(next.status().code(), "no port for a VM can be opened on {}: {}", host_.ip(),
+               message_of(next.status()));
+}
+
+Status GuestPorts::tend() {
+  const std::lock_guard reserving(reserving_);
+  const bool well_stocked = 2 * std::ssize(spares_) >= blocks_ahead() * (kBlockPorts - 1);
+  {
+    const std::lock_guard lock(mutex_);
+    end_cooldowns();
+    if (well_stocked && recorded_ == held()) return ok();
+  }
+  return reserve(/*least=*/0);
 }
 
 GuestPorts::Lease GuestPorts::lease_of(const std::shared_ptr<Block>& block) {
   ++block->leases;
   return {block.get(), [block](void*) {
-            block->used_unix_ms = unix_ms();
+            block->last_used = Clock::now();
             --block->leases;
           }};
+}
+
+// Records the blocks that are held, and fresh ones to refill the spares: at least so many, if that
+// many are free.
+Status GuestPorts::reserve(int least) {
+  std::vector<int> fresh;
+  std::set<int> chosen;
+  const auto drop_fresh = [&] {
+    for (const int first_port : std::exchange(fresh, {})) blocks_.erase(first_port);
+  };
+  recorded_.reset();  // A write that fails may still have happened.
+  const Status written = ledger_([&](const PortBlocks& others) {
+    const std::lock_guard lock(mutex_);
+    drop_fresh();  // Of an attempt that lost to another agent's.
+    end_cooldowns();
+    taken_ = static_cast<int>(others.first_ports.size() + blocks_.size());
+    const int spare_blocks = static_cast<int>(spares_.size()) / (kBlockPorts - 1);
+    fresh = claim_blocks(std::max(least, blocks_ahead() - spare_blocks), others);
+    chosen = held();
+    return PortBlocks{chosen, fresh.empty() ? others.latest : fresh.back()};
+  });
+
+  const std::lock_guard lock(mutex_);
+  if (!written.ok()) {
+    drop_fresh();
+    return written;
+  }
+  recorded_ = std::move(chosen);
+  taken_ += static_cast<int>(fresh.size());
+  for (const int first_port : fresh) {
+    for (int port = first_port + 1; port < first_port + kBlockPorts; ++port)
+      spares_.push_back({port, lease_of(keep(first_port))});
+  }
+  return ok();
+}
+
+Result<GuestPorts::Listener> GuestPorts::listen_at_next() {
+  while (true) {
+    if (spares_.empty()) RETURN_IF_ERROR(reserve(/*least=*/1));
+    if (spares_.empty()) {
+      return error(Code::kResourceExhausted,
+                   "each is in use, or was another VM's less than {} ago; wait, or widen "
+                   "--guest-ports",
+                   format_duration(cooldown_));
+    }
+    const Spare spare = std::move(spares_.front());
+    spares_.pop_front();
+    const std::lock_guard lock(mutex_);
+    if (Result<Listener> listener = listen_at(spare.port); listener.ok()) return listener;
+  }
+}
+
+Result<GuestPorts::Listener> GuestPorts::listen_at_own(VmId vm) {
+  const auto own = latest_ports_.find(vm);
+  if (own == latest_ports_.end()) return error(Code::kNotFound, "it has had no port here");
+  const std::lock_guard lock(mutex_);
+  return listen_at(own->second);
 }
 
 // If somebody else has bound its first port, that keeps other agents out just as well.
@@ -79,70 +137,38 @@ Result<GuestPorts::Listener> GuestPorts::listen_at(int port) {
   return Listener{std::move(socket), lease_of(keep(first_of_block(port)))};
 }
 
-Result<GuestPorts::Listener> GuestPorts::listen_at_own(VmId vm) {
-  const auto own = latest_ports_.find(vm);
-  if (own == latest_ports_.end()) return error(Code::kNotFound, "it has had no port here");
-  return listen_at(own->second);
-}
-
-Result<GuestPorts::Listener> GuestPorts::listen_at_next() {
-  while (open_block_ || claim_next_block()) {
-    Result<Listener> listener = listen_at(++cursor_);
-    if (cursor_ % kBlockPorts == kBlockPorts - 1) open_block_.reset();
-    if (listener.ok()) return listener;
-  }
-  return error(Code::kResourceExhausted, "every block is taken");
-}
-
-bool GuestPorts::claim_next_block() {
-  const int last = std::max(0, cursor_ - first_port_) / kBlockPorts;
-  for (int step = 1; step <= blocks_in_range_; ++step) {
-    const int first_port = first_port_ + (last + step) % blocks_in_range_ * kBlockPorts;
-    if (blocks_.contains(first_port)) continue;
-    if (const std::shared_ptr<Block>& block = keep(first_port); block->claim) {
-      open_block_ = lease_of(block);
-      cursor_ = first_port;
-      return true;
+// The free blocks that come next after the latest. If that is not known, chance stands in for it.
+std::vector<int> GuestPorts::claim_blocks(int count, const PortBlocks& others) {
+  const int latest = others.latest >= first_port_
+                         ? (others.latest - first_port_) / kBlockPorts
+                         : static_cast<int>(to_range(fresh_seed(), blocks_in_range_));
+  std::vector<int> claimed;
+  for (int step = 1; step <= blocks_in_range_ && std::ssize(claimed) < count; ++step) {
+    const int first_port = first_port_ + (latest + step) % blocks_in_range_ * kBlockPorts;
+    if (blocks_.contains(first_port) || others.first_ports.contains(first_port)) continue;
+    if (keep(first_port)->claim) {
+      claimed.push_back(first_port);
+    } else {
+      blocks_.erase(first_port);
     }
-    blocks_.erase(first_port);
   }
-  return false;
+  return claimed;
+}
+
+std::set<int> GuestPorts::held() const {
+  std::set<int> first_ports;
+  for (const auto& [first_port, block] : blocks_) first_ports.insert(first_port);
+  return first_ports;
 }
 
 void GuestPorts::end_cooldowns() {
-  const int64_t limit = unix_ms() - cooldown_ / 1ms;
+  const Instant limit = Clock::now() - cooldown_;
   const auto over = [&](const auto& entry) {
-    return entry.second->leases == 0 && entry.second->used_unix_ms <= limit;
+    return entry.second->leases == 0 && entry.second->last_used.load() <= limit;
   };
   if (std::erase_if(blocks_, over) == 0) return;
   std::erase_if(latest_ports_,
                 [&](const auto& entry) { return !blocks_.contains(first_of_block(entry.second)); });
-}
-
-// The file has the cursor's block, and then each block's first port and when it was last used.
-void GuestPorts::load() {
-  std::ifstream file(file_);
-  uint16_t port = 0;
-  if (file >> port) cursor_ = port;
-  for (int64_t used = 0; file >> port >> used;)
-    keep(first_of_block(port))->used_unix_ms = used == kInUse ? unix_ms() : used;
-}
-
-void GuestPorts::save() {
-  std::string text = fmt::format("{}\n", first_of_block(cursor_));
-  for (const auto& [first_port, block] : blocks_)
-    text +=
-        fmt::format("{} {}\n", first_port, block->leases > 0 ? kInUse : block->used_unix_ms.load());
-  if (text == saved_) return;
-  saved_ = std::move(text);
-
-  const std::string draft = file_.string() + ".new";
-  const bool written = (std::ofstream(draft) << saved_ << std::flush) &&
-                       std::rename(draft.c_str(), file_.c_str()) == 0;
-  if (!written && !std::exchange(warned_, true)) {
-    spdlog::warn("cannot write {}, so the next agent may reuse a VM's port too soon",
-                 file_.string());
-  }
 }
 
 }  // namespace caravan

@@ -2,14 +2,18 @@
 
 #include <atomic>
 #include <cstdint>
-#include <filesystem>
+#include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <string>
+#include <optional>
+#include <set>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/port_blocks.h"
 #include "base/socket.h"
 
 namespace caravan {
@@ -17,10 +21,11 @@ namespace caravan {
 // Gives guests their ports, so that an address which a client may still hold never comes to mean
 // another guest. Thread-safe.
 //
-// Ports go round a range in order, from a random start. The range should be one that the kernel
-// does not choose from. It is taken in blocks, and a block is given up only when the last guest
-// that listened in it has been gone for a cooldown period. Until then its first port stays bound,
-// which keeps other agents on this IP out of it, and a file tells the next agent to do the same.
+// Ports go round a range in order. The range should be one that the kernel does not choose from. It
+// is taken in blocks, and no port is given out before its block is in a ledger that outlives the
+// host. A block is given up only when the last guest that listened in it has been gone for a
+// cooldown period. Until then its first port stays bound, which keeps out the agents of other
+// clusters on this IP.
 class GuestPorts {
  public:
   static constexpr int kBlockPorts = 16;
@@ -33,48 +38,69 @@ class GuestPorts {
     Lease lease;
   };
 
-  // The port of `host` is ignored. A `file` that cannot be read or written is done without.
-  GuestPorts(Endpoint host, PortRange range, std::filesystem::path file,
-             Duration cooldown = kCooldown);
+  // Durably replaces this agent's blocks with those that the choice gives.
+  using Ledger = std::function<Status(const PortBlocks::Choice&)>;
 
-  // For a new copy of `vm`. It writes the file, so do not call it with the host's lock.
-  Result<Listener> listen(VmId vm);
-  // For a copy whose process is being replaced.
-  Result<Listener> listen_again(uint16_t port);
+  // The port of `host` is ignored.
+  GuestPorts(Endpoint host, PortRange range, Duration cooldown = kCooldown);
+
   // For a copy that an earlier agent started.
   Lease lease(uint16_t port);
+  // For a copy whose process is being replaced. This never needs the ledger.
+  Result<Listener> listen_again(uint16_t port);
+
+  // Call it once the ports of earlier agents are either leased or closed.
+  void open(Ledger ledger);
+  // For a new copy of `vm`. It may wait for the ledger, so do not call it with the host's lock.
+  Result<Listener> listen(VmId vm);
+  // Reserves ports ahead, so that `listen` seldom waits, and gives up the blocks that have cooled
+  // down. Call it often: it goes to the ledger only if there is something to change.
+  Status tend();
 
  private:
   struct Block {
     Fd claim;
     std::atomic<int> leases = 0;
-    std::atomic<int64_t> used_unix_ms = 0;  // When the last lease ended.
+    std::atomic<Instant> last_used;  // When the last lease ended.
+  };
+  // A port that is reserved, and that nobody has had.
+  struct Spare {
+    int port;
+    Lease lease;
   };
 
   static int first_of_block(int port) { return port - port % kBlockPorts; }
   static Lease lease_of(const std::shared_ptr<Block>& block);
+
+  // Call these with `reserving_`.
+  Status reserve(int least);
+  Result<Listener> listen_at_next();
+  Result<Listener> listen_at_own(VmId vm);
+  bool scarce() const { return 2 * taken_ > blocks_in_range_; }
+  // A restart wastes them, so an agent that keeps restarting must stop short of the whole range.
+  int blocks_ahead() const { return scarce() ? 0 : blocks_in_range_ / 128; }
+
+  // Call these with `mutex_`, and the last with both.
   const std::shared_ptr<Block>& keep(int first_port);
   Result<Listener> listen_at(int port);
-  Result<Listener> listen_at_own(VmId vm);
-  Result<Listener> listen_at_next();
-  bool claim_next_block();
+  std::vector<int> claim_blocks(int count, const PortBlocks& others);
+  std::set<int> held() const;
   void end_cooldowns();
-  void load();
-  void save();
 
   const Endpoint host_;
   const int first_port_;  // Of the range's whole blocks.
   const int blocks_in_range_;
-  const std::filesystem::path file_;
   const Duration cooldown_;
 
-  std::mutex mutex_;                              // Guards the rest.
+  std::mutex reserving_;  // Guards these. It is held while the ledger is called, and taken first.
+  Ledger ledger_;
+  std::optional<std::set<int>> recorded_;  // What the ledger has for this agent, if that is known.
+  int taken_ = 0;                          // How many blocks it had then, for all agents.
+  std::deque<Spare> spares_;
+  std::map<VmId, int> latest_ports_;  // As long as they are in `blocks_`.
+
+  std::mutex mutex_;                              // Guards the next.
   std::map<int, std::shared_ptr<Block>> blocks_;  // In use or in cooldown, by first port.
-  std::map<VmId, int> latest_ports_;              // As long as they are in those blocks.
-  int cursor_;                                    // The port that was given last.
-  Lease open_block_;  // That of the cursor, while it has ports that nobody has had.
-  std::string saved_;
-  bool warned_ = false;
 };
 
 }  // namespace caravan

@@ -1,5 +1,7 @@
 #include "control/client/agent_client.h"
 
+#include <utility>
+
 #include "control/client/unsettled.h"
 #include "registry/validation.h"
 #include "security/grpc_security.h"
@@ -30,6 +32,20 @@ api::Names to_request(const AgentClient::Names& names) {
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
   if (!list.ok()) return list.status();
   return AgentClient::Vms(list->vms().begin(), list->vms().end());
+}
+
+// Whoever reads a census takes a share's pool as an index.
+Result<api::Census> checked(Result<api::Census> census, const std::string& host) {
+  RETURN_IF_ERROR(census.status());
+  for (const api::Census::Guest& guest : census->guests()) {
+    for (const api::Census::Share& share : guest.shares()) {
+      if (std::cmp_less(share.pool(), census->pools_size())) continue;
+      return error(Code::kInternal,
+                   "host {} says that VM {} shares pool {}, which it does not list", host,
+                   guest.name(), share.pool());
+    }
+  }
+  return census;
 }
 
 // Stops quietly when the agent hangs up, because the call's status will say why.
@@ -123,7 +139,9 @@ Status AgentClient::sample_migration(
   return heard ? ok() : ending;
 }
 
-Result<api::Census> AgentClient::get_census() const { return work(&Stub::GetCensus, {}); }
+Result<api::Census> AgentClient::get_census() const {
+  return checked(work(&Stub::GetCensus, {}), host_);
+}
 
 Result<api::HostCheck> AgentClient::check_host() const { return work(&Stub::CheckHost, {}); }
 
@@ -189,7 +207,7 @@ Status AgentClient::get_page_map(const std::string& name, const Sink& sink) cons
 }
 
 Result<api::Census> AgentClient::survey(const Names& staying) const {
-  return work(&Stub::Survey, to_request(staying));
+  return checked(work(&Stub::Survey, to_request(staying)), host_);
 }
 
 Result<api::Migration> AgentClient::start_migration(

@@ -143,6 +143,42 @@ Result<std::vector<std::string>> recorded_vms(const Client& client, const std::s
   return std::vector(names.begin(), names.end());
 }
 
+// Whether an agent has yet to act on a commit of some of its VMs.
+bool lags_a_commit(const Client& client, const AgentClient::Vms& held) {
+  std::set<std::string> ids;
+  for (const api::Vm& vm : held) {
+    if (!vm.migration().empty()) ids.insert(vm.migration());
+  }
+  return std::ranges::any_of(ids, [&](const std::string& id) {
+    const Result<MigrationEntry> entry = client.registry().migration(id);
+    return entry.ok() && entry->outcome == Outcome::kCommit;
+  });
+}
+
+// Whatever is on its way in is looked for first, so that it cannot arrive between the two looks.
+// It gives nothing while the agent has copies that it is about to free, or else to take back.
+Result<std::optional<Remains>> look_once(const Client& client, const std::string& source,
+                                         const AgentClient& agent) {
+  const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
+  Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
+  const Result<std::vector<std::string>> recorded =
+      inbound.ok() ? recorded_vms(client, source) : inbound.status();
+  const Result<AgentClient::Vms> held = agent.list_vms({});
+  if (held.ok() && inbound.ok() && lags_a_commit(client, *held)) return std::nullopt;
+  const Result<api::Host> host = held.ok() ? agent.get_host() : held.status();
+  if (!host.ok()) {
+    ASSIGN_OR_RETURN(remains.vms, recorded);
+    return remains;
+  }
+  for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
+  // An agent counts a VM that is being made, but does not list it.
+  if (host->vms() > remains.vms.size()) remains.vms.emplace_back("a VM being created");
+  for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
+    if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
+  }
+  return remains;
+}
+
 }  // namespace
 
 Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
@@ -204,26 +240,15 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   return drain;
 }
 
-// Whatever is on its way in is looked for first, so that it cannot arrive between the two looks.
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
                                  const AgentClient& agent) {
-  const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
-  Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
-  const Result<std::vector<std::string>> recorded =
-      inbound.ok() ? recorded_vms(client, source) : inbound.status();
-  const Result<api::Host> host = agent.get_host();
-  const Result<AgentClient::Vms> held = host.ok() ? agent.list_vms({}) : host.status();
-  if (!held.ok()) {
-    ASSIGN_OR_RETURN(remains.vms, recorded);
-    return remains;
+  constexpr Duration kCatchUpTime = 5s;
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
+    ASSIGN_OR_RETURN(const std::optional<Remains> remains, look_once(client, source, agent));
+    if (remains) return *remains;
+    if (Clock::now() - began > kCatchUpTime)
+      return error(Code::kUnavailable, "it has yet to free its copies of VMs that have moved");
   }
-  for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
-  // An agent counts a VM that is being made, but does not list it.
-  if (host->vms() > remains.vms.size()) remains.vms.emplace_back("a VM being created");
-  for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
-    if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
-  }
-  return remains;
 }
 
 }  // namespace caravan

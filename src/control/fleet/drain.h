@@ -41,7 +41,8 @@ struct Remains {
   bool empty() const { return vms.empty() && migrations.empty(); }
 };
 
-// From the agent, from the registry, or from both. It fails if neither answers.
+// From the agent, from the registry, or from both. It fails if neither answers. An agent that has
+// yet to act on a commit is waited for, and it fails too if that takes more than a few seconds.
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
                                  const AgentClient& agent);
 

@@ -1,5 +1,10 @@
 #include "control/fleet/drain.h"
 
+#include <grpcpp/create_channel.h>
+#include <grpcpp/server_builder.h>
+
+#include <atomic>
+
 #include "registry/memory_store.h"
 #include "registry/registry_testing.h"
 
@@ -40,6 +45,75 @@ TEST_F(RemainsTest, AHostIsNotEmptyWhileItMayHoldTheOnlyCopy) {
   EXPECT_THAT(remains_on("a").vms, ElementsAre("vm0"));
   must(registry_.confirm_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
   EXPECT_TRUE(remains_on("a").empty());
+}
+
+// A source that hears of its commit only after it has been asked so many questions, and whose
+// census names a pool that it does not have.
+class UnreliableAgent final : public api::Agent::Service {
+ public:
+  explicit UnreliableAgent(int questions) : questions_(questions) {}
+
+  std::string address() const { return fmt::format("127.0.0.1:{}", port_); }
+
+  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+    host->set_vms(questions_-- > 0 ? 1 : 0);
+    return {};
+  }
+  grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
+    if (questions_-- <= 0) return {};
+    api::Vm& vm = *list->add_vms();
+    vm.set_name("vm0");
+    vm.set_migration("m1");
+    return {};
+  }
+  grpc::Status Survey(grpc::ServerContext*, const api::Names*, api::Census* census) override {
+    census->add_pools();
+    census->add_guests()->add_shares()->set_pool(1);
+    return {};
+  }
+
+ private:
+  std::atomic<int> questions_;
+  int port_ = 0;
+  std::unique_ptr<grpc::Server> server_ =
+      grpc::ServerBuilder()
+          .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_)
+          .RegisterService(this)
+          .BuildAndStart();
+};
+
+class UnreliableSourceTest : public RemainsTest {
+ protected:
+  UnreliableSourceTest() {
+    must(registry_.decide(b_, "m1", Outcome::kCommit));
+    must(registry_.confirm_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
+  }
+
+  AgentClient serve_as_a(const UnreliableAgent& agent) {
+    must(registry_.sign_off(a_));
+    a_ = must(registry_.register_host(host_at("a", agent.address())));
+    return {"a", agent.address(),
+            grpc::CreateChannel(agent.address(), grpc::InsecureChannelCredentials())};
+  }
+};
+
+TEST_F(UnreliableSourceTest, VmsThatHaveMovedAreNotLeftBehindByASourceThatHearsOfItLate) {
+  for (const int questions : {1, 2, 3}) {
+    UnreliableAgent agent(questions);
+    EXPECT_THAT(must(look_for_remains(client_, "a", serve_as_a(agent))).vms, ElementsAre());
+  }
+}
+
+TEST_F(UnreliableSourceTest, ASourceThatKeepsItsCopiesIsNotKnownToBeEmpty) {
+  UnreliableAgent agent(1000);
+  EXPECT_THAT(look_for_remains(client_, "a", serve_as_a(agent)),
+              FailsWith(Code::kUnavailable, "yet to free"));
+}
+
+TEST_F(UnreliableSourceTest, ACensusWithAShareOfNoPoolIsAnError) {
+  UnreliableAgent agent(0);
+  serve_as_a(agent);
+  EXPECT_THAT(place_drain(client_, {.source = "a"}), FailsWith(Code::kInternal, "pool 1"));
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ uint64_t most_bytes(const api::Census& group, const Guests& guests, const api::H
       pools.insert(static_cast<int>(share.pool()));
   }
   for (const int pool : pools) {
-    frames += group.pools().at(pool).frames() - overlap(group.pools(pool), host).least;
+    frames += group.pools(pool).frames() - overlap(group.pools(pool), host).least;
   }
   return frames * kPageBytes;
 }
@@ -63,7 +63,7 @@ std::vector<Guests> kin_among(const api::Census& group, const Guests& left, bool
   std::map<uint32_t, int> first_user;
   for (const int guest : left) {
     for (const auto& share : group.guests(guest).shares()) {
-      if (!by_template && group.pools().at(static_cast<int>(share.pool())).is_template()) continue;
+      if (!by_template && group.pools(static_cast<int>(share.pool())).is_template()) continue;
       const int first = first_user.try_emplace(share.pool(), guest).first->second;
       std::ranges::replace(label, int{label[guest]}, int{label[first]});
     }

@@ -16,7 +16,13 @@
 namespace caravan {
 namespace {
 
-// Has the VMs in `vms`, and reports `statuses` once to whoever watches.
+struct Script {
+  std::vector<std::string> vms;
+  std::vector<api::Migration> statuses;  // Reported once, to whoever watches.
+  std::function<void()> before_listing;
+  bool silent = false;
+};
+
 class ScriptedAgent : public api::Agent::Service {
  public:
   ScriptedAgent(const std::string& name, Registry& registry) {
@@ -31,25 +37,40 @@ class ScriptedAgent : public api::Agent::Service {
     self = must(registry.register_host(record));
   }
 
+  ~ScriptedAgent() override { server->Shutdown(); }
+
+  // Locked for as long as the result lives. A call on a socket orders the test's thread and the
+  // server's, but ThreadSanitizer cannot see that.
+  auto script() {
+    struct Locked {
+      Script* operator->() const { return script; }
+      std::lock_guard<std::mutex> lock;
+      Script* script;
+    };
+    return Locked{std::lock_guard(mutex_), &script_};
+  }
+
   grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
     host->set_name(self.host);
     host->add_templates()->set_name("base");
     return {};
   }
   grpc::Status ListVms(grpc::ServerContext*, const api::Names*, api::VmList* list) override {
+    const auto before_listing = script()->before_listing;
     if (before_listing) before_listing();
-    if (silent) return {grpc::UNAVAILABLE, "gone"};
-    for (const std::string& name : vms) list->add_vms()->set_name(name);
+    const auto locked = script();
+    if (locked->silent) return {grpc::UNAVAILABLE, "gone"};
+    for (const std::string& name : locked->vms) list->add_vms()->set_name(name);
     return {};
   }
   grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
-    const std::lock_guard lock(mutex_);
-    vms.clear();
+    script()->vms.clear();
     return {};
   }
   grpc::Status WatchMigration(grpc::ServerContext*, const api::Name*,
                               grpc::ServerWriter<api::Migration>* watcher) override {
-    for (const api::Migration& status : std::exchange(statuses, {})) watcher->Write(status);
+    const auto statuses = std::exchange(script()->statuses, {});
+    for (const api::Migration& status : statuses) watcher->Write(status);
     return {grpc::UNAVAILABLE, "gone"};
   }
 
@@ -59,20 +80,14 @@ class ScriptedAgent : public api::Agent::Service {
     return {};
   }
 
-  size_t vms_left() {
-    const std::lock_guard lock(mutex_);
-    return vms.size();
-  }
+  size_t vms_left() { return script()->vms.size(); }
 
   Incarnation self;
-  std::vector<std::string> vms;
-  std::vector<api::Migration> statuses;
-  std::function<void()> before_listing;
-  bool silent = false;
   std::unique_ptr<grpc::Server> server;
 
  private:
-  std::mutex mutex_;  // ThreadSanitizer cannot see that a reply on a socket follows the deletion.
+  std::mutex mutex_;
+  Script script_;
 };
 
 class ClientTest : public testing::Test {
@@ -83,7 +98,7 @@ class ClientTest : public testing::Test {
     vm.set_host(agent.self.host);
     vm.set_uid(1);
     must(registry_.add_vms(agent.self, {&vm, 1}));
-    agent.vms.push_back(name);
+    agent.script()->vms.push_back(name);
     return vm;
   }
 
@@ -127,9 +142,9 @@ TEST_F(ClientTest, ListsWhatItCanWhenAHostIsDown) {
 
 TEST_F(ClientTest, FindsAVmThatMovesWhileItIsLookedUp) {
   open_migration();
-  a_.before_listing = [&] {
+  a_.script()->before_listing = [&] {
     must(registry_.decide(b_.self, "m1", Outcome::kCommit));
-    std::swap(a_.vms, b_.vms);
+    std::swap(a_.script()->vms, b_.script()->vms);
   };
   const api::Vm vm = must(show_vms(client_, {"web"})).at(0);
   EXPECT_EQ(vm.state(), api::Vm::RUNNING);
@@ -151,12 +166,12 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
   open_migration();
-  a_.silent = true;
+  a_.script()->silent = true;
   int looks = 0;
-  a_.before_listing = [&] {
+  a_.script()->before_listing = [&] {
     if (++looks < 2) return;
     must(registry_.decide(b_.self, "m1", Outcome::kCommit));
-    std::swap(a_.vms, b_.vms);
+    std::swap(a_.script()->vms, b_.script()->vms);
   };
   must(delete_vms(client_, {"web"}, true));
   EXPECT_EQ(looks, 2);
@@ -165,12 +180,13 @@ TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
 
 TEST_F(ClientTest, AnAgentsWordsCannotSteerATerminal) {
   const AgentClient agent = must(client_.agent("a"));
-  a_.vms = {"\x1b[2J"};
+  a_.script()->vms = {"\x1b[2J"};
   EXPECT_EQ(must(agent.list_vms()).at(0).name(), "?[2J");
 
-  api::Migration& sent = a_.statuses.emplace_back();
+  api::Migration sent;
   sent.set_state(static_cast<api::Migration::State>(99));
   sent.set_reason("\x1b[2J");
+  a_.script()->statuses = {sent};
   std::string reason;
   must(agent.sample_migration("m1", [&](const api::Migration& status) {
     reason = status.reason();
@@ -200,9 +216,10 @@ TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {
 
 TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   const api::Migration started = open_migration();
-  api::Migration& committing = a_.statuses.emplace_back(started);
+  api::Migration committing = started;
   committing.set_state(api::Migration::COMMITTING);
   committing.set_wire_bytes(7);
+  a_.script()->statuses = {committing};
 
   const api::Migration last =
       must(watch_migration(client_, started, [&](const api::Migration& status) {

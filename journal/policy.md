@@ -99,3 +99,26 @@ three figures, which is why every case has a limit on all three.
 One case speaks against the throttle. Uniform by pre-copy at 300 Mbit/s takes 2.30 times the floor with it and
 keeps 64% of the work. Without it, pre-copy gives up and finishes as a post-copy, takes 2.09 and keeps 90%. The
 default mode does not pre-copy such guests, and we have left that as it is.
+
+## All the planted bugs, after the protocol was rewritten
+
+All 36 were caught. A seed below 3,000 caught 31 of them, and the outcomes caught the four above. The last is
+`unvalidated-checkpoint`, which only the scripted tests can catch, because no seed damages memory. The ten in
+`src/migration/protocol` were run just before the hypervisor's boundary was put in, and the others at a3593a3.
+Those ten were also tried against the exhaustive exploration.
+
+| planted | seed | a scripted test fails | the exploration fails |
+| --- | --- | --- | --- |
+| commit-without-leave | 1 | yes | yes |
+| abort-alone-after-leave | 5 | yes | yes |
+| freed-unconfirmed | 5 | yes | yes |
+| lease-from-the-answer | 1747 | no | yes |
+| resume-before-lease-ends | 52 | yes | yes |
+| gives-way-after-leave | 1864 | yes | no |
+| aborts-for-a-lost-link | 786 | yes | no |
+| never-takes-back | 9 | yes | no |
+| stopped-for-etcd | 12 | no | no |
+| timeout-only-while-copying | 189 | yes | no |
+
+The last three only make something late. `gives-way-after-leave` is planted for one reason to give up, which is a
+full destination. But `aborts-for-a-lost-link` loses a VM, and the exploration ought to find that.

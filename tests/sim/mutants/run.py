@@ -76,8 +76,8 @@ def outcomes(build, jobs):
 
 def judges_of(mutant):
     """The first must catch it. What the others say is only reported."""
-    if mutant.get("caught_by") == "outcomes":
-        return [outcomes]
+    if only := mutant.get("caught_by"):
+        return [{"scripted": scripted, "outcomes": outcomes}[only]]
     in_protocol = any("/protocol/" in file for file, _, _ in mutant["edits"])
     return [seeds, scripted, exploration] if in_protocol else [seeds, scripted]
 

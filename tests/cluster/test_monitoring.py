@@ -159,7 +159,7 @@ def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, f
     apply_herd(cluster)
     trap = b.directory / point
     trap.touch()
-    cluster.begin("drain", "a", "--to", "b")
+    id = cluster.begin("drain", "a", "--to", "b")
     wait_until(lambda: not trap.exists(), f"b to get to '{point}'")
     if point == "proposing":
         cluster.etcd.freeze()
@@ -169,3 +169,5 @@ def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, f
     wait_until(lambda: metrics(address)[name] == value, f"{name} to be {value}")
     cluster.etcd.thaw()
     wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")
+    assert cluster.outcome(id)["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}

@@ -20,6 +20,7 @@ from .reports import (
     Operator,
     assert_exit_true,
     assert_listing_true,
+    assert_one_ending,
     assert_status_true,
 )
 from .rig import HOSTS, FaultPoints
@@ -102,7 +103,7 @@ class Drain:
         self.etcd_leader = self.rig.etcd.leader()
         self.points = {role: FaultPoints(host) for role, host in self.hosts.items()}
         self._victim_pid = self.rig.vms()[self.victim]["pid"]
-        self._victims_before = _processes_of(self.victim)
+        self._victims_before = self._processes_of(self.victim)
         return self
 
     def __exit__(self, *_):
@@ -143,13 +144,13 @@ class Drain:
     def signal_victim(self, role, number):
         pid = self._victim_pid
         if role == DESTINATION:
-            (pid,) = wait_until(lambda: _processes_of(self.victim) - self._victims_before, "a copy")
+            (pid,) = wait_until(self._new_processes_of_victim, "a copy")
         os.kill(pid, number)
         if number == signal.SIGKILL:
-            wait_until(lambda: pid not in _processes_of(self.victim), "the guest to die")
+            wait_until(lambda: pid not in self._processes_of(self.victim), "the guest to die")
 
     def victim_has_new_process_on_source(self):
-        return len(_processes_of(self.victim) - self._victims_before) == 2
+        return len(self._new_processes_of_victim()) == 2
 
     def longest_silence(self, since):
         """Of any mover, once each has answered again."""
@@ -238,16 +239,28 @@ class Drain:
             assert endings[-1][1]["state"] == status["state"]
         for code, report in endings:
             assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms)
-        for each in filter(None, [*self._operator.statuses, status]):
+        statuses = list(filter(None, [*self._operator.statuses, status]))
+        for each in statuses:
             assert_status_true(each, vms)
+        assert_one_ending([*statuses, *(report for _, report in endings)])
         for at, listing in self.listings:
             assert_listing_true(listing, at, vms, self.witnesses)
+        # A copy that is kept stopped answers no client, but it is not gone. A process is no sign of
+        # one, since those that only answer MOVED linger.
+        for name, host in self.rig.hosts.items():
+            living = [vm for vm in vms.values() if vm["host"] == name and vm["state"] != "lost"]
+            assert host.show()["vms"] == len(living), f"P9: {name} has a copy that is not listed"
 
+    def _new_processes_of_victim(self):
+        return self._processes_of(self.victim) - self._victims_before
 
-def _processes_of(name):
-    pids = set()
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError):  # It may end at any moment.
-            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode()):
-                pids.add(int(pid))
-    return pids
+    def _processes_of(self, name):
+        """On this rig's hosts. Another run of the same test has guests of the same names."""
+        pids = set()
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            process = Path("/proc", pid)
+            with contextlib.suppress(OSError):  # It may end at any moment.
+                named = (process / "cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode())
+                if named and (process / "cwd").readlink().is_relative_to(self.rig.directory):
+                    pids.add(int(pid))
+        return pids

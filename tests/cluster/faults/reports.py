@@ -64,6 +64,13 @@ def assert_status_true(status, vms):
         assert not moved, f"P9: {sorted(moved)} moved: {status}"
 
 
+def assert_one_ending(reports):
+    """All that say that one migration is over agree on how, even if its VMs were lost later."""
+    finals = [each for each in reports if each.get("state") in FINAL]
+    endings = {(each["state"], *sorted(each["committed_vms"])) for each in finals}
+    assert len(endings) <= 1, f"P9: it has ended in several ways: {endings}"
+
+
 def assert_exit_true(code, report, source, group, vms):
     """Of a command that was to move `group` from `source`, and followed it to the end."""
     if "state" in report:

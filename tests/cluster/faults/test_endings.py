@@ -177,11 +177,14 @@ def test_a_destination_in_doubt_waits_and_says_so(drain):
     "moment, first, owner",
     [
         ("lent", DESTINATION, SOURCE),
+        ("lent", SOURCE, SOURCE),
         ("committing", DESTINATION, SOURCE),
+        ("committing", SOURCE, SOURCE),
         ("proposing", DESTINATION, DESTINATION),
         ("proposing", SOURCE, SOURCE),
         ("won", DESTINATION, DESTINATION),
         ("won", SOURCE, SOURCE),
+        ("confirmed", DESTINATION, DESTINATION),
         ("confirmed", SOURCE, DESTINATION),
     ],
 )
@@ -395,20 +398,24 @@ def test_guests_run_on_loan_until_etcd_is_back_and_then_commit(rig, request):
         drain.finish()
 
 
-@pytest.mark.parametrize("moment", ["proposing", "won"])
-def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment):
+@pytest.mark.parametrize(
+    "moment, owner", [("proposing", DESTINATION), ("won", DESTINATION), ("won", SOURCE)]
+)
+def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment, owner):
     strike(drain, moment, "kill-source-agent")
     if moment == "won":
         drain.hosts[DESTINATION].kill_agent()  # It is the owner now, and must be silent too.
     drain.rig.cli("vm", "delete", "--force", drain.victim)
-    if moment == "won":
-        drain.hosts[DESTINATION].start()  # Or else the source might take the others back.
+    others = [name for name in drain.movers if name != drain.victim]
+    if moment == "won":  # The others go to the host that is back first.
+        drain.hosts[owner].start()
+        drain.witnesses.wait_for_service(others, RESUME_S)
     drain.rig.heal()
-    assert drain.wait_for_end()["state"] == "committed"
-    movers = drain.wait_until_settled()
-    assert set(movers) == set(drain.movers) - {drain.victim}
-    assert {vm["state"] for vm in movers.values()} == {"running"}
-    drain.hosts[SOURCE].wait_for_frames(drain.frames_before)
-    assert drain.hosts[DESTINATION].show()["vms"] == 1 + len(movers)
+    assert drain.wait_for_end()["state"] == ("committed" if owner == DESTINATION else "aborted")
+    assert list(drain.wait_until_settled()) == others
+    assert placement(drain) == {(owner, "running")}
+    (emptied,) = (host for role, host in drain.hosts.items() if role != owner)
+    emptied.wait_for_frames(drain.frames_before)
+    assert drain.hosts[owner].show()["vms"] == 1 + len(others)
     drain.witnesses.pop(drain.victim).stop()
     drain.finish()

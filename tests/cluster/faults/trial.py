@@ -22,7 +22,8 @@ class Trial:
         self._drain = drain
         self._moment = moment
         self._reboots = reboots
-        self.figures = {"rebooted": False}
+        self._reboot = None
+        self.figures = {}
 
     def run(self):
         """With the drain at the moment."""
@@ -42,6 +43,7 @@ class Trial:
         drain.finish()
         self._check_unknowns()
         self.figures["requests"] = drain.witnesses.requests()
+        self.figures["rebooted"] = self._reboot is not None
 
     def _suffer(self):
         """Strikes, waits, and heals."""
@@ -73,9 +75,8 @@ class Trial:
 
     def _reboot_if_drained(self):
         drained = self._drain.command.exit_code() == DONE
-        if drained and self._reboots and not self.figures["rebooted"]:
-            self.figures["rebooted"] = True
-            self._drain.strike(FAULTS["kill-source"])
+        if drained and self._reboots and not self._reboot:
+            self._reboot = self._drain.strike(FAULTS["kill-source"])
             return True
 
     def _heal(self):
@@ -114,7 +115,7 @@ class Trial:
         if moved and not drain.commits_each:
             # The one way to part a group: a guest dies as it wins, with the source out of reach.
             excused = self._any(lambda fault: fault.severs) and any(
-                strike.fault.kills(DESTINATION, is_victim=True) and strike.may_have_asked
+                strike.fault.lethal and strike.fault.victim == DESTINATION and strike.may_have_asked
                 for strike in drain.strikes
             )
             left = set(drain.movers) - set(moved)
@@ -143,6 +144,7 @@ class Trial:
             elif roles[vm["host"]] != SOURCE:
                 # Its commit won, and nobody was left to confirm it or to take it back.
                 assert (roles[vm["host"]], vm["state"]) == (DESTINATION, "lost")
+                assert "proposing" in drain.points[DESTINATION].passed(), vm
                 assert self._killings(name, SOURCE) and self._killings(name, DESTINATION), vm
 
         vms = drain.rig.vms()
@@ -155,9 +157,13 @@ class Trial:
             assert vm["state"] == "running" or self._may_be_lost(name, role), vm
 
     def _killings(self, name, role):
-        """The strikes that ended this mover's process on that role's host."""
+        """The faults that ended this mover's process on that role's host.
+
+        A reboot is not one of them: exit code 0 has said that nothing depends on the source.
+        """
         drain = self._drain
-        return [each for each in drain.strikes if each.fault.kills(role, name == drain.victim)]
+        faults = (each for each in drain.strikes if each is not self._reboot)
+        return [each for each in faults if each.fault.kills(role, name == drain.victim)]
 
     def _may_be_lost(self, name, owner):
         """Only if a fault has destroyed the last copy."""
@@ -233,6 +239,8 @@ class OneFault(Trial):
             assert status["state"] == "committed", f"nothing stood in its way: {status}"
         if fault.mutes == DESTINATION and not self._strike.may_have_asked:
             assert moved == [], "a destination that never asked to commit is the owner"
+        if fault.destroys == SOURCE and "proposing" in self._strike.passed[DESTINATION]:
+            assert moved, f"a destination with leave has given up the only copies: {status}"
 
     def _check_service(self, status):
         bound = [name for name in self._survivors if not self._may_wait(name, status)]

@@ -89,9 +89,10 @@ void Chaos::decided(const Move& move, Move::Fate fate) {
 }
 
 void Chaos::volley(const Move& move) {
-  constexpr int kMostAtOnce = 3;
-  strike(move);
-  for (int count = 1; count < kMostAtOnce && dice_.chance(volley_chance_); ++count) strike(move);
+  constexpr int kUsualMost = 3;
+  int count = 0;
+  do strike(move);
+  while (dice_.chance(++count < kUsualMost ? volley_chance_ : 0.3));
 }
 
 // As `caravan drain h1 && reboot` would. No guest that moved has an excuse in this.

@@ -146,13 +146,12 @@ void Deadlines::watch_move(const Move& move) {
 }
 
 void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, bool unwanted) {
-  // A commit that has won is past cancelling, and what is left to do has a clock of its own.
+  // A commit that has won is past cancelling.
   const bool won = member.fate > Move::Fate::kAborted;
   if (!circuit.severed() && (!unwanted || won) && member.fate != Move::Fate::kLeftOut) return;
   const std::string& name = member.life->spec.name;
   // A guest can come home and leave with another migration between two patrols.
-  const std::string state =
-      fmt::format("{} is {} in {}", name, won ? "kept" : "lent", member.life->move->id);
+  const std::string state = fmt::format("{} is lent in {}", name, member.life->move->id);
   // Faults that follow each other count from the latest, but one that lasts has its own clock.
   bool late = has_lasted(state + " in vain", kResumeWithin, circuit.faults());
   for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1)

@@ -63,7 +63,7 @@ TEST_F(GivingWay, ACommitThatWonUnseenSurvivesAResidentAndThenTheSourcesCrash) {
   start(vms, Options::POSTCOPY, &full);
   ASSERT_TRUE(await_commit());
   cut_etcd(1);
-  resident_grows();
+  EXPECT_FALSE(resident_grows());
   source.crash();
 
   cut_etcd(0);
@@ -78,7 +78,7 @@ TEST_F(GivingWay, ACommitThatWonUnseenSurvivesAResidentAndThenACut) {
   ASSERT_TRUE(await_commit());
   cut_etcd(1);
   held = every(Kind::kAbort);
-  resident_grows();
+  EXPECT_FALSE(resident_grows());
   cut_link(1);
   world.scheduler.sleep(4s);
   cut_link(0);

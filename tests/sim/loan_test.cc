@@ -37,6 +37,26 @@ TEST_F(Loan, AStreamThatStallsAloneCountsThoughACutHidesTheDestinationsVerdict) 
   --cuts;
 }
 
+TEST_F(Loan, AGuestWithoutLeaveDoesNotWaitForTheTakeBackOfAnothersRound) {
+  const std::string later = make_guests(1, 0.5).front();
+  options.set_commit_each(true);
+  held = [](const Crossing& crossing) { return crossing.header.digests().guest() == 1; };
+  start({vms[0], later}, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  ++etcd_cuts(destination);
+  ASSERT_THAT(move->committed, testing::ElementsAre(vms[0]));
+  ASSERT_TRUE(copy(later, source).is(Standing::kLent));
+  release();
+
+  Circuit& circuit = *world.network.circuit_of(move->id);
+  ++circuit.cuts_of_stream(circuit.streams() - 1);
+  world.scheduler.sleep(1200ms);
+  cut_link(1);
+  EXPECT_TRUE(live_on(source, {later}, 5s - 1200ms));
+  cut_link(0);
+  --etcd_cuts(destination);
+}
+
 TEST_F(Loan, HeartbeatsThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);
@@ -84,7 +104,7 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   EXPECT_FALSE(read(busy, 0));
   // It had no leave, so it goes home without waiting for the round.
   release();
-  AWAIT(copy(busy, source).is(Standing::kResident));
+  EXPECT_TRUE(live_on(source, {busy}, 50ms));
   EXPECT_TRUE(read(busy, 0));
   --etcd_cuts(full);
   EXPECT_EQ(finish(), api::Migration::ABORTED);
@@ -216,6 +236,8 @@ TEST_F(Loan, ATakeBackLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
 
   destination.restart();
   AWAIT(copy(only_there, destination).is(Standing::kResident));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->committed_vms(), testing::ElementsAre(only_there));
 }
 
 }  // namespace

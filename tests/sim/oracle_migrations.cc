@@ -171,14 +171,16 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
   for (const Move::Fate fate : news) on_fate(move, fate);
 }
 
-// A group may be parted only to save a guest that has lost one of its two copies.
+// A group may be parted only to save a guest that has lost one of its two copies. If that was the
+// destination's, the group goes back whole for as long as the source is there to take it.
 void Oracle::check_whole(const Move& move) {
   const auto lost_at_home = [](const Move::Member& each) { return each.lost_at_home.has_value(); };
   if (std::ranges::any_of(move.members, lost_at_home)) return;
+  const bool may_part = move.options.commit_each() || world_.network.circuit_of(move.id)->severed();
   for (const Move::Member& member : move.members) {
     if (member.fate != Move::Fate::kLeftOut) continue;
     world_.chronicle.reach("a guest was left out of the arrivals");
-    if (member.struck_there || !member.life->promised) continue;
+    if ((member.struck_there && may_part) || !member.life->promised) continue;
     world_.chronicle.violation("P8: {} confirms others, but not {}", move.id,
                                member.life->spec.name);
   }

@@ -182,6 +182,8 @@ TEST_F(Trap, TheAuditFindsAWriteThatWasNeverLoggedEvenOnceTheLentGuestHasOverwri
   EXPECT_FALSE(write(vms[0], 0));
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->reason(), HasSubstr("the audit failed"));
+  EXPECT_THAT(move->ending->reason(), testing::EndsWith("in page 0"));
+  EXPECT_TRUE(move->ran_on_loan.contains(&world.oracle.lives().at(vms[0])));
 }
 
 // Splits grow the footprint.

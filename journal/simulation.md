@@ -48,7 +48,7 @@ set of 40 guests. No operator ever helps a migration to its end.
 `chaos` has 19 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
 the moments that matter, so each one waits for a cue and strikes that migration. A cue is a message of some
 kind, a write to etcd (the commit, the abort, the confirmation or the take-back), or the end of another fault,
-such as an agent's restart. Up to three faults strike on one cue. In one seed of seven, the source is
+such as an agent's restart. Several faults may strike on one cue, though seldom more than three. In one seed of seven, the source is
 switched off the moment that anybody first says `committed`.
 
 ## What is checked
@@ -61,7 +61,7 @@ switched off the moment that anybody first says `committed`.
 | P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
 | P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for a guest that has no leave, and for one that has, 2 s once etcd answers. |
 | P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them or `--no-sharing` moved them. |
-| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The destination leaves a guest out only if one of that guest's copies, or a source's copy of another, was destroyed. |
+| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The destination leaves a guest out only if a copy on the source was destroyed, or if that guest's own was and the link has failed. |
 | P9 | Every status of the source, the destination and the registry is held against what the destination has confirmed: at each write to etcd, as an agent dies, and every 50 ms while a migration is open. `committed_vms` never names too many, and at the end it is exact. An ending must stay true, and the source must report a confirmation within 5 s. A creation, a deletion or a pause that succeeds has had its effect. |
 
 A VM may be lost only in these ways (`ending.cc`):
@@ -89,12 +89,26 @@ has a scripted test instead.
 At 35d7533, 52,000 new seeds from 20,000,000 passed. Then a fault was added that kills both agents and one guest,
 because no seed had caught the planted bug `ceded-counts-as-arrived`. With it, 7 of CI's seeds failed: six by two false
 reports of a restarted source (see `bugs.md`), and one because the judge expected a frozen guest to have paused.
-At bb0e9d5 CI's seeds passed, and 1 of 12,000 new ones failed, which is **not yet mended**. In seed 21009816, a `--commit each`
-drain loses one stream while a round is unconfirmed. Its lent guests outside that round wait for the round to be taken back, and
-so miss P4's 5 s.
+At bb0e9d5 CI's seeds passed, and 1 of 12,000 new ones failed. In seed 21009816, a `--commit each`
+drain lost one stream while a round was unconfirmed. Its lent guests outside that round waited for the round to be taken back, and
+so missed P4's 5 s. Since b798a74 a guest without leave goes home as soon as the link is lost. The seed passes now, but that alone
+proves little, since it tells another story on other code. So its story is scripted as
+`Loan.AGuestWithoutLeaveDoesNotWaitForTheTakeBackOfAnothersRound`, which fails at bb0e9d5 and passes at 2de151f.
 The nine planted bugs of the new rules are each caught by one of the first 3,400 seeds.
 
 A seed takes about 40 ms of processor time, against 24 ms under the earlier judge.
+
+### What the judge still excuses
+
+An independent check of the judge made it stricter in three places. A loan's deadline no longer begins again when its commit wins,
+a group may be parted only if its link has failed, and no loss is excused by a commit that is still to be settled. CI's seeds passed.
+The check also found two excuses that hide defects, which are **not yet mended**.
+
+- A source in doubt excuses all of its lent guests, and not only those that have leave. Without that excuse, 6 of CI's 10,000 seeds failed.
+  Each is a `--commit each` drain whose source gives up while one round is in doubt and etcd is away. The link is sound, so nothing
+  sends the other guests home. In five seeds the source had no frames for a loan, so they ran nowhere. In the sixth they stayed on loan after a cancel.
+- The last of the ways to be lost, above, gives up an only copy. If a source's agent and one lent guest's process both die after leave,
+  the next agent aborts to run the others. The destination then ends its whole copy of that guest.
 
 ### Under the earlier judge
 

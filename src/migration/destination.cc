@@ -41,14 +41,16 @@ Status Destination::handle(Lane, const Message& message) {
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
   if (is<Building, Receiving>(copy) && header.has_frames())
     return importer_->land(header.frames(), message.payload);
-  if (!is<Receiving>(copy)) return ok();
+  if (is<Closed>(copy)) return ok();
+  if (!is<Receiving>(copy)) return reject_data(header);
   if (header.has_stale()) return importer_->forget(header.stale());
   if (header.has_handover()) return on_handover(header.handover());
+  if (!header.has_applied()) return reject_data(header);
   for (const wire::Applied::Checkpoint& receipt : header.applied().checkpoints()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(receipt.guest()));
     tell(Applied{guest, receipt.number()});
   }
-  if (header.has_applied()) borrower_->share_credit();
+  borrower_->share_credit();
   return ok();
 }
 

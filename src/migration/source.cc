@@ -62,7 +62,7 @@ Status Source::handle(Lane, const Message& message) {
   if (is<Offering>(copy) && header.has_refuse())
     tell(GiveUp{tidy_text(header.refuse().reason()), Verdict::kRefused});
   if (is<SendingMaps>(copy) && header.has_ready()) return on_ready(header.ready());
-  if (!is<Copying>(copy)) return ok();
+  if (!is<Copying>(copy)) return reject_data(header);
   if (header.has_fetch()) return exporter_.fetch(header.fetch());
   if (header.has_checkpoints()) return lender_.receive(header.checkpoints(), message.payload);
   if (header.has_digests()) {
@@ -70,7 +70,7 @@ Status Source::handle(Lane, const Message& message) {
     if (exporter_.pages_left(guest) > 0) return protocol_error("digests that were not expected");
     return lender_.receive(guest, header.digests());
   }
-  return ok();
+  return reject_data(header);
 }
 
 Status Source::on_accept(const wire::Accept& accept) {

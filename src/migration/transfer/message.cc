@@ -15,6 +15,14 @@ void Payload::resize(size_t bytes) {
   size_ = bytes;
 }
 
+Status reject_data(const wire::Header& header) {
+  const bool data = header.has_offer() || header.has_map() || header.has_frames() ||
+                    header.has_stale() || header.has_fetch() || header.has_handover() ||
+                    header.has_checkpoints() || header.has_applied() || header.has_digests();
+  if (!data) return ok();
+  return protocol_error("message {} came out of turn", static_cast<int>(header.kind_case()));
+}
+
 std::string tidy_text(std::string_view text) {
   constexpr size_t kMostBytes = 2000;
   std::string tidy(text.substr(0, kMostBytes));

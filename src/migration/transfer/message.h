@@ -62,6 +62,10 @@ Status protocol_error(fmt::format_string<Args...> format, Args&&... args) {
   return invalid("protocol error: {}", fmt::format(format, std::forward<Args>(args)...));
 }
 
+// For a message that its receiver has no use for in its present state. The protocol's own messages
+// pass, since its state machines judge those.
+Status reject_data(const wire::Header& header);
+
 // Text that a peer may have had a hand in, made fit for a terminal, a log line and an etcd record.
 std::string tidy_text(std::string_view text);
 

@@ -47,7 +47,8 @@ std::optional<Instant> deadline_for(const api::MigrationOptions& options) {
 
 // Shows progress until the migration ends, or until waiting would only hide that it has not: its
 // commit stays unconfirmed, it is unsettled at the deadline, or nobody can tell how it stands.
-Migration follow(const Client& client, Migration last, std::optional<Instant> deadline = {}) {
+Migration follow(const Client& client, Migration last, std::optional<Instant> deadline = {},
+                 Duration confirmation_patience = kConfirmationPatience) {
   catch_interrupts();
   Progress progress = Progress::for_standard_error();
   Instant unconfirmed_since = Clock::now();
@@ -153,6 +154,7 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
 Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
   DrainOrder order{flags.source, flags.vms, flags.options, flags.split};
   order.options.set_dry_run(flags.dry_run);
+  catch_interrupts();
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
   const std::optional<Instant> deadline = deadline_for(flags.options);
   for (Migration& status : placed.migrations) {

@@ -30,6 +30,8 @@ def stop_at(host, point):
 def in_background(cluster, *words):
     """Returns the process, and a function that waits for its exit code and its one JSON value."""
     command = cluster.cli.command(*words, "-o", "json")
+    # A shell's background job ignores SIGINT, and its children would inherit that.
+    command = ["env", "--default-signal=INT", *command]
     process = subprocess.Popen(command, env=cluster.cli.environment, stdout=subprocess.PIPE)
 
     def result():

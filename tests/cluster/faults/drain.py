@@ -100,6 +100,8 @@ class Drain:
         self.rig.cli("template", "delete", "web", "--host", destination, "--force")
         self.rig.cli("migrate", *self.movers, "--to", self.hosts[SOURCE].name, *self._mode_flags)
         self.witnesses.wait_for_service(self.movers)
+        # An earlier trial on this rig may have had the same seed, and so the same names.
+        self._earlier = {each["id"] for each in self.rig.cli("migration", "list")}
         self.etcd_leader = self.rig.etcd.leader()
         self.points = {role: FaultPoints(host) for role, host in self.hosts.items()}
         self._victim_pid = self.rig.vms()[self.victim]["pid"]
@@ -172,7 +174,9 @@ class Drain:
         ours = (
             each
             for each in (listed if isinstance(listed, list) else ())
-            if each["vms"] == self.movers and each["source"] == self.hosts[SOURCE].name
+            if each["vms"] == self.movers
+            and each["source"] == self.hosts[SOURCE].name
+            and each["id"] not in self._earlier
         )
         return next(ours, None)
 

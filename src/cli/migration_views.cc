@@ -78,10 +78,20 @@ std::string format_commit(const Migration& status) {
 std::string format_fit(const Migration& status) {
   const std::string time =
       status.seconds_left() > 0 ? "about " + format_seconds(status.seconds_left()) : "no estimate";
+  const auto added = static_cast<uint64_t>(static_cast<double>(status.growth_bytes_per_s()) *
+                                           status.seconds_left());
+  const uint64_t needed =
+      status.footprint_bytes() - std::min(status.footprint_bytes(), status.linked_bytes());
+  const std::string growth =
+      fmt::format("{} in that time, at the present rate{}", format_bytes(added),
+                  needed + added > status.destination_free_bytes()
+                      ? "; unless it slows down, the drain will abort"
+                      : "");
   return fmt::format("It fits: {}. Nothing was moved.\n", route_of(status)) +
          format_table({{"  memory", memory_of(status)},
                        {"  free there", format_bytes(status.destination_free_bytes())},
-                       {"  time", time}});
+                       {"  time", time},
+                       {"  growth", growth}});
 }
 
 std::string format_abort(const Migration& status) {

@@ -28,6 +28,17 @@ that it takes over, once. `caravan migration reclaim` tries to write an empty li
 Exactly one wins, and neither needs a `--force`. It costs two etcd round trips of drain time, and
 none of stall. Since 2bc1132 the source writes the empty list by itself after 1.5 s, and that command is gone.
 
+## A list that outlives its writer
+
+An independent check powered the destination off between writing its list of arrivals and telling the source. Three seconds later
+the source read the list, freed the only copies, and `drain` exited with 0. Taking the guests back instead would be wrong, because a
+destination that is only cut off runs them. Writing the list after taking them over would be wrong too, because the list is what allows it to.
+
+So a list that the source only reads counts once the destination has *answered* for it, with a second write that comes after it has taken the
+guests over. A healthy source has the word over the link, and does not wait for that write. Copies of guests that the destination answers as lost
+are quarantined. The list itself never changes, and the guests still count as moved. Calling such a migration aborted would contradict a source
+that had the word, and had already reported a commit.
+
 ## The clocks
 
 A lease of 3 s with a silence limit of 3 s looks as if it fits in 5 s, since both run from the last

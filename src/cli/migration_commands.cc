@@ -61,7 +61,7 @@ Migration follow(const Client& client, Migration last, std::optional<Instant> de
       unconfirmed_since = now;
     last = status;
     const bool overdue = deadline && now > *deadline && status.state() != Migration::RELEASING;
-    return !interrupted && !overdue && now - unconfirmed_since < kConfirmationPatience;
+    return !interrupted && !overdue && now - unconfirmed_since < confirmation_patience;
   });
   tell(progress.finish());
   if (!watched.ok()) last.set_reason(last.reason() + ", and the outcome is not known");
@@ -78,6 +78,7 @@ Result<Migration> wait_until_recorded(const Client& client, const Migration& sta
 Exit exit_for(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Exit::kRefused;
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
+  if (!status.quarantined_vms().empty()) return Exit::kFailed;
   return is_final(status) ? Exit::kDone : Exit::kUnsettled;
 }
 
@@ -238,7 +239,7 @@ Result<Report> cancel(const Client& client, const std::string& id) {
     const Result<AgentClient> source = client.agent(status.source());
     const Result<Migration> asked = source.ok() ? source->cancel_migration(id) : source.status();
     if (asked.ok()) {
-      status = follow(client, *asked, Clock::now() + kAbortPatience);
+      status = follow(client, *asked, Clock::now() + kAbortPatience, kAbortPatience);
     } else {
       status.set_reason(
           fmt::format("it may not have been cancelled: {}", message_of(asked.status())));
@@ -246,7 +247,8 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   }
   Report report = report_outcome(status);
   if (status.state() == Migration::COMMITTED) {
-    tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
+    if (status.quarantined_vms().empty())
+      tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
     report.exit = Exit::kFailed;
   } else if (is_final(status)) {
     report.exit = Exit::kDone;

@@ -61,8 +61,22 @@ std::string suspects_of(const Migration& status) {
                      absl::StrJoin(status.suspect_vms(), ", "), absl::StrJoin(places, " and "));
 }
 
+// Empty if there are none.
+std::string quarantine_of(const Migration& status) {
+  if (status.quarantined_vms().empty()) return "";
+  return fmt::format(
+      "{1} was not heard to run {2}, so {0} put their copies in quarantine. They may be the only "
+      "ones, and may lack the last few writes. Use `caravan vm revive` or `caravan vm discard` "
+      "before you switch {0} off",
+      status.source(), status.destination(), absl::StrJoin(status.quarantined_vms(), ", "));
+}
+
 std::string warning_of(const Migration& status) {
-  return status.suspect_vms().empty() ? "" : fmt::format("Warning: {}.\n", suspects_of(status));
+  std::string text;
+  for (const std::string& warning : {suspects_of(status), quarantine_of(status)}) {
+    if (!warning.empty()) text += fmt::format("Warning: {}.\n", warning);
+  }
+  return text;
 }
 
 std::string format_commit(const Migration& status) {
@@ -137,6 +151,7 @@ std::string format_details(const Migration& status) {
       {"state", enum_name(status.state()) + (status.in_doubt() ? ", in doubt" : "")},
       {"reason", status.reason()},
       {"suspect", suspects_of(status)},
+      {"quarantined", quarantine_of(status)},
       {"moves", route_of(status)},
       {"VMs", absl::StrJoin(status.vms(), " ")},
       {"arrived",

@@ -77,7 +77,8 @@ std::string Vm::describe_activity() const {
       return fmt::format("in migration {}", round.substr(0, round.find('.')));
     }
     case Activity::kQuarantined:
-      return "quarantined from a migration that etcd has forgotten (see `caravan vm revive`)";
+      return "quarantined from a migration that etcd has forgotten, or whose destination failed "
+             "(see `caravan vm revive`)";
     case Activity::kReviving:
       return "being revived";
     case Activity::kReinstating:

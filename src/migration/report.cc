@@ -126,7 +126,7 @@ std::string Report::reason() const {
   if (is<Unconfirmed, TakingBack>(state_.commit)) {
     return fmt::format(
         "{1} has not confirmed that it runs all of the VMs, so {0} keeps their copies, which may "
-        "be the only ones, and takes them back unless it does",
+        "be the only ones, and takes back those that etcd does not list as arrived",
         terms.source, terms.destination);
   }
   const auto* recording = std::get_if<Recording>(&state_.commit);

@@ -19,6 +19,7 @@ class Report {
   void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
   // While the guests' tables still show which pages they share.
   void note_mismatches();
+  void note_quarantine(const std::string& vm) { heard_.add_quarantined_vms(vm); }
   void note_end() { ended_at_ = ended_at_.value_or(source_.now()); }
 
   api::Migration::State phase() const;

@@ -1,5 +1,7 @@
 #include "migration/source.h"
 
+#include <algorithm>
+
 #include "migration/codec.h"
 
 namespace caravan {
@@ -136,7 +138,9 @@ void Source::step(const Event& event) {
   if (is<GiveUp>(event)) report_.note_mismatches();
   for (const Effect& effect : advance(protocol_, event))
     std::visit([this](const auto& each) { carry_out(each); }, effect);
-  if (at_end(protocol_.state().commit)) lender_.close();
+  // The wait for the destination's answer may be long, and no checkpoint comes without a link.
+  const source_commit::State& commit = protocol_.state().commit;
+  if (at_end(commit) || (is<source_commit::TakingBack>(commit) && !link_up_)) lender_.close();
   if (!finished()) return;
   report_.note_end();
   for (const auto& vm : group()) dismiss(*vm);
@@ -178,9 +182,26 @@ void Source::carry_out(Resume resume) {
   group()[resume.guest]->take_residence();
 }
 
-void Source::carry_out(Retire retire) { host().retire(*group()[retire.guest]); }
+void Source::carry_out(Quarantine quarantine) {
+  Vm& vm = *group()[quarantine.guest];
+  vm.observer = nullptr;
+  vm.activity = Activity::kQuarantined;
+  report_.note_quarantine(vm.name());
+}
+
+void Source::carry_out(Retire retire) {
+  Vm& vm = *group()[retire.guest];
+  if (vm.observer == this) host().retire(vm);
+}
 
 void Source::carry_out(Destroy destroy) { host().destroy(*group()[destroy.guest]); }
+
+bool Source::has_bystanders_away() const {
+  return std::ranges::any_of(protocol_.state().loans, [](const source_loan::State& loan) {
+    return is<source_loan::Pausing, source_loan::Lent, source_loan::Parked>(loan) &&
+           !has_leave(loan);
+  });
+}
 
 void Source::locate(const Vm& vm, api::Vm& description) const {
   if (!vm.output().redirected() || there_.guests().empty()) return;

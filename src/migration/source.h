@@ -34,6 +34,8 @@ class Source final : public Participant {
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }
+  // Whether a guest that is in no round is away, and will come home only when the migration ends.
+  bool has_bystanders_away() const;
   // Puts in where a guest of the group executes, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
@@ -66,6 +68,7 @@ class Source final : public Participant {
   void carry_out(protocol::NoteEpoch noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
+  void carry_out(protocol::Quarantine quarantine);
   void carry_out(protocol::Retire retire);
   void carry_out(protocol::Destroy destroy);
   void carry_out(const auto&) { CHECK(!"an effect of the destination's"); }

@@ -10,6 +10,8 @@ namespace {
 void add_commit(Account& account, const Decision& commit) {
   const bool awaited = !commit.arrivals || commit.arrivals->ceded();
   if (awaited) account.unconfirmed_commits.push_back(commit.record);
+  if (!awaited && !commit.arrivals->answered() && !commit.arrivals->vms().empty())
+    account.unanswered_commit = commit.record;
   for (const records::Vm& vm : commit.record.vms()) {
     if (commit.arrivals && std::ranges::count(commit.arrivals->vms(), vm.name()) == 0) {
       account.left_out.push_back(vm.name());
@@ -17,6 +19,9 @@ void add_commit(Account& account, const Decision& commit) {
       account.unconfirmed.push_back(vm.name());
     } else if (std::ranges::count(commit.arrivals->missing(), vm.name()) == 0) {
       account.confirmed.push_back(vm.name());
+      if (!commit.arrivals->answered() ||
+          std::ranges::count(commit.arrivals->lost(), vm.name()) > 0)
+        account.at_risk.push_back(vm.name());
     }
   }
 }
@@ -46,6 +51,9 @@ Account account_of(const Decision& whole, std::span<const Decision> rounds) {
   bool over = whole.outcome.has_value();
   if (whole.outcome == Outcome::kCommit) add_commit(account, whole);
   for (const Decision& round : rounds) {
+    // The source opens a round only when it has had the word for the one before.
+    account.at_risk.clear();
+    account.unanswered_commit.reset();
     if (round.outcome == Outcome::kCommit) add_commit(account, round);
     if (!round.outcome) account.undecided_round = round.record.status().id();
     over = over || round.outcome == Outcome::kAbort;

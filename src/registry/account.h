@@ -29,6 +29,10 @@ struct Account {
   std::vector<std::string> left_out;     // It never will run them. They are the source's to take.
   // The migration or the rounds that `unconfirmed` is of.
   std::vector<records::Migration> unconfirmed_commits;
+  // Those of `confirmed` that the destination has not answered for, or has lost. Unless the source
+  // had its word over the link, the source still has their copies, which may be the only ones.
+  std::vector<std::string> at_risk;
+  std::optional<records::Migration> unanswered_commit;
   // The id of a round that may yet commit, whatever has been decided of the whole.
   std::optional<std::string> undecided_round;
 

@@ -69,6 +69,17 @@ TEST_P(AccountTest, WhatTheSourceCedesIsNotConfirmedByThat) {
   EXPECT_THAT(account().confirmed, ElementsAre("vm1"));
 }
 
+TEST_P(AccountTest, ArrivalsAreAtRiskUnlessTheDestinationsFirstAnswerHasThem) {
+  commit(whole_);
+  must(registry_.confirm_arrivals(b_, whole_, Names{"vm0", "vm1", "vm2"}));
+  EXPECT_THAT(account().at_risk, ElementsAre("vm0", "vm1", "vm2"));
+  must(registry_.remove_vms(std::vector{must(registry_.vm("vm2"))}));
+  must(registry_.answer_for_arrivals(b_, whole_, Names{"vm0"}));
+  must(registry_.answer_for_arrivals(b_, whole_, Names{}));
+  EXPECT_THAT(account().at_risk, ElementsAre("vm1"));
+  EXPECT_FALSE(account().unanswered_commit);
+}
+
 TEST_P(AccountTest, RoundsAddUp) {
   const records::Migration first = open_round(1, {vms_[0], vms_[1]});
   commit(first);

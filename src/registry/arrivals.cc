@@ -2,6 +2,9 @@
 //
 // The list of arrivals is written once. The destination runs a guest beyond its loan only if the
 // guest is on it, and the source may reclaim only those that are not, so never both.
+//
+// The destination may die with the list on its way. So a source that has not had its word over the
+// link frees a listed guest only once the destination has answered for the list.
 
 #include <algorithm>
 
@@ -71,6 +74,27 @@ Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
 Result<Arrivals> Registry::confirm_arrivals(const Incarnation& self, const records::Migration& move,
                                             std::span<const std::string> alive) {
   return settle_arrivals(*store_, self, move, alive);
+}
+
+Status Registry::answer_for_arrivals(const Incarnation& self, const records::Migration& move,
+                                     std::span<const std::string> present) {
+  const std::string key = keys::arrivals(move.status().id());
+  ASSIGN_OR_RETURN(const Snapshot before,
+                   store_->read({KeyRange::only(key), KeyRange::under(keys::vm_on(self.host))}));
+  ASSIGN_OR_RETURN(auto arrivals, decode<records::Arrivals>(before, key));
+  if (arrivals.answered()) return ok();
+  arrivals.set_answered(true);
+  for (const records::Vm& vm : move.vms()) {
+    // One that has been deleted, or has moved on, is not lost.
+    if (std::ranges::count(arrivals.vms(), vm.name()) > 0 &&
+        std::ranges::count(present, vm.name()) == 0 &&
+        before.has(keys::vm_on(self.host, vm.name()), after_move(vm, move).SerializeAsString()))
+      arrivals.add_lost(vm.name());
+  }
+  return store_
+      ->transact({.conditions = {is_current(self), Condition::equals(key, before.find(key)->value)},
+                  .writes = {{key, arrivals.SerializeAsString()}}})
+      .status();
 }
 
 Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, const std::string& id,

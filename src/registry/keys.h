@@ -10,6 +10,7 @@
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
+//   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/
 //
 //   ports/IP                  records::Ports, shared by the hosts on that address
@@ -50,6 +51,7 @@ inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
+inline std::string probed(Name name) { return host(name) + "probed"; }
 
 inline std::string ports(Name ip = "") { return "/caravan/ports/" + ip; }
 

@@ -49,9 +49,10 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
     return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
   }
   ASSIGN_OR_RETURN(const Decision whole, decision_in(snapshot, id));
-  MigrationEntry entry{.record = whole.record, .outcome = whole.outcome, .open = !closed};
-  if (whole.arrivals)
-    entry.arrivals.emplace(whole.arrivals->vms().begin(), whole.arrivals->vms().end());
+  MigrationEntry entry{.record = whole.record,
+                       .outcome = whole.outcome,
+                       .arrivals = whole.arrivals,
+                       .open = !closed};
   if (closed) {
     api::Migration& last = *entry.record.mutable_status();
     ASSIGN_OR_RETURN(last, decode<api::Migration>(snapshot, keys::final_status(id)));
@@ -184,6 +185,14 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
   return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
+}
+
+Status Registry::probe(const Incarnation& self, const std::string& id) {
+  ASSIGN_OR_RETURN(const auto after,
+                   store_->transact({.writes = {{keys::probed(self.host), ""}},
+                                     .reads = {{KeyRange::only(keys::group(id))}}}));
+  if (after.has(keys::group(id))) return ok();
+  return error(Code::kNotFound, "etcd has forgotten migration {}", id);
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {

@@ -47,8 +47,8 @@ struct Arrivals {
 struct MigrationEntry {
   records::Migration record;
   std::optional<Outcome> outcome;
-  std::optional<std::vector<std::string>> arrivals;  // See confirm_arrivals.
-  bool open = false;  // Not closed yet: `record.status` is not final.
+  std::optional<records::Arrivals> arrivals;  // See confirm_arrivals.
+  bool open = false;                          // Not closed yet: `record.status` is not final.
   // With its rounds. Once it is closed, that is only the state and the VMs that were confirmed.
   Account account;
 };
@@ -130,6 +130,9 @@ class Registry {
 
   // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch.
   Status open_migration(const Incarnation& source, const records::Migration& record);
+  // Makes a small write, since an etcd that has reached its quota still answers reads. NOT_FOUND if
+  // the migration has no record.
+  Status probe(const Incarnation& self, const std::string& id);
   // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
   // that stands. This, and never a read, is how doubt is settled. A migration with no record can
   // only abort, and `self` can commit only while it is the destination's latest incarnation: a
@@ -145,6 +148,10 @@ class Registry {
   // written once, and the list that stands is returned. No other may run there beyond its loan.
   Result<Arrivals> confirm_arrivals(const Incarnation& self, const records::Migration& move,
                                     std::span<const std::string> alive);
+  // For a destination that has taken the listed VMs over, and has those that are `present`. The
+  // first answer stands.
+  Status answer_for_arrivals(const Incarnation& self, const records::Migration& move,
+                             std::span<const std::string> present);
   // Gives the source back those of `kept` that the destination has not taken over, and now never
   // will. Returns their new records. The round's other VMs are left to the destination.
   Result<std::vector<records::Vm>> reclaim(const Incarnation& self, const std::string& id,

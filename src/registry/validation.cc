@@ -152,7 +152,8 @@ Status validate(const records::Vm& vm, const std::string& key) {
 
 Status validate(const records::Arrivals& arrivals, const std::string& /*key*/) {
   RETURN_IF_ERROR(check_names("VM", arrivals.vms()));
-  return check_names("VM", arrivals.missing());
+  RETURN_IF_ERROR(check_names("VM", arrivals.missing()));
+  return check_names("VM", arrivals.lost());
 }
 
 Status validate(const records::Migration& move, const std::string& key) {

@@ -1,13 +1,16 @@
 """P9: an exit code or a report claims no more, and no less, than is known."""
 
 import json
+import re
 import signal
 import subprocess
 
 import pytest
 from harness import ABORTED, DONE, FAILED, UNSETTLED, apply_herd, wait_until
+from harness.cluster import Etcd
 
 DRAIN = ("drain", "a", "--to", "b")
+SMALL_QUOTA = "--quota-backend-bytes=4000000"
 WARNING = "a may hold the only copies of the VMs, and must not be switched off"
 
 
@@ -105,6 +108,61 @@ def test_a_commit_that_both_hosts_die_with_is_not_called_committed(cluster, host
     wait_until(lambda: cluster.placement() == {("b", "lost")}, "the loss to be known")
 
 
+@pytest.mark.parametrize("commit", ["group", "each"])
+def test_copies_are_kept_if_the_destination_dies_with_its_confirmation(cluster, hosts, commit):
+    a, b = hosts
+    reached = stop_at(b, "confirmed")
+    _, result = in_background(cluster, *DRAIN, "--commit", commit)
+    reached()
+    b.kill()
+    code, status = result()
+    assert (code, status["state"], status["source_empty"]) == (UNSETTLED, "unconfirmed", False)
+
+    b.start()
+    arrived = owned_by(cluster, "b")
+    status = cluster.wait_for_migration(status["id"], lambda status: status["quarantined_vms"])
+    assert sorted(status["quarantined_vms"]) == arrived
+    watched = cluster.cli.run("migration", "watch", status["id"], expect=None)
+    assert watched.returncode != DONE and b"may lack the last few writes" in watched.stdout
+    assert {cluster.vms()[name]["state"] for name in arrived} == {"unknown"}
+    for name in arrived:
+        cluster.cli("vm", "revive", name, "--host", "a")
+    assert cluster.placement() == {("a", "running")}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_cancel_ends_the_wait_for_a_destination_that_is_gone_for_good(cluster, hosts, restarts):
+    a, b = hosts
+    reached = stop_at(b, "confirmed")
+    id = cluster.begin(*DRAIN)
+    reached()
+    if restarts:
+        a.kill_agent()
+    b.kill()
+    if restarts:
+        assert cluster.cli("migration", "watch", id, expect=UNSETTLED)["state"] == "unconfirmed"
+        a.start()
+    cluster.wait_for_migration(id, lambda status: "keeps their copies" in status["reason"])
+    status = cluster.cli("migration", "cancel", id, expect=FAILED)
+    assert sorted(status["quarantined_vms"]) == sorted(status["vms"])
+    for name in status["vms"]:
+        cluster.cli("vm", "revive", name, "--host", "a", "--force")
+    assert cluster.placement() == {("a", "running")}
+
+
+def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(cluster, hosts):
+    a, b = hosts
+    reached = stop_at(b, "confirmed")
+    id = cluster.begin(*DRAIN)
+    reached()
+    b.kill_agent()
+    cluster.wait_for_migration(id, lambda status: status["state"] == "unconfirmed")
+    b.start()
+    status = cluster.outcome(id)
+    assert (status["state"], status["quarantined_vms"]) == ("committed", [])
+    assert cluster.placement() == {("b", "running")} and a.show()["vms"] == 0
+
+
 def test_rounds_are_reported_without_the_source(cluster, hosts):
     a, b = hosts
     id = cluster.begin_slow_drain("--commit", "each", bandwidth="20mbit")
@@ -147,6 +205,26 @@ def test_a_drain_that_is_in_doubt_does_not_outwait_its_timeout(cluster, hosts):
     cluster.etcd.thaw()
     b.kill()
     cluster.cli("migration", "watch", status["id"], expect=ABORTED)
+
+
+def test_no_leave_is_given_while_etcd_refuses_writes(make_cluster):
+    """At its quota etcd still answers reads, but could record no outcome."""
+    cluster = make_cluster(make_etcd=lambda it: Etcd(it.directory / "etcd", flags=[SMALL_QUOTA]))
+    a = cluster.add_host("a")
+    b = cluster.add_host("b")
+    apply_herd(cluster)
+    id = cluster.begin_slow_drain("--mode", "postcopy", bandwidth="30mbit")
+    cluster.wait_for_migration(id, lambda status: status["state"] == "lent")
+    put = ("etcdctl", "--endpoints", cluster.etcd.url, "put", "padding")
+    wait_until(
+        lambda: subprocess.run(put, input=b"x" * 10**6, capture_output=True).returncode,
+        "etcd to be full",
+    )
+    refused = re.compile(f"migration={id} .*space exceeded")
+    wait_until(lambda: refused.search(a.log() + b.log()), "the migration to need a write")
+    b.kill()
+    assert cluster.outcome(id)["state"] == "aborted"
+    assert cluster.placement() == {("a", "running")}
 
 
 def test_a_cancel_that_reaches_nobody_settles_nothing(cluster, herd):

@@ -45,6 +45,7 @@ constexpr const char* kRarePaths[] = {
     "a running guest was cloned",
     "a share arrived before a map",
     "a source in doubt had to wait for etcd",
+    "a source quarantined what may be the only copy",
     "a source took back a guest whose commit had won",
     "a source was switched off as soon as its drain had committed",
     "a stale list was overtaken",

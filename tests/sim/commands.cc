@@ -1,5 +1,6 @@
 #include "sim/commands.h"
 
+#include "agent/host/quarantine.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
 
@@ -126,6 +127,11 @@ Status remove(Machine& machine, const std::string& vm) {
       machine.world().chronicle.violation("P9: {} is said to be deleted, and is not", vm);
     return ok();
   });
+}
+
+Status discard(Machine& machine, const std::string& vm) {
+  return order(machine, "discard " + vm,
+               [&](Agent& agent) { return discard_vm(agent.host(), vm); });
 }
 
 void remove_by_force(World& world, const std::string& vm) {

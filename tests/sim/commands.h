@@ -33,6 +33,7 @@ Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpe
 
 Status pause(Machine& machine, const std::string& vm, bool paused);
 Status remove(Machine& machine, const std::string& vm);
+Status discard(Machine& machine, const std::string& vm);
 // Straight from etcd, as if its owner did not answer the operator.
 void remove_by_force(World& world, const std::string& vm);
 

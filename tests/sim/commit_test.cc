@@ -70,6 +70,21 @@ TEST_F(Commit, ADestinationThatDiesAsItWinsIsNeverCalledCommittedAndNeedsNoOpera
   destination.restart();
 }
 
+TEST_F(Commit, TheSourceKeepsItsCopiesIfTheDestinationDiesWithItsConfirmation) {
+  start_and_hold_leave();
+  release();
+  held = every(Kind::kConfirmed);
+  ASSERT_TRUE(world.await([&] { return world.etcd.arrivals(move->id).has_value(); }, 1s, 10us));
+  destination.crash();
+  world.scheduler.sleep(20s);
+  EXPECT_EQ(report().state(), api::Migration::UNCONFIRMED);
+
+  destination.restart();
+  finish();
+  EXPECT_THAT(move->ending->quarantined_vms(), testing::UnorderedElementsAreArray(vms));
+  for (const std::string& vm : vms) EXPECT_TRUE(copy(vm, source).is(Standing::kLent));
+}
+
 TEST_F(Commit, ADestinationThatFreezesAsItWinsRunsNothingWhenItThaws) {
   start(vms, Options::POSTCOPY);
   ASSERT_TRUE(await_commit());

@@ -162,8 +162,12 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
 // A report must not claim less than is known, either. But a destination whose confirmation has had
 // no answer needs its loan to go on.
 void Deadlines::watch_ending(const Move& move) {
+  const auto heard_of = [&](const Move::Member& each) {
+    return !each.life->latest_on(*move.source).is(Standing::kLent) ||
+           world_.etcd.arrivals(each.round)->answered();
+  };
   const auto confirmed = [&](const Move::Member& each) {
-    return each.fate == Move::Fate::kConfirmed &&
+    return each.fate == Move::Fate::kConfirmed && heard_of(each) &&
            !each.life->latest_on(*move.destination).is(Standing::kInDoubt);
   };
   if (!move.ending && std::ranges::all_of(move.members, confirmed) &&

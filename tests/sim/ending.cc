@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/host/quarantine.h"
 #include "sim/client.h"
 #include "sim/commands.h"
 
@@ -33,8 +34,24 @@ std::string find_unsettled(World& world) {
   return "";
 }
 
+// The one case that needs an operator: a guest was confirmed, and then destroyed.
+void discard_copies_of_the_dead(World& world) {
+  for (auto& [name, life] : world.oracle.lives()) {
+    if (life.move == nullptr || !life.move->source->healthy()) continue;
+    const Move::Member& member = life.move->member(name);
+    const std::shared_ptr<Vm> vm = life.move->source->agent().hypervisor().find(name);
+    if (vm && is_quarantined(*vm) && member.fate == Move::Fate::kConfirmed &&
+        (member.struck_there || life.struck))
+      discard(*life.move->source, name).IgnoreError();
+  }
+}
+
 void settle(World& world) {
-  if (!world.await([&] { return find_unsettled(world).empty(); }, kSettleWithin, kInterval)) {
+  const auto settled = [&] {
+    discard_copies_of_the_dead(world);
+    return find_unsettled(world).empty();
+  };
+  if (!world.await(settled, kSettleWithin, kInterval)) {
     world.chronicle.violation("things do not settle: {}", find_unsettled(world));
   }
 }

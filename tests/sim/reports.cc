@@ -110,8 +110,11 @@ void Reports::end(Move& move, const api::Migration& status) {
   if (status.shared_frames_resent() > 0) chronicle.violation("P7: {} resent shares", move.id);
   for (const Move::Member& member : move.members) {
     const Copy& copy = member.life->latest_on(*move.source);
-    if (copy.is(Standing::kLent) && copy.metadata().migration.str() == move.id)
+    if (std::ranges::count(status.quarantined_vms(), copy.name()) > 0) {
+      chronicle.reach("a source quarantined what may be the only copy");
+    } else if (copy.is(Standing::kLent) && copy.metadata().migration.str() == move.id) {
       chronicle.violation("P9: {} has ended, but {} is still stopped", move.id, copy.name());
+    }
   }
 
   const bool committed = status.state() == api::Migration::COMMITTED;

@@ -209,10 +209,8 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
 
 grpc::Status Service::CancelMigration(Context* context, const api::Name* request,
                                       api::Migration* reply) {
-  const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::Migration> {
-    ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
-    outbound->cancel(fmt::format("cancelled by {}", caller(context)));
-    return outbound->status();
+  const grpc::Status outcome = serve(context, reply, [&] {
+    return migrations_->cancel(request->name(), fmt::format("cancelled by {}", caller(context)));
   });
   return record(context, {"cancel", "the migration", request->name()}, outcome);
 }

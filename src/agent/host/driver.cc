@@ -115,7 +115,7 @@ void Driver::ask_registry(const records::Migration& record) {
   locked.unlock();
   if (const auto* opening = std::get_if<protocol::Record>(&*request))
     rounds_opened_ = opening->round.number;
-  Result<protocol::Event> event = answer(*request, host_, record, participant_->terms());
+  Result<protocol::Event> event = answer(*request, host_, record, participant_->terms(), patient_);
   if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
   locked.lock();
   participant_->tell(*std::move(event));

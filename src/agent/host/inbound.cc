@@ -85,6 +85,7 @@ void Inbound::finish() {
   destination_->free_tables();
   destination_.reset();
   locked.unlock();
+  if (record_) driver_.insist([&] { return answer_for_arrivals(); }).IgnoreError();
   // If the source is still there, its own account is the fuller one.
   constexpr Duration kSourcesTurn = 2s;
   if (record_) host_.platform.sleep(kSourcesTurn);
@@ -119,11 +120,6 @@ std::optional<api::Migration> Inbound::status() const {
 }
 
 Result<MigrationEntry> Inbound::settle_record() {
-  // After a restart, each round that has guests here is taken up on its own.
-  const auto check_no_guests = [&](const std::string& round) {
-    return has_guests_of(round) ? error(Code::kUnavailable, "{} is still to be settled", round)
-                                : ok();
-  };
   ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.migration(id_));
   if (!entry.open) return entry;
   RETURN_IF_ERROR(host_.registry.decide(host_.self, id_, Outcome::kAbort).status());
@@ -133,20 +129,39 @@ Result<MigrationEntry> Inbound::settle_record() {
     RETURN_IF_ERROR(host_.registry.decide(host_.self, *round, Outcome::kAbort).status());
     ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
   }
-  if (entry.account.unconfirmed_commits.empty()) return entry;
   for (const records::Migration& commit : entry.account.unconfirmed_commits) {
     RETURN_IF_ERROR(check_no_guests(commit.status().id()));
     RETURN_IF_ERROR(host_.registry.confirm_arrivals(host_.self, commit, {}).status());
   }
+  RETURN_IF_ERROR(answer_for_arrivals());
   return host_.registry.migration(id_);
 }
 
-bool Inbound::has_guests_of(const std::string& id) const {
+// A source that has closed the record has heard all that it needs to.
+Status Inbound::answer_for_arrivals() {
+  ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
+  const std::optional<records::Migration>& commit = entry.account.unanswered_commit;
+  if (!commit) return ok();
+  RETURN_IF_ERROR(check_no_guests(commit->status().id()));
+  std::vector<std::string> present;
+  {
+    const Locked locked(host_.lock);
+    for (const records::Vm& record : commit->vms()) {
+      const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
+      if (vm && vm->alive()) present.push_back(record.name());
+    }
+  }
+  return host_.registry.answer_for_arrivals(host_.self, *commit, present);
+}
+
+// After a restart, each round that has guests here is taken up on its own.
+Status Inbound::check_no_guests(const std::string& id) const {
   const Locked locked(host_.lock);
-  return !host_.hypervisor
-              .select(
-                  [&](const Vm& vm) { return !vm.idle() && vm.metadata().migration.str() == id; })
-              .empty();
+  const auto is_member = [&](const Vm& vm) {
+    return !vm.idle() && vm.metadata().migration.str() == id;
+  };
+  if (host_.hypervisor.select(is_member).empty()) return ok();
+  return error(Code::kUnavailable, "{} is still to be settled", id);
 }
 
 void Inbound::close_record(const std::string& reason) {
@@ -162,7 +177,7 @@ void Inbound::close_record(const std::string& reason) {
     status_ = last;
   }
   // An open record is how everybody knows that the source may hold the only copy of a guest.
-  if (!entry->open || !entry->account.left_out.empty()) return;
+  if (!entry->open || !entry->account.left_out.empty() || !entry->account.at_risk.empty()) return;
   driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }

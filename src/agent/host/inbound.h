@@ -33,7 +33,9 @@ class Inbound {
   void close_record(const std::string& reason);
   // Aborts what is undecided, and says that no guest has arrived by a commit that has none here.
   Result<MigrationEntry> settle_record();
-  bool has_guests_of(const std::string& id) const;
+  // Tells a source that may have missed this end's word which of the arrivals are really here.
+  Status answer_for_arrivals();
+  Status check_no_guests(const std::string& id) const;
   // With the lock.
   api::Migration::State state() const;
   void publish();

@@ -157,6 +157,19 @@ Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const 
   return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
 }
 
+// After a restart its rounds are taken up on their own.
+Result<api::Migration> Migrations::cancel(const std::string& id, const std::string& reason) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> whole, find(id));
+  whole->cancel(reason);
+  std::unique_lock lock(mutex_);
+  const auto all = outbound_;
+  lock.unlock();
+  for (const auto& [each, outbound] : all) {
+    if (each == id || each.starts_with(id + ".")) outbound->stop_waiting();
+  }
+  return whole->status();
+}
+
 void Migrations::cancel_all(const std::string& reason) {
   std::unique_lock lock(mutex_);
   const auto all = outbound_;

@@ -41,6 +41,8 @@ class Migrations {
   void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
   // Takes up the migrations of the host's previous agent, and ends the VMs that it left half made.
   Status recover();
+  // At an operator's word.
+  Result<api::Migration> cancel(const std::string& id, const std::string& reason);
   // Returns once those from this host have ended, or after a few seconds.
   void cancel_all(const std::string& reason);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "agent/host/fault_points.h"
+#include "agent/host/quarantine.h"
 #include "base/json/json.h"
 
 namespace caravan {
@@ -110,6 +111,7 @@ void Outbound::finish() {
   if (options_.dry_run()) return;
   driver_.insist([&] { return close_rounds(driver_.rounds_opened()); }).IgnoreError();
   if (recovered_) await_account(own_ending);
+  await_end_of_quarantine();
   driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
       .IgnoreError();
 }
@@ -123,6 +125,12 @@ void Outbound::await_account(const api::Migration& own_ending) {
     api::Migration status = own_ending;
     if (entry.ok() && entry->account.undecided_round) status.set_state(api::Migration::COMMITTING);
     if (entry.ok()) entry->account.apply_to(status);
+    // One of its rounds is waiting for the destination's answer.
+    if (is_final(status) && entry.ok() && !entry->account.at_risk.empty() &&
+        !copies_that(&Vm::observer).names.empty())
+      status.set_state(api::Migration::UNCONFIRMED);
+    const std::vector<std::string> quarantined = copies_that(is_quarantined).names;
+    status.mutable_quarantined_vms()->Assign(quarantined.begin(), quarantined.end());
     const std::lock_guard lock(mutex_);
     if (status.state() != status_.state())
       spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
@@ -130,6 +138,36 @@ void Outbound::await_account(const api::Migration& own_ending) {
     changed_.notify_all();
     if (is_final(status)) return;
   }
+}
+
+// An open record is how everybody knows that this host may hold the only copy of a guest. A copy
+// goes by itself if the destination answers after all that it runs the guest.
+void Outbound::await_end_of_quarantine() {
+  for (Copies copies; !(copies = copies_that(is_quarantined)).names.empty();
+       host_.platform.sleep(5 * kPollInterval)) {
+    const Result<MigrationEntry> entry = host_.registry.migration(copies.round);
+    if (!entry.ok() || !entry->arrivals || !entry->arrivals->answered()) continue;
+    for (const std::string& name : copies.names) {
+      if (std::ranges::count(entry->arrivals->lost(), name) > 0 || !discard_vm(host_, name).ok())
+        continue;
+      const std::lock_guard lock(mutex_);
+      auto& listed = *status_.mutable_quarantined_vms();
+      listed.erase(std::remove(listed.begin(), listed.end(), name), listed.end());
+    }
+  }
+}
+
+// Of those that this migration, or one of its rounds, has left on the host.
+Outbound::Copies Outbound::copies_that(const std::function<bool(const Vm&)>& are) const {
+  const Locked locked(host_.lock);
+  Copies copies;
+  for (const auto& vm : host_.hypervisor.select(are)) {
+    const std::string round = vm->metadata().migration.str();
+    if (round != id_ && !round.starts_with(id_ + ".")) continue;
+    copies.round = round;
+    copies.names.push_back(vm->name());
+  }
+  return copies;
 }
 
 void Outbound::attend() {
@@ -142,6 +180,8 @@ void Outbound::attend() {
     cordon_settled_ = cordoned.ok() || source_->finished();
   }
   publish();
+  if (source_->phase() == api::Migration::UNCONFIRMED && source_->has_bystanders_away())
+    driver_.lose_patience();
   const bool etcd_wanted = source_->registry_request().has_value();
   locked.unlock();
   // A round is opened only when the one before it is over.
@@ -211,6 +251,12 @@ api::Migration Outbound::next_status(const api::Migration& seen) const {
 void Outbound::cancel(const std::string& reason) {
   const Locked locked(host_.lock);
   if (source_) source_->tell(protocol::GiveUp{tidy_text(reason)});
+}
+
+void Outbound::stop_waiting() {
+  const Locked locked(host_.lock);
+  if (source_ && source_->phase() == api::Migration::UNCONFIRMED && !source_->link_up())
+    driver_.lose_patience();
 }
 
 void Outbound::locate(const Vm& vm, api::Vm& description) const {

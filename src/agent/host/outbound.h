@@ -28,14 +28,24 @@ class Outbound {
   api::Migration next_status(const api::Migration& seen) const;
 
   void cancel(const std::string& reason);
+  // Quarantines the copies that are kept only until a silent destination answers for its arrivals.
+  void stop_waiting();
   // With the lock.
   void locate(const Vm& vm, api::Vm& description) const;
 
  private:
+  // Only one round is unsettled at a time.
+  struct Copies {
+    std::string round;
+    std::vector<std::string> names;
+  };
+
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
   void defer_to_destination();
   void finish();
   void await_account(const api::Migration& own_ending);
+  void await_end_of_quarantine();
+  Copies copies_that(const std::function<bool(const Vm&)>& are) const;
   void attend();
   Status close_rounds(uint32_t last);
   // With the lock.

@@ -3,6 +3,9 @@
 // Copies whose migration etcd has forgotten, as after it was restored from a snapshot. The other
 // end may be running such a guest, or this may be its only copy. The registry cannot say any more,
 // so it stays stopped until an operator has asked every host.
+//
+// So does a source's copy of a guest that the destination listed as arrived and then lost. It may
+// lack the last few writes that clients saw acknowledged.
 
 #include <string>
 

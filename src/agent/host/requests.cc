@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "agent/host/fault_points.h"
 
@@ -13,17 +14,17 @@ using namespace protocol;
 
 class Answerer {
  public:
-  Answerer(Host& host, const records::Migration& whole, const Terms& terms)
-      : host_(host), whole_(whole), terms_(terms) {}
+  Answerer(Host& host, const records::Migration& whole, const Terms& terms, bool patient)
+      : host_(host), whole_(whole), terms_(terms), patient_(patient) {}
 
   Result<Event> operator()(Probe) const {
-    return unless_refused(host_.registry.migration(whole_.status().id()).status(), Reachable{});
+    return unless_refused(host_.registry.probe(host_.self, whole_.status().id()), Reachable{});
   }
 
-  // The whole group's record is there already, so it is enough to see that it still is.
+  // The whole group's record is there already, so it is enough to see that etcd takes writes.
   Result<Event> operator()(const Record& record) const {
     return unless_refused(record.round.number == 0
-                              ? host_.registry.migration(id_of(record.round)).status()
+                              ? host_.registry.probe(host_.self, id_of(record.round))
                               : host_.registry.open_migration(host_.self, record_of(record.round)),
                           Recorded{});
   }
@@ -52,8 +53,8 @@ class Answerer {
 
   Result<Event> operator()(const ReadArrivals& read) const {
     ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(read.round)));
-    if (!entry.arrivals) return Reachable{};
-    return Arrived{among(read.round, *entry.arrivals)};
+    if (!entry.arrivals || !at_risk(read.round, *entry.arrivals).empty()) return Reachable{};
+    return Arrived{among(read.round, entry.arrivals->vms())};
   }
 
   Result<Event> operator()(const TakeBack& take_back) const {
@@ -62,9 +63,13 @@ class Answerer {
                      host_.registry.reclaim(host_.self, id_of(round), names_of(round.guests)));
     ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(round)));
     if (!entry.arrivals) return error(Code::kDataLoss, "etcd has forgotten {}", id_of(round));
-    TakenBack back{among(round, *entry.arrivals)};
+    TakenBack back{.arrived = among(round, entry.arrivals->vms()),
+                   .at_risk = at_risk(round, *entry.arrivals)};
+    // Guests that are to run here again must not wait for the destination.
+    const bool may_wait = patient_ && returned.empty() && !entry.arrivals->answered();
+    if (!back.at_risk.empty() && may_wait) return Reachable{};
     for (const records::Vm& vm : returned) {
-      for (const GuestIndex guest : among(round, {vm.name()}))
+      for (const GuestIndex guest : among(round, std::array{vm.name()}))
         back.epochs[guest] = Epoch{vm.epoch()};
     }
     return back;
@@ -87,12 +92,17 @@ class Answerer {
     return names;
   }
 
-  Guests among(const Round& round, const std::vector<std::string>& names) const {
+  Guests among(const Round& round, const auto& names) const {
     Guests guests = round.guests;
     std::erase_if(guests, [&](GuestIndex guest) {
       return std::ranges::find(names, terms_.name(guest)) == names.end();
     });
     return guests;
+  }
+
+  // Those that are the destination's, and that it is not known to have taken over.
+  Guests at_risk(const Round& round, const records::Arrivals& arrivals) const {
+    return among(round, arrivals.answered() ? arrivals.lost() : arrivals.vms());
   }
 
   records::Migration record_of(const Round& round) const {
@@ -112,13 +122,14 @@ class Answerer {
   Host& host_;
   const records::Migration& whole_;
   const Terms& terms_;
+  const bool patient_;
 };
 
 }  // namespace
 
 Result<Event> answer(const Request& request, Host& host, const records::Migration& whole,
-                     const Terms& terms) {
-  return std::visit(Answerer(host, whole, terms), request);
+                     const Terms& terms, bool patient) {
+  return std::visit(Answerer(host, whole, terms, patient), request);
 }
 
 }  // namespace caravan

@@ -8,8 +8,10 @@
 namespace caravan {
 
 // Makes one attempt, without the lock. `whole` is the migration's record, and the request knows
-// its guests by their places in `terms`.
+// its guests by their places in `terms`. A `patient` source waits for the destination to answer for
+// its arrivals.
 Result<protocol::Event> answer(const protocol::Request& request, Host& host,
-                               const records::Migration& whole, const protocol::Terms& terms);
+                               const records::Migration& whole, const protocol::Terms& terms,
+                               bool patient);
 
 }  // namespace caravan

@@ -4,6 +4,8 @@
 
 #include <grpcpp/server_builder.h>
 
+#include <atomic>
+#include <climits>
 #include <mutex>
 
 #include "base/testing.h"
@@ -90,6 +92,23 @@ class ScriptedAgent : public api::Agent::Service {
   Script script_;
 };
 
+// An etcd that can be made to stop answering.
+class FallibleStore : public Store {
+ public:
+  Result<Reply> transact(const Transaction& transaction) override {
+    if (answers_left-- <= 0) return error(Code::kUnavailable, "etcd did not answer");
+    return store_.transact(transaction);
+  }
+  Result<LeaseId> grant_lease(std::chrono::seconds ttl) override { return store_.grant_lease(ttl); }
+  Result<bool> renew_lease(LeaseId lease) override { return store_.renew_lease(lease); }
+  Status revoke_lease(LeaseId lease) override { return store_.revoke_lease(lease); }
+
+  std::atomic<int> answers_left = INT_MAX;
+
+ private:
+  MemoryStore store_;
+};
+
 class ClientTest : public testing::Test {
  protected:
   records::Vm add_vm(ScriptedAgent& agent, const std::string& name) {
@@ -114,7 +133,8 @@ class ClientTest : public testing::Test {
     return status;
   }
 
-  Client client_{std::make_shared<MemoryStore>(), std::nullopt};
+  const std::shared_ptr<FallibleStore> store_ = std::make_shared<FallibleStore>();
+  Client client_{store_, std::nullopt};
   Registry& registry_ = client_.registry();
   ScriptedAgent a_{"a", registry_};
   ScriptedAgent b_{"b", registry_};
@@ -167,7 +187,7 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
   open_migration();
   a_.script()->silent = true;
-  int looks = 0;
+  std::atomic<int> looks = 0;
   a_.script()->before_listing = [&] {
     if (++looks < 2) return;
     must(registry_.decide(b_.self, "m1", Outcome::kCommit));
@@ -206,6 +226,34 @@ TEST_F(ClientTest, AVmIsNotLostWhileItsSourceMayHaveACopy) {
   EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::LOST);
 }
 
+TEST_F(ClientTest, AVmIsNotLostWhenItsOwnerComesBackEmptyBetweenTwoLooks) {
+  open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  std::atomic<int> looks = 0;
+  b_.script()->before_listing = [&] { b_.script()->silent = ++looks == 1; };
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
+}
+
+TEST_F(ClientTest, AVmIsNotLostWhenItMovesDuringTheSecondLook) {
+  api::Migration status = open_migration();
+  std::atomic<int> looks = 0;
+  a_.script()->before_listing = [&] {
+    a_.script()->silent = ++looks == 1;
+    if (looks == 1) return;
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    status.set_state(api::Migration::COMMITTED);
+    must(registry_.close_migration(status, /*overwrite=*/true));
+    std::swap(a_.script()->vms, b_.script()->vms);
+  };
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::RUNNING);
+}
+
+TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {
+  add_vm(a_, "web");
+  store_->answers_left = 1;
+  EXPECT_THAT(list_vms(client_).status(), FailsWith(Code::kUnavailable, "etcd did not answer"));
+}
+
 TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {
   EXPECT_TRUE(is_unsettled(must(client_.agent("a")).start_migration({}).status()));
   b_.server->Shutdown();
@@ -221,15 +269,18 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   committing.set_wire_bytes(7);
   a_.script()->statuses = {committing};
 
+  const std::vector<std::string> arrived = {"web"};
+  int steps = 0;
   const api::Migration last =
       must(watch_migration(client_, started, [&](const api::Migration& status) {
         if (!status.reason().empty()) must(registry_.decide(b_.self, "m1", Outcome::kCommit));
-        if (status.state() == api::Migration::UNCONFIRMED) {
-          EXPECT_THAT(status.committed_vms(), testing::IsEmpty());
-          must(registry_.confirm_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
-        }
+        if (status.state() != api::Migration::UNCONFIRMED) return true;
+        EXPECT_EQ(status.committed_vms_size(), steps);
+        if (++steps == 1) must(registry_.confirm_arrivals(b_.self, move_, arrived));
+        if (steps == 2) must(registry_.answer_for_arrivals(b_.self, move_, arrived));
         return true;
       }));
+  EXPECT_EQ(steps, 2);
   EXPECT_EQ(last.state(), api::Migration::COMMITTED);
   EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
   EXPECT_EQ(last.wire_bytes(), 7);

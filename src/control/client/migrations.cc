@@ -33,6 +33,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
       status.state() == api::Migration::ADMITTING || status.state() == api::Migration::UNCONFIRMED;
   if (outdated && !entry.account.confirmed.empty()) status.set_state(api::Migration::COPYING);
   entry.account.apply_to(status);
+  // The source may still have the only copies, so it must not be switched off on this word.
+  if (status.state() == api::Migration::COMMITTED && !entry.account.at_risk.empty())
+    status.set_state(api::Migration::UNCONFIRMED);
   std::string reason = silence_of(status);
   if (is_final(status)) reason += "; the outcome is from the registry";
   if (const auto& left_out = entry.account.left_out; !left_out.empty()) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/client/parallel.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -23,17 +24,26 @@ struct Sighting {
 
 using NamesByHost = std::map<std::string, Names>;
 
-// Makes `call` on every host's agent at once. Gives the answers by host.
-template <typename Call>
-auto call_each_host(const Client& client, const NamesByHost& names, const Call& call) {
-  using Answer = std::invoke_result_t<Call, const AgentClient&, const Names&>;
-  const auto answers =
-      map_in_parallel(std::vector(names.begin(), names.end()), [&](const auto& group) {
+// Makes `call` on every host's agent at once. Gives the answers by host, unless it is etcd that
+// does not answer, which says nothing of any host.
+template <typename Call,
+          typename Answer = std::invoke_result_t<Call, const AgentClient&, const Names&>>
+Result<std::map<std::string, Answer>> call_each_host(const Client& client, const NamesByHost& names,
+                                                     const Call& call) {
+  using Reply = Result<std::pair<std::string, Answer>>;
+  const std::vector<Reply> replies =
+      map_in_parallel(std::vector(names.begin(), names.end()), [&](const auto& group) -> Reply {
         const Result<AgentClient> agent = client.agent(group.first);
+        if (absl::IsUnavailable(agent.status())) return agent.status();
         return std::pair(group.first, agent.ok() ? std::invoke(call, *agent, group.second)
                                                  : Answer(agent.status()));
       });
-  return std::map<std::string, Answer>(answers.begin(), answers.end());
+  std::map<std::string, Answer> answers;
+  for (const Reply& reply : replies) {
+    RETURN_IF_ERROR(reply.status());
+    answers.insert(*reply);
+  }
+  return answers;
 }
 
 api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::string& note) {
@@ -61,10 +71,11 @@ Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
   return sighting;
 }
 
-std::vector<Sighting> ask_owners(const Client& client, const std::vector<records::Vm>& records) {
+Result<std::vector<Sighting>> ask_owners(const Client& client,
+                                         const std::vector<records::Vm>& records) {
   NamesByHost names;
   for (const records::Vm& record : records) names[record.host()].push_back(record.name());
-  const auto answers = call_each_host(client, names, &AgentClient::list_vms);
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, names, &AgentClient::list_vms));
 
   std::vector<Sighting> sightings;
   sightings.reserve(records.size());
@@ -111,7 +122,9 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
     const Account& account = entry.account;
     const auto among = [&](const auto& names) { return std::ranges::count(names, name) > 0; };
     const bool undecided = !account.state && among(status.vms()) && !among(account.confirmed);
-    if (!undecided && !among(account.unconfirmed) && !among(account.left_out)) continue;
+    if (!undecided && !among(account.unconfirmed) && !among(account.left_out) &&
+        !among(account.at_risk))
+      continue;
     const bool at_source = sighting.record.host() == status.source();
     sighting.vm.set_state(api::Vm::UNKNOWN);
     sighting.vm.set_migration(status.id());
@@ -123,35 +136,40 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
 }
 
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an
-// owner that was silent may only be busy. So each of those is looked up once more before it is
-// called lost, and left out if it is gone.
+// owner that was silent may only be busy. So each of those is looked up once more, and left out if
+// it is gone. It is called lost only if its record was the same before and after the denial.
 Result<std::vector<Sighting>> look_for(const Client& client,
-                                       const std::vector<records::Vm>& records) {
-  std::vector<Sighting> first_look = ask_owners(client, records);
-  const std::set<std::string> slow = slow_hosts(client, first_look);
+                                       const std::vector<records::Vm>& records,
+                                       bool first_look = true) {
+  ASSIGN_OR_RETURN(std::vector<Sighting> sightings, ask_owners(client, records));
+  const auto slow = first_look ? slow_hosts(client, sightings) : std::set<std::string>();
   // Before the records are read again, since a source takes a VM back before it closes its own.
-  ASSIGN_OR_RETURN(const auto open, migrations_of_deniers(client, first_look));
-  const auto is_doubtful = [&](const Sighting& sighting) {
-    return sighting.owner == Sighting::Owner::kDeniesIt || slow.contains(sighting.record.host());
-  };
+  ASSIGN_OR_RETURN(const auto open, migrations_of_deniers(client, sightings));
+
+  std::map<std::string, Sighting> settled;
   std::vector<records::Vm> doubtful;
-  for (const Sighting& sighting : first_look) {
-    if (!is_doubtful(sighting)) continue;
-    const Result<records::Vm> record = client.registry().vm(sighting.record.name());
-    if (absl::IsNotFound(record.status())) continue;
-    RETURN_IF_ERROR(record.status());
-    doubtful.push_back(*record);
+  for (Sighting& sighting : sightings) {
+    const std::string& name = sighting.record.name();
+    if (sighting.owner == Sighting::Owner::kDeniesIt || slow.contains(sighting.record.host())) {
+      const Result<records::Vm> record = client.registry().vm(name);
+      if (absl::IsNotFound(record.status())) continue;
+      RETURN_IF_ERROR(record.status());
+      if (first_look || !same_place(*record, sighting.record)) {
+        doubtful.push_back(*record);
+        continue;
+      }
+      allow_for_copies(sighting, open);
+    }
+    settled.emplace(name, sighting);
+  }
+  if (!doubtful.empty()) {
+    ASSIGN_OR_RETURN(sightings, look_for(client, doubtful, /*first_look=*/false));
+    for (const Sighting& sighting : sightings) settled.emplace(sighting.record.name(), sighting);
   }
 
-  const std::vector<Sighting> second_look = ask_owners(client, doubtful);
-  auto second = second_look.begin();
-  std::vector<Sighting> sightings;
-  for (Sighting& first : first_look) {
-    if (!is_doubtful(first)) {
-      sightings.push_back(std::move(first));
-    } else if (second != second_look.end() && second->record.name() == first.record.name()) {
-      allow_for_copies(sightings.emplace_back(*second++), open);
-    }
+  sightings.clear();
+  for (const records::Vm& record : records) {
+    if (auto found = settled.extract(record.name())) sightings.push_back(std::move(found.mapped()));
   }
   return sightings;
 }
@@ -190,7 +208,8 @@ Result<Vms> change_state(const Client& client, const Names& names,
     by_host[vm.host()].push_back(vm.name());
   }
   Vms after;
-  for (const auto& [host, answer] : call_each_host(client, by_host, change)) {
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, by_host, change));
+  for (const auto& [host, answer] : answers) {
     RETURN_IF_ERROR(answer.status());
     after.insert(after.end(), answer->begin(), answer->end());
   }
@@ -269,9 +288,8 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
                    vm.name(), vm.host());
     }
   }
-  for (const auto& [host, deleted] : call_each_host(client, by_host, &AgentClient::delete_vms)) {
-    RETURN_IF_ERROR(deleted);
-  }
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, by_host, &AgentClient::delete_vms));
+  for (const auto& [host, deleted] : answers) RETURN_IF_ERROR(deleted);
   if (removed.empty()) return ok();
   RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
   ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
@@ -288,7 +306,8 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   NamesByHost others;
   for (const HostEntry& each : hosts) others[each.record.name()] = {name};
   others.erase(host);
-  for (const auto& [other, vms] : call_each_host(client, others, &AgentClient::list_vms)) {
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, &AgentClient::list_vms));
+  for (const auto& [other, vms] : answers) {
     if (!vms.ok() && !force) {
       return error(
           Code::kUnavailable,

@@ -95,6 +95,8 @@ Status HostTask::drain() const {
                      if (directive == Directive::kCancel && !is_final(latest)) cancel(latest);
                      return directive != Directive::kLeave;
                    }));
+  if (!status.quarantined_vms().empty())
+    return error(Code::kAborted, "migration {} has left VMs in quarantine", status.id());
   if (status.state() == api::Migration::COMMITTED) return ok();
   return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());
 }

@@ -144,6 +144,7 @@ Next on(const Unconfirmed& state, Tick, Turn& turn) {
 }
 
 Next on(TakingBack state, const TakenBack& back, Turn& turn) {
+  for (const GuestIndex guest : back.at_risk) turn.order(Quarantine{guest});
   settle({back.arrived}, state.round, state.progress, turn);
   if (state.round.guests.empty()) return between_rounds(state.progress, turn);
   for (const GuestIndex guest : state.round.guests) {

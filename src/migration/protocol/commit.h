@@ -8,7 +8,8 @@
 //
 // After a commit, the *arrivals* list the guests that the destination takes over. The destination
 // writes those that have shown life. If it is slow to, the source writes an empty list. The source
-// frees the guests that are listed and takes the others back. Until then the loan goes on.
+// frees the guests that are listed and takes the others back. Until then the loan goes on. A list
+// that the source only reads in etcd counts once the destination has answered for it.
 
 #include "migration/protocol/turn.h"
 

@@ -44,6 +44,8 @@ TEST(SourceCommit, Rules) {
        "Over(Ended(aborted)), NoteEpoch(0 3), Send(Abort(0)), !Deleted(1), !Ended(aborted)"},
       {TakingBack{{}, kBoth}, TakenBack{{kA, kB}},
        "Over(Ended(committed)), !Moved(0), !Moved(1), !Ended(committed)"},
+      {TakingBack{{}, kBoth}, TakenBack{.arrived = {kA, kB}, .at_risk = {kB}},
+       "Over(Ended(committed)), Quarantine(1), !Moved(0), !Moved(1), !Ended(committed)"},
   }));
 }
 

@@ -45,7 +45,8 @@ struct Decide { Round round; Outcome proposal; };
 struct Confirm { Round round; Guests alive; };
 struct ReadArrivals { Round round; };      struct Arrived { Guests guests; Guests deleted; };
 struct TakeBack { Round round; };          struct TakenBack { Guests arrived;
-                                                              std::map<GuestIndex, Epoch> epochs; };
+                                                              std::map<GuestIndex, Epoch> epochs;
+                                                              Guests at_risk; };  // Of `arrived`.
 using Request = std::variant<Probe, Record, Decide, Confirm, ReadArrivals, TakeBack>;
 
 // What happens on this host.
@@ -97,12 +98,13 @@ struct NoteEpoch { GuestIndex guest; Epoch epoch; };
 struct Ping { GuestIndex guest; };         // Answered by Answered.
 struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
 struct Resume { GuestIndex guest; };       // It is a resident of this host, free of any loan.
+struct Quarantine { GuestIndex guest; };   // This copy may be the only one, so Retire spares it.
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
 struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can execute no more.
 
 using Effect = std::variant<
     Send, Pause, HandOver, Borrow, SetLease, SetExpiry, ApplyCheckpoint, ReleaseOutput,
-    NoteRound, NoteCommit, NoteEpoch, Ping, HoldClients, Resume, Retire, Destroy>;
+    NoteRound, NoteCommit, NoteEpoch, Ping, HoldClients, Resume, Quarantine, Retire, Destroy>;
 
 // clang-format on
 

@@ -53,7 +53,7 @@ class Strike:
     may_have_asked: bool  # The destination, that etcd record a commit.
     may_have_answered: bool  # The guests, when the destination asked them after the commit.
     may_have_confirmed: bool  # The destination, that it runs the guests.
-    confirmed: bool  # For certain, and of them all.
+    confirmed: bool  # For certain, of them all, and to the source too.
 
 
 class Drain:
@@ -138,7 +138,7 @@ class Drain:
             may_have_asked="proposing" in beyond,
             may_have_answered="won" in beyond or "confirming" in passed[DESTINATION],
             may_have_confirmed="confirming" in beyond,
-            confirmed="confirmed" in passed[DESTINATION] and not self.commits_each,
+            confirmed="confirmed" in beyond and not self.commits_each,
         )
         self.strikes.append(strike)
         return strike

@@ -74,7 +74,9 @@ def assert_one_ending(reports):
 def assert_exit_true(code, report, source, group, vms):
     """Of a command that was to move `group` from `source`, and followed it to the end."""
     if "state" in report:
-        assert code == EXIT_CODES.get(report["state"], UNSETTLED), f"P9: exit {code}: {report}"
+        due = EXIT_CODES.get(report["state"], UNSETTLED)
+        due = FAILED if due == DONE and report["quarantined_vms"] else due
+        assert code == due, f"P9: exit {code}: {report}"
         assert sorted(report["vms"]) == sorted(group)
         assert_status_true(report, vms)
     elif code != UNSETTLED:

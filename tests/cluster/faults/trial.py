@@ -38,6 +38,7 @@ class Trial:
         self.figures["outcome"] = status["state"]
         self._check_outcome(status)
         self._check_exit()
+        self._discard_quarantined(status)
         self._check_owners(status)
         self._check_service(status)
         drain.finish()
@@ -133,6 +134,16 @@ class Trial:
             or (DESTINATION in (strike.fault.mutes, strike.fault.victim) and not strike.confirmed)
             for strike in drain.strikes
         ), f"P9: nothing kept the destination's word from the source: {drain.report()}"
+
+    def _discard_quarantined(self, status):
+        """A copy may need an operator only where a fault has destroyed its confirmed VM."""
+        drain = self._drain
+        source = drain.hosts[SOURCE]
+        for name in status.get("quarantined_vms", ()):
+            killed = any(each.may_have_answered for each in self._killings(name, DESTINATION))
+            if killed and name in source.show()["vms_set_aside"]:
+                assert drain.look()[name]["state"] != "lost", f"P9: {source.name} has {name}"
+                drain.rig.cli("vm", "discard", name, "--host", source.name)
 
     def _check_owners(self, status):
         drain = self._drain

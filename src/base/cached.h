@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <utility>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -21,7 +21,7 @@ class Cached {
       : least_rest_(least_rest), rest_factor_(rest_factor), compute_(std::move(compute)) {}
 
   T get() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const Instant start = Clock::now(); !value_ || start >= stale_at_) {
       value_ = compute_();
       const Instant end = Clock::now();
@@ -34,9 +34,9 @@ class Cached {
   const Duration least_rest_;
   const int rest_factor_;
   const std::function<T()> compute_;
-  std::mutex mutex_;
-  std::optional<T> value_;
-  Instant stale_at_{};
+  Mutex mutex_;
+  std::optional<T> value_ GUARDED_BY(mutex_);
+  Instant stale_at_ GUARDED_BY(mutex_){};
 };
 
 }  // namespace caravan

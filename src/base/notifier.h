@@ -1,10 +1,10 @@
 #pragma once
 
 #include <condition_variable>
-#include <mutex>
 #include <utility>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -13,7 +13,7 @@ class Notifier {
  public:
   void signal() {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (std::exchange(signalled_, true)) return;
     }
     changed_.notify_one();
@@ -21,29 +21,29 @@ class Notifier {
 
   // Wakes every thread, for good.
   void close() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     closed_ = true;
     changed_.notify_all();
   }
 
   bool closed() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return closed_;
   }
 
   // Returns false once it is closed.
   bool wait(Duration timeout) {
-    std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, timeout, [&] { return signalled_ || closed_; });
+    MutexLock lock(mutex_);
+    changed_.wait_for(lock, timeout, [&]() REQUIRES(mutex_) { return signalled_ || closed_; });
     signalled_ = false;
     return !closed_;
   }
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  bool signalled_ = false;
-  bool closed_ = false;
+  bool signalled_ GUARDED_BY(mutex_) = false;
+  bool closed_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace caravan

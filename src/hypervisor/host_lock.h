@@ -3,11 +3,13 @@
 #include <absl/functional/any_invocable.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/environment.h"
+#include "base/mutex.h"
 
 namespace caravan {
+
+inline LockName host_lock;
 
 // The one lock over a host's frames, VMs and state machines. It is held for microseconds at a time:
 // never across I/O, and long walks yield.
@@ -23,7 +25,7 @@ class HostLock : public Environment {
   virtual void on_release(Wake wake) { wake(); }
 
   // For an operator's command that has to wait for a guest. False if `limit` passed first.
-  bool wait_until(absl::FunctionRef<bool()> done, Duration limit) {
+  bool wait_until(absl::FunctionRef<bool()> done, Duration limit) REQUIRES(host_lock) {
     const Instant start = now();
     while (!done()) {
       if (now() - start > limit) return false;
@@ -37,6 +39,29 @@ class HostLock : public Environment {
   virtual void nap(Duration duration) = 0;
 };
 
-using Locked = std::lock_guard<HostLock>;
+class ABSL_SCOPED_LOCKABLE Locked {
+ public:
+  explicit Locked(HostLock& lock, bool background = false) ACQUIRE(host_lock) : lock_(lock) {
+    background ? lock_.lock_in_background() : lock_.lock();
+  }
+  Locked(const Locked&) = delete;
+  Locked& operator=(const Locked&) = delete;
+  ~Locked() RELEASE() {
+    if (held_) lock_.unlock();
+  }
+
+  void unlock() RELEASE() {
+    held_ = false;
+    lock_.unlock();
+  }
+  void lock() ACQUIRE() {
+    lock_.lock();
+    held_ = true;
+  }
+
+ private:
+  HostLock& lock_;
+  bool held_ = true;
+};
 
 }  // namespace caravan

@@ -5,13 +5,13 @@
 namespace caravan {
 
 Recount::Findings Recount::of(Hypervisor& host) {
-  Recount recount(host);
-  while (recount.count_some()) continue;
+  Recount recount(host.store());
+  while (recount.count_some(host)) continue;
   return recount.findings();
 }
 
-bool Recount::count_some() {
-  for (const auto& vm : host_.copies()) {
+bool Recount::count_some(const Hypervisor& host) {
+  for (const auto& vm : host.copies()) {
     if (vm->frames().counted()) continue;
     findings_.wrong += vm->frames().count_some(references_, kSliceEntries);
     return true;
@@ -19,7 +19,7 @@ bool Recount::count_some() {
   const uint32_t last = std::min(judged_ + kSliceEntries, store_.capacity());
   while (judged_ < last) judge(FrameId{++judged_});
   if (judged_ < store_.capacity()) return true;
-  finish();
+  finish(host);
   return false;
 }
 
@@ -33,8 +33,8 @@ void Recount::judge(FrameId frame) {
   if (references == 0 && !free) ++(store_.pinned(frame) ? only_pinned_ : findings_.leaked);
 }
 
-void Recount::finish() {
-  for (const auto& vm : host_.copies()) vm->frames().stop_counting();
+void Recount::finish(const Hypervisor& host) {
+  for (const auto& vm : host.copies()) vm->frames().stop_counting();
   const uint64_t used = store_.used();
   if (used + store_.free_list().size() != store_.capacity()) ++findings_.wrong;
   findings_.mapped = used - std::min(used, findings_.leaked + only_pinned_);

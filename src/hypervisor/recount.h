@@ -20,20 +20,19 @@ class Recount {
   };
 
   // Making and destroying one needs no lock.
-  explicit Recount(Hypervisor& host) : host_(host), references_(store_.capacity() + 1UL) {}
+  explicit Recount(FrameStore& store) : store_(store), references_(store_.capacity() + 1UL) {}
   // Without a break.
   static Findings of(Hypervisor& host);
 
   // Does a slice, and returns whether there is more.
-  bool count_some();
+  bool count_some(const Hypervisor& host);
   const Findings& findings() const { return findings_; }
 
  private:
   void judge(FrameId frame);
-  void finish();
+  void finish(const Hypervisor& host);
 
-  Hypervisor& host_;
-  FrameStore& store_ = host_.store();
+  FrameStore& store_;
   FrameAccount::References references_;
   uint32_t judged_ = 0;  // The frames up to this one.
   uint64_t only_pinned_ = 0;

@@ -7,9 +7,9 @@
 #include <absl/strings/strip.h>
 
 #include <map>
-#include <mutex>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
@@ -93,18 +93,18 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
 class Registry::Leases {
  public:
   LeaseId of(const Incarnation& self) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return leases_[{self.host, self.number}];
   }
 
   void set(const Incarnation& self, LeaseId lease) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     leases_[{self.host, self.number}] = lease;
   }
 
  private:
-  std::mutex mutex_;
-  std::map<std::pair<std::string, uint64_t>, LeaseId> leases_;
+  Mutex mutex_;
+  std::map<std::pair<std::string, uint64_t>, LeaseId> leases_ GUARDED_BY(mutex_);
 };
 
 Registry::Registry(std::shared_ptr<Store> store)

@@ -49,7 +49,8 @@ bool MemoryStore::holds(const Condition& condition) const {
 bool MemoryStore::plan(const Transaction& transaction, std::vector<Write>& writes,
                        std::vector<Read>& reads) const {
   reads.insert(reads.end(), transaction.reads.begin(), transaction.reads.end());
-  if (!std::ranges::all_of(transaction.conditions, [&](const auto& c) { return holds(c); })) {
+  if (!std::ranges::all_of(transaction.conditions,
+                           [&](const auto& c) REQUIRES(mutex_) { return holds(c); })) {
     return false;
   }
   writes.insert(writes.end(), transaction.writes.begin(), transaction.writes.end());
@@ -72,7 +73,7 @@ Result<Store::Reply> MemoryStore::transact(const Transaction& transaction) {
   std::map<std::string, bool> puts;
   RETURN_IF_ERROR(check_limits(transaction, Transaction::kMaxOperations, puts));
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Write> writes;
   std::vector<Read> reads;
   Reply reply;
@@ -97,14 +98,14 @@ Result<Store::Reply> MemoryStore::transact(const Transaction& transaction) {
 }
 
 Result<LeaseId> MemoryStore::grant_lease(std::chrono::seconds ttl) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const LeaseId lease{++leases_granted_};
   leases_[lease] = {ttl, now_ + ttl};
   return lease;
 }
 
 Result<bool> MemoryStore::renew_lease(LeaseId lease) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = leases_.find(lease);
   if (found == leases_.end()) return false;
   found->second.end = now_ + found->second.ttl;
@@ -112,13 +113,13 @@ Result<bool> MemoryStore::renew_lease(LeaseId lease) {
 }
 
 Status MemoryStore::revoke_lease(LeaseId lease) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   end_lease(lease);
   return ok();
 }
 
 void MemoryStore::advance(Duration elapsed) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   now_ += elapsed;
   for (auto next = leases_.begin(); next != leases_.end();) {
     const auto [id, lease] = *next++;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "registry/store.h"
 
 namespace caravan {
@@ -34,20 +34,20 @@ class MemoryStore final : public Store {
 
   // Calls `visit(key, version)` for the keys that exist at `revision`, until it returns false.
   template <typename Visit>
-  void scan(const KeyRange& range, Revision revision, Visit visit) const;
-  bool holds(const Condition& condition) const;
+  void scan(const KeyRange& range, Revision revision, Visit visit) const REQUIRES(mutex_);
+  bool holds(const Condition& condition) const REQUIRES(mutex_);
   // Gathers what a transaction will do, and says whether its own conditions hold.
   bool plan(const Transaction& transaction, std::vector<Write>& writes,
-            std::vector<Read>& reads) const;
-  void apply(const std::vector<Write>& writes);
-  void end_lease(LeaseId lease);
+            std::vector<Read>& reads) const REQUIRES(mutex_);
+  void apply(const std::vector<Write>& writes) REQUIRES(mutex_);
+  void end_lease(LeaseId lease) REQUIRES(mutex_);
 
-  std::mutex mutex_;
-  std::map<std::string, std::vector<Version>> history_;  // Oldest first.
-  std::map<LeaseId, Lease> leases_;
-  Revision revision_{1};
-  int64_t leases_granted_ = 0;
-  Duration now_{};
+  Mutex mutex_;
+  std::map<std::string, std::vector<Version>> history_ GUARDED_BY(mutex_);  // Oldest first.
+  std::map<LeaseId, Lease> leases_ GUARDED_BY(mutex_);
+  Revision revision_ GUARDED_BY(mutex_){1};
+  int64_t leases_granted_ GUARDED_BY(mutex_) = 0;
+  Duration now_ GUARDED_BY(mutex_){};
 };
 
 }  // namespace caravan

@@ -141,6 +141,7 @@ Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
 
 // However often it is asked for, it takes at most 2% of a processor.
 Cached<api::Census> census_of(Host& host) {
+  const Locked making(host.lock);
   return {1s, 50, [&host, census = Census(host.hypervisor)]() mutable {
             const Locked locked(host.lock);
             return census.take();

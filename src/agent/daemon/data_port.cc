@@ -35,7 +35,7 @@ Status DataPort::admit_caller(Fd socket) {
 Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
   constexpr int kMostPerSource = 128;  // Each takes a dozen threads.
   constexpr size_t kMostInAll = 512;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(links_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration()}];
   std::shared_ptr<Link> link = known.lock();

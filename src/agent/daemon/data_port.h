@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "agent/host/migrations.h"
+#include "base/mutex.h"
 #include "migration/transport/link.h"
 #include "migration/transport/tls.h"
 
@@ -22,14 +22,14 @@ class DataPort {
  private:
   Status admit_caller(Fd socket);
   Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
-  std::shared_ptr<Allowance> allowance_of(const std::string& source);
+  std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
   Migrations& migrations_;
   const TlsContext tls_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // By source and id, so that no host can put a stream into another's migration.
-  std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_;
-  std::map<std::string, std::weak_ptr<Allowance>> allowances_;  // By source.
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_ GUARDED_BY(mutex_);
+  std::map<std::string, std::weak_ptr<Allowance>> allowances_ GUARDED_BY(mutex_);  // By source.
 };
 
 }  // namespace caravan

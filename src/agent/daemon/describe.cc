@@ -7,7 +7,7 @@
 namespace caravan {
 namespace {
 
-api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) {
+api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) REQUIRES(host_lock) {
   api::Vm description;
   description.set_name(vm.name());
   description.set_host(host.name());
@@ -46,7 +46,7 @@ api::Host describe_host(const Host& host) {
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms(host.hypervisor.vms().size());
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
-  const auto count = [&](Standing standing) {
+  const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor.select([&](const Vm& vm) { return vm.metadata().standing == standing; })
         .size();
   };
@@ -67,7 +67,7 @@ api::Host describe_host(const Host& host, const Templates& templates) {
 api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
   const Locked locked(host.lock);
   api::VmList list;
-  const auto add = [&](const std::string& name) {
+  const auto add = [&](const std::string& name) REQUIRES(host_lock) {
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
   };

@@ -38,13 +38,13 @@ LogQueue::LogQueue(int fd) {
 }
 
 LogQueue::~LogQueue() {
-  const std::lock_guard lock(shared_->mutex);
+  const MutexLock lock(shared_->mutex);
   shared_->closed = true;
   shared_->changed.notify_all();
 }
 
 void LogQueue::log(const spdlog::details::log_msg& event) {
-  const std::lock_guard lock(shared_->mutex);
+  const MutexLock lock(shared_->mutex);
   if (shared_->lines.size() < kMostBytes) {
     shared_->append(event);
   } else if (shared_->dropped++ == 0) {
@@ -54,8 +54,10 @@ void LogQueue::log(const spdlog::details::log_msg& event) {
 }
 
 void LogQueue::flush() {
-  std::unique_lock lock(shared_->mutex);
-  shared_->changed.wait_for(lock, 1s, [&] { return shared_->lines.empty() && !shared_->writing; });
+  MutexLock lock(shared_->mutex);
+  shared_->changed.wait_for(lock, 1s, [&]() REQUIRES(shared_->mutex) {
+    return shared_->lines.empty() && !shared_->writing;
+  });
 }
 
 void LogQueue::set_pattern(const std::string& pattern) {
@@ -63,7 +65,7 @@ void LogQueue::set_pattern(const std::string& pattern) {
 }
 
 void LogQueue::set_formatter(std::unique_ptr<spdlog::formatter> formatter) {
-  const std::lock_guard lock(shared_->mutex);
+  const MutexLock lock(shared_->mutex);
   shared_->formatter = std::move(formatter);
 }
 
@@ -75,9 +77,9 @@ void LogQueue::Shared::append(const spdlog::details::log_msg& event) {
 
 void LogQueue::Shared::write_until_closed(int fd) {
   ::pthread_setname_np(::pthread_self(), "log");
-  std::unique_lock lock(mutex);
+  MutexLock lock(mutex);
   while (true) {
-    changed.wait(lock, [&] { return closed || !lines.empty(); });
+    changed.wait(lock, [&]() REQUIRES(mutex) { return closed || !lines.empty(); });
     if (lines.empty()) return;
     if (dropped > 0) {
       const std::string notice =

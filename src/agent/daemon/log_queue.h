@@ -5,8 +5,9 @@
 #include <condition_variable>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <string>
+
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -30,17 +31,17 @@ class LogQueue final : public spdlog::sinks::sink {
  private:
   // A writer that is stuck cannot be joined, so it shares this and may outlive the queue.
   struct Shared {
-    void append(const spdlog::details::log_msg& event);
+    void append(const spdlog::details::log_msg& event) REQUIRES(mutex);
     void write_until_closed(int fd);
 
-    std::mutex mutex;  // Guards all of these, and is never held while writing.
+    Mutex mutex;  // Never held while writing.
     std::condition_variable changed;
-    std::unique_ptr<spdlog::formatter> formatter;
-    std::string lines;
-    uint64_t dropped = 0;
-    std::string logger_name;  // Of the lines that were dropped.
-    bool writing = false;
-    bool closed = false;
+    std::unique_ptr<spdlog::formatter> formatter GUARDED_BY(mutex);
+    std::string lines GUARDED_BY(mutex);
+    uint64_t dropped GUARDED_BY(mutex) = 0;
+    std::string logger_name GUARDED_BY(mutex);  // Of the lines that were dropped.
+    bool writing GUARDED_BY(mutex) = false;
+    bool closed GUARDED_BY(mutex) = false;
   };
 
   const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();

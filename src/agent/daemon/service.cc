@@ -67,7 +67,8 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
     {
       // An operator who has just seen a drain end expects its frames to be gone.
       const Locked locked(host_->lock);
-      host_->lock.wait_until([&] { return !host_->hypervisor.dismantling(); }, 1s);
+      host_->lock.wait_until([&]() REQUIRES(host_lock) { return !host_->hypervisor.dismantling(); },
+                             1s);
     }
     return describe_host(*host_, *templates_);
   });
@@ -79,11 +80,10 @@ grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census
 
 grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
   return serve(context, reply, [&] {
-    const std::lock_guard one_at_a_time(recounting_);
-    Recount walk(host_->hypervisor);
-    host_->lock.lock_in_background();
-    const Locked locked(host_->lock, std::adopt_lock);
-    while (walk.count_some()) host_->lock.yield();
+    const MutexLock one_at_a_time(recounting_);
+    Recount walk(host_->store());
+    const Locked locked(host_->lock, /*background=*/true);
+    while (walk.count_some(host_->hypervisor)) host_->lock.yield();
     const Recount::Findings& recount = walk.findings();
     api::HostCheck check;
     check.set_frames_used(host_->store().used());
@@ -182,9 +182,11 @@ grpc::Status Service::Survey(Context* context, const api::Names* request, api::C
   return serve(context, reply, [&]() -> Result<api::Census> {
     const Locked locked(host_->lock);
     for (const std::string& name : request->names()) RETURN_IF_ERROR(host_->owned(name).status());
-    return survey(host_->hypervisor, host_->hypervisor.select([&](const Vm& vm) {
-      return host_->owned(vm.name()).ok() && std::ranges::count(request->names(), vm.name()) == 0;
-    }));
+    return survey(host_->hypervisor,
+                  host_->hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
+                    return host_->owned(vm.name()).ok() &&
+                           std::ranges::count(request->names(), vm.name()) == 0;
+                  }));
   });
 }
 

@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
 #include "base/cached.h"
+#include "base/mutex.h"
 #include "proto/agent.grpc.pb.h"
 
 namespace caravan {
@@ -66,7 +66,7 @@ class Service final : public api::Agent::Service {
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;
-  std::mutex recounting_;  // Taken before the host's lock.
+  Mutex recounting_;  // Taken before the host's lock.
 };
 
 }  // namespace caravan

@@ -14,7 +14,7 @@ constexpr Duration kRetryInterval = 200ms;
 }  // namespace
 
 Participant::Wake Driver::wake() {
-  return [this](Duty duty) {
+  return [this](Duty duty) REQUIRES(host_lock) {
     switch (duty) {
       case Duty::kSendControl:
       case Duty::kSendBulk:
@@ -30,12 +30,11 @@ Participant::Wake Driver::wake() {
   };
 }
 
-void Driver::start(Participant& participant, std::function<void()> on_tick) {
-  participant_ = &participant;
+void Driver::start(std::function<void()> on_tick) {
   threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
     for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
       const Duration silence = link ? link->longest_silence() : Duration();
-      std::unique_lock locked(host_.lock);
+      Locked locked(host_.lock);
       if (!link_) participant_->await_link();
       participant_->tick(silence);
       on_tick();
@@ -53,33 +52,28 @@ void Driver::start(Participant& participant, std::function<void()> on_tick) {
   work_wanted_->signal();
 }
 
-Locked Driver::lock_for(bool background) const {
-  background ? host_.lock.lock_in_background() : host_.lock.lock();
-  return {host_.lock, std::adopt_lock};
-}
-
 void Driver::work() {
   while (work_wanted_->wait(1s)) {
-    const auto locked = lock_for(/*background=*/true);
+    const Locked locked(host_.lock, /*background=*/true);
     while (participant_->work()) host_.lock.yield();
   }
 }
 
 void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>& on_message) {
-  {
-    const Locked locked(host_.lock);
-    link_ = std::move(link);
-  }
-  link_->start({
+  Locked plugging(host_.lock);
+  link_ = link;
+  const bool sends_memory = participant_->sends_memory();
+  plugging.unlock();
+  link->start({
       .produce =
-          [this, on_message](Lane lane, Message& message) {
-            const auto locked = lock_for(lane == Lane::kBulk && participant_->sends_memory());
+          [this, on_message, sends_memory](Lane lane, Message& message) {
+            const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && sends_memory);
             on_message();
             return participant_->produce(lane, message);
           },
       .consume =
-          [this, on_message](Lane lane, const Message& message) {
-            const auto locked = lock_for(lane == Lane::kBulk && !participant_->sends_memory());
+          [this, on_message, sends_memory](Lane lane, const Message& message) {
+            const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && !sends_memory);
             participant_->consume(lane, message);
             on_message();
           },
@@ -102,20 +96,24 @@ void Driver::run_to_end(const records::Migration& record, const std::function<vo
     ask_registry(record);
     if (!last) attention_wanted_->wait(kRetryInterval);
   }
-  if (link_) link_->close();
+  Locked locked(host_.lock);
+  const std::shared_ptr<Carrier> link = link_;
+  locked.unlock();
+  if (link) link->close();
   ending_->close();
   work_wanted_->close();
   threads_.clear();
 }
 
 void Driver::ask_registry(const records::Migration& record) {
-  std::unique_lock locked(host_.lock);
+  Locked locked(host_.lock);
   const std::optional<protocol::Request> request = participant_->registry_request();
   if (!request) return;
+  const protocol::Terms& terms = participant_->terms();  // They never change.
   locked.unlock();
   if (const auto* opening = std::get_if<protocol::Record>(&*request))
     rounds_opened_ = opening->round.number;
-  Result<protocol::Event> event = answer(*request, host_, record, participant_->terms(), patient_);
+  Result<protocol::Event> event = answer(*request, host_, record, terms, patient_);
   if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
   locked.lock();
   participant_->tell(*std::move(event));

@@ -19,10 +19,11 @@ class Driver {
 
   Participant::Wake wake();
 
+  void attach(Participant& participant) REQUIRES(host_lock) { participant_ = &participant; }
+
   // Starts the clock and the workers. `on_tick` is called with the lock, after the participant's
   // tick.
-  void start(
-      Participant& participant, std::function<void()> on_tick = [] {});
+  void start(std::function<void()> on_tick = [] {});
   // Connects the participant to the link. `on_message` is called with the lock, between any two
   // messages.
   void plug_in(
@@ -37,8 +38,7 @@ class Driver {
   // The source stops waiting for the destination to answer for its arrivals. Thread-safe.
   void lose_patience() { patient_ = false; }
 
-  // With the lock.
-  std::optional<Carrier::Traffic> traffic() const {
+  std::optional<Carrier::Traffic> traffic() const REQUIRES(host_lock) {
     return link_ ? link_->traffic() : std::nullopt;
   }
 
@@ -46,14 +46,13 @@ class Driver {
   Status insist(const std::function<Status()>& attempt) const;
 
  private:
-  Locked lock_for(bool background) const;
   void work();
   void ask_registry(const records::Migration& record);
 
   Host& host_;
   const std::string id_;
-  Participant* participant_ = nullptr;
-  std::shared_ptr<Carrier> link_;  // Set under the host's lock. Null until then.
+  Participant* participant_ PT_GUARDED_BY(host_lock) = nullptr;
+  std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);  // Null until it is plugged in.
   const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
   const std::shared_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
   const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();

@@ -17,26 +17,26 @@ namespace caravan {
 struct Host {
   Platform& platform;
   HostLock& lock;
-  Hypervisor& hypervisor;  // Guarded by `lock`.
-  Registry& registry;      // It blocks, so never call it with the lock.
+  Hypervisor& hypervisor GUARDED_BY(host_lock);
+  Registry& registry;  // It blocks, so never call it with the lock.
   const Incarnation self;
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
-  // The drain that is emptying this host, which takes no VMs meanwhile. Guarded by `lock`.
-  std::string drain;
+  // The drain that is emptying this host, which takes no VMs meanwhile.
+  std::string drain GUARDED_BY(host_lock);
+
+  FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
 
   const std::string& name() const { return self.host; }
-  FrameStore& store() const { return hypervisor.store(); }
+  FrameStore& store() const { return frame_store; }
 
-  // OK if the host takes new VMs. Call it without the lock.
-  Status check_open() const;
-
-  // These need the lock.
+  // OK if the host takes new VMs.
+  Status check_open() const EXCLUDES(host_lock);
 
   // One that this host owns and that has not died, whether or not it is busy.
-  Result<std::shared_ptr<Vm>> owned(const std::string& vm) const;
+  Result<std::shared_ptr<Vm>> owned(const std::string& vm) const REQUIRES(host_lock);
   // The same, but FAILED_PRECONDITION if it is busy.
-  Result<std::shared_ptr<Vm>> idle(const std::string& vm) const;
+  Result<std::shared_ptr<Vm>> idle(const std::string& vm) const REQUIRES(host_lock);
   records::Vm record_of(const Vm& vm) const;
   Status out_of_memory(const std::string& what, uint64_t frames) const;
 };

@@ -16,9 +16,9 @@ void Inbound::run(std::shared_ptr<Carrier> link) {
   spdlog::info("migration={} source={} is offered {} VMs", id_, source_, ticket.guests.size());
   {
     const Locked locked(host_.lock);
-    destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake());
+    driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
   }
-  driver_.start(*destination_, [this] { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) { publish(); });
   driver_.plug_in(std::move(link));
   finish();
 }
@@ -29,10 +29,11 @@ void Inbound::recover(const Group& adopted) {
   if (adopted.empty()) return close_record(fmt::format("the agent on {} restarted", host_.name()));
   {
     const Locked locked(host_.lock);
-    destination_.emplace(host_.hypervisor, Destination::Ticket{id_, source_, host_.name()},
-                         driver_.wake(), adopted);
+    driver_.attach(destination_.emplace(host_.hypervisor,
+                                        Destination::Ticket{id_, source_, host_.name()},
+                                        driver_.wake(), adopted));
   }
-  driver_.start(*destination_, [this] { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) { publish(); });
   finish();
 }
 
@@ -78,7 +79,7 @@ Destination::Ticket Inbound::fetch_ticket() {
 
 void Inbound::finish() {
   driver_.run_to_end(record_.value_or(records::Migration()));
-  std::unique_lock locked(host_.lock);
+  Locked locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   const std::string reason = destination_->reason();
@@ -101,7 +102,7 @@ api::Migration::State Inbound::state() const {
 void Inbound::publish() {
   // A new agent knows only the guests that it found, so it is etcd that says how this has ended.
   if (!record_ || (recovered_ && destination_->finished())) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!status_) status_ = record_->status();
   status_->set_state(state());
   status_->set_reason(destination_->reason());
@@ -115,7 +116,7 @@ void Inbound::publish() {
 }
 
 std::optional<api::Migration> Inbound::status() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_;
 }
 
@@ -173,7 +174,7 @@ void Inbound::close_record(const std::string& reason) {
   if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
   if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     status_ = last;
   }
   // An open record is how everybody knows that the source may hold the only copy of a guest.

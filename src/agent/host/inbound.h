@@ -1,10 +1,10 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "agent/host/driver.h"
+#include "base/mutex.h"
 #include "migration/destination.h"
 
 namespace caravan {
@@ -36,9 +36,9 @@ class Inbound {
   // Tells a source that may have missed this end's word which of the arrivals are really here.
   Status answer_for_arrivals();
   Status check_no_guests(const std::string& id) const;
-  // With the lock.
-  api::Migration::State state() const;
-  void publish();
+
+  api::Migration::State state() const REQUIRES(host_lock);
+  void publish() REQUIRES(host_lock);
 
   Host& host_;
   const std::string id_;
@@ -46,10 +46,10 @@ class Inbound {
   std::optional<records::Migration> record_;
   bool recovered_ = false;
   Driver driver_;
-  std::optional<Destination> destination_;  // Guarded by the host's lock.
+  std::optional<Destination> destination_ GUARDED_BY(host_lock);
 
-  mutable std::mutex mutex_;  // Taken after the host's lock.
-  std::optional<api::Migration> status_;
+  mutable Mutex mutex_;  // Taken after the host's lock.
+  std::optional<api::Migration> status_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

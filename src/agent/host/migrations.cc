@@ -46,7 +46,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   }
   api::Migration status = describe_new(host_, request, operator_name);
 
-  std::unique_lock locked(host_.lock);
+  Locked locked(host_.lock);
   ASSIGN_OR_RETURN(Group group, choose_group(request));
   if (group.empty()) {
     locked.unlock();
@@ -96,11 +96,11 @@ Result<api::Migration> Migrations::drain_nothing(api::Migration status, bool dry
 
 void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run) {
   const std::string id = outbound->status().id();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   outbound_[id] = outbound;
   host_.platform.spawn("outbound", [this, id, outbound, run = std::move(run)] {
     run();
-    const std::lock_guard ending(mutex_);
+    const MutexLock ending(mutex_);
     if (!outbound->dry_run()) remember(outbound->status());
     ended_.push_back(id);
     for (; ended_.size() > kRemembered; ended_.pop_front()) outbound_.erase(ended_.front());
@@ -108,11 +108,11 @@ void Migrations::launch(const std::shared_ptr<Outbound>& outbound, std::function
 }
 
 void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   inbound_.insert(inbound);
   host_.platform.spawn("inbound", [this, inbound, run = std::move(run)] {
     run();
-    const std::lock_guard ending(mutex_);
+    const MutexLock ending(mutex_);
     if (const std::optional<api::Migration> status = inbound->status()) remember(*status);
     inbound_.erase(inbound);
   });
@@ -129,7 +129,7 @@ void Migrations::remember(const api::Migration& status) {
 }
 
 Migrations::History Migrations::history() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   History history = past_;
   for (const auto& [id, outbound] : outbound_) {
     if (!outbound->dry_run() && std::ranges::count(ended_, id) == 0)
@@ -143,16 +143,16 @@ Migrations::History Migrations::history() const {
 
 // The ids of its rounds begin with its own.
 bool Migrations::attending(const std::string& id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::any_of(inbound_,
                              [&](const auto& each) { return each->id().starts_with(id); }) ||
-         std::ranges::any_of(outbound_, [&](const auto& each) {
+         std::ranges::any_of(outbound_, [&](const auto& each) REQUIRES(mutex_) {
            return each.first.starts_with(id) && std::ranges::count(ended_, each.first) == 0;
          });
 }
 
 Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto found = outbound_.find(id); found != outbound_.end()) return found->second;
   return error(Code::kNotFound, "host {} is not the source of a migration '{}'", host_.name(), id);
 }
@@ -161,7 +161,7 @@ Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const 
 Result<api::Migration> Migrations::cancel(const std::string& id, const std::string& reason) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> whole, find(id));
   whole->cancel(reason);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto all = outbound_;
   lock.unlock();
   for (const auto& [each, outbound] : all) {
@@ -171,7 +171,7 @@ Result<api::Migration> Migrations::cancel(const std::string& id, const std::stri
 }
 
 void Migrations::cancel_all(const std::string& reason) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto all = outbound_;
   lock.unlock();
   for (const auto& [id, outbound] : all) outbound->cancel(reason);

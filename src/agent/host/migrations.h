@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "agent/host/inbound.h"
 #include "agent/host/migration_totals.h"
 #include "agent/host/outbound.h"
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -47,19 +47,19 @@ class Migrations {
   void cancel_all(const std::string& reason);
 
  private:
-  Result<Group> choose_group(const api::StartMigrationRequest& request) const;
+  Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
   Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
-  void remember(const api::Migration& status);  // With `mutex_`.
-  void take_up(const MigrationEntry& entry);    // With the lock.
+  void remember(const api::Migration& status) REQUIRES(mutex_);
+  void take_up(const MigrationEntry& entry) REQUIRES(host_lock);
 
   Host& host_;
-  mutable std::mutex mutex_;  // Taken after the host's lock.
-  std::map<std::string, std::shared_ptr<Outbound>> outbound_;
-  std::deque<std::string> ended_;  // Those of `outbound_` that are over.
-  std::set<std::shared_ptr<Inbound>> inbound_;
-  History past_;
+  mutable Mutex mutex_;  // Taken after the host's lock.
+  std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
+  std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.
+  std::set<std::shared_ptr<Inbound>> inbound_ GUARDED_BY(mutex_);
+  History past_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

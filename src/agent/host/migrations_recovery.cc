@@ -71,9 +71,10 @@ void Migrations::take_up(const MigrationEntry& entry) {
     api::Migration fresh = status;
     fresh.clear_unshared_bytes();
     fresh.clear_committed_vms();
-    const bool has_copies = std::ranges::any_of(status.vms(), [&](const std::string& name) {
-      return host_.hypervisor.find(name) != nullptr;
-    });
+    const bool has_copies =
+        std::ranges::any_of(status.vms(), [&](const std::string& name) REQUIRES(host_lock) {
+          return host_.hypervisor.find(name) != nullptr;
+        });
     const auto outbound = std::make_shared<Outbound>(
         host_, Source::Order{.status = fresh, .recovered = true}, group, /*drain=*/false);
     launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });

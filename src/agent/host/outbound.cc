@@ -34,7 +34,7 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
-  source_.emplace(host.hypervisor, order, group, driver_.wake());
+  driver_.attach(source_.emplace(host.hypervisor, order, group, driver_.wake()));
   status_ = source_->status();
   // So an account that is made from the record shows that it has no figures.
   status_.clear_seconds();
@@ -43,20 +43,20 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
 }
 
 void Outbound::run(const HostEntry& destination) {
-  driver_.start(*source_, [this] { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) { publish(); });
   if (const auto link = connect(destination); !link.ok()) {
     const Locked locked(host_.lock);
     source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
     source_->link_failed(message_of(link.status()));
   } else {
-    driver_.plug_in(*link, [this] { pass_fault_point(); });
+    driver_.plug_in(*link, [this]() REQUIRES(host_lock) { pass_fault_point(); });
   }
   finish();
 }
 
 void Outbound::recover(bool has_copies) {
   if (!has_copies) defer_to_destination();
-  driver_.start(*source_, [this] { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) { publish(); });
   finish();
 }
 
@@ -67,7 +67,7 @@ void Outbound::defer_to_destination() {
   constexpr Duration kDestinationsTurn = 5 * Registry::kAliveInterval;
   const std::string& destination = record_.status().destination();
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     status_.set_reason(fmt::format("{} has lost the VMs, and waits to hear whether {} has them",
                                    host_.name(), destination));
   }
@@ -131,7 +131,7 @@ void Outbound::await_account(const api::Migration& own_ending) {
       status.set_state(api::Migration::UNCONFIRMED);
     const std::vector<std::string> quarantined = copies_that(is_quarantined).names;
     status.mutable_quarantined_vms()->Assign(quarantined.begin(), quarantined.end());
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (status.state() != status_.state())
       spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
     status_ = status;
@@ -150,7 +150,7 @@ void Outbound::await_end_of_quarantine() {
     for (const std::string& name : copies.names) {
       if (std::ranges::count(entry->arrivals->lost(), name) > 0 || !discard_vm(host_, name).ok())
         continue;
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       auto& listed = *status_.mutable_quarantined_vms();
       listed.erase(std::remove(listed.begin(), listed.end(), name), listed.end());
     }
@@ -171,7 +171,7 @@ Outbound::Copies Outbound::copies_that(const std::function<bool(const Vm&)>& are
 }
 
 void Outbound::attend() {
-  std::unique_lock locked(host_.lock);
+  Locked locked(host_.lock);
   if (!cordon_settled_ && source_->admitted()) {
     locked.unlock();
     const Status cordoned = host_.registry.cordon(host_.name(), record_.status().started_by());
@@ -212,7 +212,7 @@ void Outbound::publish() {
   if (is_final(state) && recovered_) return;  // See await_account.
   // Heartbeats still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (state == status_.state() && !source_->finished() &&
       host_.lock.now() - published_at_ < kPublishInterval)
     return;
@@ -236,13 +236,13 @@ void Outbound::pass_fault_point() {
 }
 
 api::Migration Outbound::status() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_;
 }
 
 api::Migration Outbound::next_status(const api::Migration& seen) const {
-  std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, 2 * kPublishInterval, [&] {
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, 2 * kPublishInterval, [&]() REQUIRES(mutex_) {
     return status_.state() != seen.state() || status_.seconds() != seen.seconds();
   });
   return status_;

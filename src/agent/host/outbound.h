@@ -2,10 +2,10 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "agent/host/driver.h"
+#include "base/mutex.h"
 #include "migration/source.h"
 #include "proto/agent.pb.h"
 
@@ -15,8 +15,9 @@ namespace caravan {
 // unless they say otherwise, call its methods without the lock.
 class Outbound {
  public:
-  // Call this with the lock. From here on the group is busy.
-  Outbound(Host& host, const Source::Order& order, const Group& group, bool drain);
+  //  From here on the group is busy.
+  Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
+      REQUIRES(host_lock);
 
   // Each of these takes the migration to its end, in the calling thread.
   void run(const HostEntry& destination);
@@ -30,8 +31,8 @@ class Outbound {
   void cancel(const std::string& reason);
   // Quarantines the copies that are kept only until a silent destination answers for its arrivals.
   void stop_waiting();
-  // With the lock.
-  void locate(const Vm& vm, api::Vm& description) const;
+
+  void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 
  private:
   // Only one round is unsettled at a time.
@@ -48,9 +49,9 @@ class Outbound {
   Copies copies_that(const std::function<bool(const Vm&)>& are) const;
   void attend();
   Status close_rounds(uint32_t last);
-  // With the lock.
-  void publish();
-  void pass_fault_point();
+
+  void publish() REQUIRES(host_lock);
+  void pass_fault_point() REQUIRES(host_lock);
 
   Host& host_;
   const std::string id_;
@@ -59,16 +60,16 @@ class Outbound {
   const bool recovered_;
   records::Migration record_;
   Driver driver_;
-  std::optional<Source> source_;  // Guarded by the host's lock, as are the next four.
-  bool cordon_settled_;
-  std::optional<api::Migration::State> last_fault_point_;
-  Instant published_at_{};
-  bool published_end_ = false;
+  std::optional<Source> source_ GUARDED_BY(host_lock);
+  bool cordon_settled_ GUARDED_BY(host_lock);
+  std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
+  Instant published_at_ GUARDED_BY(host_lock){};
+  bool published_end_ GUARDED_BY(host_lock) = false;
   uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
 
-  mutable std::mutex mutex_;  // Taken after the host's lock.
+  mutable Mutex mutex_;  // Taken after the host's lock.
   mutable std::condition_variable changed_;
-  api::Migration status_;
+  api::Migration status_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

@@ -8,7 +8,8 @@
 namespace caravan {
 namespace {
 
-Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name) {
+Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string& name)
+    REQUIRES(host_lock) {
   const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
   if (vm && is_quarantined(*vm)) return vm;
   return error(Code::kFailedPrecondition,

@@ -14,9 +14,8 @@
 
 namespace caravan {
 
-// With the lock.
-void quarantine(Vm& vm);
-bool is_quarantined(const Vm& vm);
+void quarantine(Vm& vm) REQUIRES(host_lock);
+bool is_quarantined(const Vm& vm) REQUIRES(host_lock);
 
 // Without the lock.
 Status revive_vm(Host& host, const api::ReviveVmRequest& request);

@@ -54,7 +54,7 @@ Status Reconciler::end_deleted() {
 // Only a guest that is at rest both before and after the list is read, with one epoch, should be on
 // it. It is then kept from being moved or deleted until its record is back.
 Status Reconciler::reinstate_forgotten() {
-  std::unique_lock locked(host_.lock);
+  Locked locked(host_.lock);
   std::vector<records::Vm> records;
   for (const auto& vm : host_.hypervisor.select(at_rest)) records.push_back(host_.record_of(*vm));
   locked.unlock();

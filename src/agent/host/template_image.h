@@ -47,9 +47,10 @@ class TemplateImage {
 // that are here already are used again if their bytes are right: for those that came with a
 // migration, there is only a peer's word.
 Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
-                       Pins& frames);
+                       Pins& frames) REQUIRES(host_lock);
 // Makes those frames a held template, unless it is one already.
-Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames);
-void release_template(Host& host, TemplateSlot slot);
+Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames)
+    REQUIRES(host_lock);
+void release_template(Host& host, TemplateSlot slot) REQUIRES(host_lock);
 
 }  // namespace caravan

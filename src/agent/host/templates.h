@@ -49,34 +49,36 @@ class Templates {
   };
   class Claim;
 
-  // These need the lock, and most of them release it.
+  // Most of these release the lock meanwhile.
 
-  Status keep(const api::TemplateFile& label, const Pins& frames);
-  void undo_keep(const TemplateIdentity& identity, const Status& why);
-  Status write_file(const api::TemplateFile& label, std::span<const FrameId> frames);
-  Status remove_file(const std::string& file);
+  Status keep(const api::TemplateFile& label, const Pins& frames) REQUIRES(host_lock);
+  void undo_keep(const TemplateIdentity& identity, const Status& why) REQUIRES(host_lock);
+  Status write_file(const api::TemplateFile& label, std::span<const FrameId> frames)
+      REQUIRES(host_lock);
+  Status remove_file(const std::string& file) REQUIRES(host_lock);
 
-  void read_labels();
-  Status record_held(const TemplateIdentity& identity, bool name_recorded);
-  Status load(const std::string& name);
-  Status read_in(const api::TemplateFile& label, Pins& frames);
-  void refuse(const std::string& name);
-  void note_problem(const std::string& file, File::State state, const std::string& problem);
+  void read_labels() REQUIRES(host_lock);
+  Status record_held(const TemplateIdentity& identity, bool name_recorded) REQUIRES(host_lock);
+  Status load(const std::string& name) REQUIRES(host_lock);
+  Status read_in(const api::TemplateFile& label, Pins& frames) REQUIRES(host_lock);
+  void refuse(const std::string& name) REQUIRES(host_lock);
+  void note_problem(const std::string& file, File::State state, const std::string& problem)
+      REQUIRES(host_lock);
 
-  Status repair_file(const std::string& name);
-  Status write_from_memory(const TemplateIndex::Entry& entry);
+  Status repair_file(const std::string& name) REQUIRES(host_lock);
+  Status write_from_memory(const TemplateIndex::Entry& entry) REQUIRES(host_lock);
 
-  const TemplateIndex::Entry* held(const std::string& name) const;
+  const TemplateIndex::Entry* held(const std::string& name) const REQUIRES(host_lock);
   // What the host has under that name, in memory or else in a usable file.
-  std::optional<TemplateIdentity> copy_named(const std::string& name) const;
-  bool on_disk(const TemplateIdentity& identity) const;
-  api::Template describe(const TemplateIdentity& identity) const;
+  std::optional<TemplateIdentity> copy_named(const std::string& name) const REQUIRES(host_lock);
+  bool on_disk(const TemplateIdentity& identity) const REQUIRES(host_lock);
+  api::Template describe(const TemplateIdentity& identity) const REQUIRES(host_lock);
 
   Host& host_;
   Folder& folder_;
-  // These are guarded by the host's lock.
-  std::map<std::string, File> files_;
-  std::set<std::string> claimed_;  // Only a name's claimant changes its file, record or hold.
+  std::map<std::string, File> files_ GUARDED_BY(host_lock);
+  std::set<std::string> claimed_
+      GUARDED_BY(host_lock);  // Only a name's claimant changes its file, record or hold.
 };
 
 }  // namespace caravan

@@ -8,7 +8,7 @@
 namespace caravan {
 namespace {
 
-// The VMs of one request, until they are delivered. Everything here needs the lock.
+// The VMs of one request, until they are delivered.  It is destroyed with the lock.
 class VmBatch {
  public:
   VmBatch(Host& host, const api::CreateVmsRequest& request) : host_(host), request_(request) {}
@@ -19,7 +19,7 @@ class VmBatch {
     if (!vms_.empty()) wait_for_frames(host_);
   }
 
-  Status make() {
+  Status make() REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
@@ -40,7 +40,8 @@ class VmBatch {
 
  private:
   // Adds the next VM, with each page sharing the frame that `origin` gives.
-  Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin) {
+  Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin)
+      REQUIRES(host_lock) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
     ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
@@ -55,7 +56,7 @@ class VmBatch {
     return ok();
   }
 
-  Status map_template() {
+  Status map_template() REQUIRES(host_lock) {
     const TemplateIndex& index = host_.store().templates();
     const std::optional<TemplateSlot> slot = index.held_as(request_.template_name());
     if (!slot) return no_template();
@@ -75,14 +76,15 @@ class VmBatch {
                  host_.name(), request_.template_name());
   }
 
-  Status fork_parent() {
-    return with_vm_stopped(host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) {
-      return add(parent.memory().pages(),
-                 [&](PageNumber page) { return parent.memory().share(page); });
-    });
+  Status fork_parent() REQUIRES(host_lock) {
+    return with_vm_stopped(
+        host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
+          return add(parent.memory().pages(),
+                     [&](PageNumber page) { return parent.memory().share(page); });
+        });
   }
 
-  Status merge_pages() {
+  Status merge_pages() REQUIRES(host_lock) {
     const api::CreateVmsRequest::Pool& wanted = request_.pool();
     const GuestMemory& origin = vms_.front()->memory();
     const Arena& arena = host_.store().arena();
@@ -120,7 +122,7 @@ class VmBatch {
     return ok();
   }
 
-  Status prepare() {
+  Status prepare() REQUIRES(host_lock) {
     for (const auto& vm : vms_) {
       RETURN_IF_ERROR(host_.hypervisor.launch(vm));
       vm->start();

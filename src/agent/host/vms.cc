@@ -18,7 +18,7 @@ constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for a reader that takes nothing, such as a pager.
 constexpr Duration kReaderPatience = 3s;
 
-Status wait_until_stopped(Host& host, const Vm& vm) {
+Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
   return error(Code::kDeadlineExceeded, "VM {} does not stop: its process has died or is frozen",
                vm.name());
@@ -29,7 +29,7 @@ Status check_written(bool written) {
 }
 
 Status stream_pages(Host& host, const GuestMemory& memory,
-                    absl::FunctionRef<Status(api::Chunk)> write) {
+                    absl::FunctionRef<Status(api::Chunk)> write) REQUIRES(host_lock) {
   constexpr uint32_t kChunkPages = 256;
   Status written;
   for (uint32_t next = 0; next < memory.pages() && written.ok();) {
@@ -52,7 +52,7 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) {
   // Those that only stop it for a while can simply take turns.
   host.lock.wait_until(
-      [&] {
+      [&]() REQUIRES(host_lock) {
         const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
         return !vm || vm->idle() || vm->observer != nullptr;
       },
@@ -67,7 +67,7 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
 
 void wait_for_frames(Host& host) {
   host.lock.wait_until(
-      [&] {
+      [&]() REQUIRES(host_lock) {
         while (host.hypervisor.dismantling() && host.hypervisor.tidy_some()) host.lock.yield();
         return !host.hypervisor.dismantling();
       },
@@ -122,7 +122,7 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   std::future<bool> writing;
   const Locked locked(host.lock);
 
-  return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) {
+  return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) REQUIRES(host_lock) {
     const auto send = [&](api::Chunk chunk) {
       writing = std::async(std::launch::async, write, std::move(chunk));
       if (vm.paused() || writing.wait_for(kReaderPatience) == std::future_status::ready)

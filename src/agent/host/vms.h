@@ -20,12 +20,12 @@ using ChunkWriter = std::function<bool(const api::Chunk&)>;
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
 
-// These need the lock, and release it meanwhile.
+// These release the lock meanwhile.
 
 // Runs `work` with the VM stopped, and marked with `activity` so that nobody else changes it.
 Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
-                       const std::function<Status(Vm&)>& work);
+                       const std::function<Status(Vm&)>& work) REQUIRES(host_lock);
 // Returns once the frames of the VMs that were destroyed are free.
-void wait_for_frames(Host& host);
+void wait_for_frames(Host& host) REQUIRES(host_lock);
 
 }  // namespace caravan

@@ -1,10 +1,10 @@
 #include "control/client/client.h"
 
 #include <map>
-#include <mutex>
 #include <utility>
 
 #include "base/check.h"
+#include "base/mutex.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
 
@@ -14,7 +14,7 @@ class Client::Channels {
  public:
   std::shared_ptr<grpc::Channel> to(const Security& security, const std::string& host,
                                     const std::string& address) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
     std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
     std::shared_ptr<grpc::Channel> channel = known.lock();
@@ -25,8 +25,9 @@ class Client::Channels {
   }
 
  private:
-  std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_;
+  Mutex mutex_;
+  std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_
+      GUARDED_BY(mutex_);
 };
 
 Client::Client(std::shared_ptr<Store> store, Security security)

@@ -6,10 +6,10 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 #include <set>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/random.h"
 #include "control/client/hosts.h"
 #include "control/fleet/hook.h"
@@ -104,7 +104,7 @@ class Runner {
     directive_ = leaving                                 ? Directive::kLeave
                  : roll.state() == api::Roll::CANCELLING ? Directive::kCancel
                                                          : Directive::kGoOn;
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const std::map<std::string, Ending> endings = endings_;
     lock.unlock();
 
@@ -116,7 +116,7 @@ class Runner {
     for (const auto& [host, ending] : endings) {
       tasks_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
-      const std::lock_guard locked(mutex_);
+      const MutexLock locked(mutex_);
       endings_.erase(host);
     }
     if (leaving) return !tasks_.empty();
@@ -221,7 +221,7 @@ class Runner {
     const HostTask task{client_, name_, stored_.roll.options(), host, directive_};
     tasks_[host.name()] = std::jthread([this, task, emptied] {
       Ending ending = perform(task, emptied);
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       endings_[task.host.name()] = std::move(ending);
       ended_.signal();
     });
@@ -263,8 +263,8 @@ class Runner {
 
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;
-  std::mutex mutex_;
-  std::map<std::string, Ending> endings_;  // Guarded by `mutex_`. Kept until they are stored.
+  Mutex mutex_;
+  std::map<std::string, Ending> endings_ GUARDED_BY(mutex_);  // Kept until they are stored.
   std::map<std::string, std::jthread> tasks_;
 };
 

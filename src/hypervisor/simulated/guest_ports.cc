@@ -15,22 +15,22 @@ GuestPorts::GuestPorts(Endpoint host, PortRange range, Duration cooldown)
       ledger_([](const auto&) { return error(Code::kUnavailable, "the agent is starting"); }) {}
 
 GuestPorts::Lease GuestPorts::lease(uint16_t port) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return lease_of(keep(first_of_block(port)));
 }
 
 Result<GuestPorts::Listener> GuestPorts::listen_again(uint16_t port) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return listen_at(port);
 }
 
 void GuestPorts::open(Ledger ledger) {
-  const std::lock_guard reserving(reserving_);
+  const MutexLock reserving(reserving_);
   ledger_ = std::move(ledger);
 }
 
 Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
-  const std::lock_guard reserving(reserving_);
+  const MutexLock reserving(reserving_);
   // A port for each copy lets a client tell them apart, but retries of a large group would use up
   // the range. So once half of it is taken, a VM gets its own port again.
   if (scarce()) {
@@ -47,10 +47,10 @@ Result<GuestPorts::Listener> GuestPorts::listen(VmId vm) {
 }
 
 Status GuestPorts::tend() {
-  const std::lock_guard reserving(reserving_);
+  const MutexLock reserving(reserving_);
   const bool well_stocked = 2 * std::ssize(spares_) >= blocks_ahead() * (kBlockPorts - 1);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     end_cooldowns();
     if (well_stocked && recorded_ == held()) return ok();
   }
@@ -70,12 +70,12 @@ GuestPorts::Lease GuestPorts::lease_of(const std::shared_ptr<Block>& block) {
 Status GuestPorts::reserve(int least) {
   std::vector<int> fresh;
   std::set<int> chosen;
-  const auto drop_fresh = [&] {
+  const auto drop_fresh = [&]() REQUIRES(mutex_) {
     for (const int first_port : std::exchange(fresh, {})) blocks_.erase(first_port);
   };
   recorded_.reset();  // A write that fails may still have happened.
-  const Status written = ledger_([&](const PortBlocks& others) {
-    const std::lock_guard lock(mutex_);
+  const Status written = ledger_([&](const PortBlocks& others) REQUIRES(reserving_) {
+    const MutexLock lock(mutex_);
     drop_fresh();  // Of an attempt that lost to another agent's.
     end_cooldowns();
     taken_ = static_cast<int>(others.first_ports.size() + blocks_.size());
@@ -85,7 +85,7 @@ Status GuestPorts::reserve(int least) {
     return PortBlocks{chosen, fresh.empty() ? others.latest : fresh.back()};
   });
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!written.ok()) {
     drop_fresh();
     return written;
@@ -110,7 +110,7 @@ Result<GuestPorts::Listener> GuestPorts::listen_at_next() {
     }
     const Spare spare = std::move(spares_.front());
     spares_.pop_front();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (Result<Listener> listener = listen_at(spare.port); listener.ok()) return listener;
   }
 }
@@ -118,7 +118,7 @@ Result<GuestPorts::Listener> GuestPorts::listen_at_next() {
 Result<GuestPorts::Listener> GuestPorts::listen_at_own(VmId vm) {
   const auto own = latest_ports_.find(vm);
   if (own == latest_ports_.end()) return error(Code::kNotFound, "it has had no port here");
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return listen_at(own->second);
 }
 
@@ -167,8 +167,9 @@ void GuestPorts::end_cooldowns() {
     return entry.second->leases == 0 && entry.second->last_used.load() <= limit;
   };
   if (std::erase_if(blocks_, over) == 0) return;
-  std::erase_if(latest_ports_,
-                [&](const auto& entry) { return !blocks_.contains(first_of_block(entry.second)); });
+  std::erase_if(latest_ports_, [&](const auto& entry) REQUIRES(mutex_) {
+    return !blocks_.contains(first_of_block(entry.second));
+  });
 }
 
 }  // namespace caravan

@@ -6,13 +6,13 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "base/port_blocks.h"
 #include "base/socket.h"
 
@@ -72,35 +72,35 @@ class GuestPorts {
   static int first_of_block(int port) { return port - port % kBlockPorts; }
   static Lease lease_of(const std::shared_ptr<Block>& block);
 
-  // Call these with `reserving_`.
-  Status reserve(int least);
-  Result<Listener> listen_at_next();
-  Result<Listener> listen_at_own(VmId vm);
-  bool scarce() const { return 2 * taken_ > blocks_in_range_; }
+  Status reserve(int least) REQUIRES(reserving_);
+  Result<Listener> listen_at_next() REQUIRES(reserving_);
+  Result<Listener> listen_at_own(VmId vm) REQUIRES(reserving_);
+  bool scarce() const REQUIRES(reserving_) { return 2 * taken_ > blocks_in_range_; }
   // A restart wastes them, so an agent that keeps restarting must stop short of the whole range.
-  int blocks_ahead() const { return scarce() ? 0 : blocks_in_range_ / 128; }
+  int blocks_ahead() const REQUIRES(reserving_) { return scarce() ? 0 : blocks_in_range_ / 128; }
 
-  // Call these with `mutex_`, and the last with both.
-  const std::shared_ptr<Block>& keep(int first_port);
-  Result<Listener> listen_at(int port);
-  std::vector<int> claim_blocks(int count, const PortBlocks& others);
-  std::set<int> held() const;
-  void end_cooldowns();
+  const std::shared_ptr<Block>& keep(int first_port) REQUIRES(mutex_);
+  Result<Listener> listen_at(int port) REQUIRES(mutex_);
+  std::vector<int> claim_blocks(int count, const PortBlocks& others) REQUIRES(reserving_, mutex_);
+  std::set<int> held() const REQUIRES(mutex_);
+  void end_cooldowns() REQUIRES(reserving_, mutex_);
 
   const Endpoint host_;
   const int first_port_;  // Of the range's whole blocks.
   const int blocks_in_range_;
   const Duration cooldown_;
 
-  std::mutex reserving_;  // Guards these. It is held while the ledger is called, and taken first.
-  Ledger ledger_;
-  std::optional<std::set<int>> recorded_;  // What the ledger has for this agent, if that is known.
-  int taken_ = 0;                          // How many blocks it had then, for all agents.
-  std::deque<Spare> spares_;
-  std::map<VmId, int> latest_ports_;  // As long as they are in `blocks_`.
+  Mutex reserving_;  // It is held while the ledger is called, and taken first.
+  Ledger ledger_ GUARDED_BY(reserving_);
+  std::optional<std::set<int>> recorded_
+      GUARDED_BY(reserving_);             // What the ledger has for this agent, if that is known.
+  int taken_ GUARDED_BY(reserving_) = 0;  // How many blocks it had then, for all agents.
+  std::deque<Spare> spares_ GUARDED_BY(reserving_);
+  std::map<VmId, int> latest_ports_ GUARDED_BY(reserving_);  // As long as they are in `blocks_`.
 
-  std::mutex mutex_;                              // Guards the next.
-  std::map<int, std::shared_ptr<Block>> blocks_;  // In use or in cooldown, by first port.
+  Mutex mutex_;
+  std::map<int, std::shared_ptr<Block>> blocks_
+      GUARDED_BY(mutex_);  // In use or in cooldown, by first port.
 };
 
 }  // namespace caravan

@@ -26,8 +26,8 @@ class GuestProcesses final : public SimulatedBackend {
  public:
   GuestProcesses(HostLock& lock, const Arena& arena, const Spawner& spawner, GuestPorts& ports);
 
-  // Takes over the guests that an earlier agent left. Call it with the lock.
-  void adopt(Orphans& orphans, Hypervisor& hypervisor);
+  // Takes over the guests that an earlier agent left.
+  void adopt(Orphans& orphans, Hypervisor& hypervisor) REQUIRES(host_lock);
 
   // Passes on the guests' events, and does the hypervisor's housekeeping in between.
   [[noreturn]] void serve(Hypervisor& hypervisor);
@@ -40,19 +40,20 @@ class GuestProcesses final : public SimulatedBackend {
     GuestPorts::Lease port;
   };
 
-  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override;
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>& vm) override
+      REQUIRES(host_lock);
   Result<GuestHandles> spawn(const Vm& vm, const Fd& listener) const;
   std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, GuestHandles handles,
-                                      Endpoint address, GuestPorts::Lease port);
-  void dispatch(Hypervisor& hypervisor, uint64_t event);
+                                      Endpoint address, GuestPorts::Lease port) REQUIRES(host_lock);
+  void dispatch(Hypervisor& hypervisor, uint64_t event) REQUIRES(host_lock);
 
   HostLock& lock_;
   const Arena& arena_;
   const Spawner& spawner_;
   GuestPorts& ports_;
   Fd epoll_;
-  std::map<uint64_t, Watched> watched_;  // Guarded by the lock, as is the next.
-  uint64_t next_key_ = 0;
+  std::map<uint64_t, Watched> watched_ GUARDED_BY(host_lock);
+  uint64_t next_key_ GUARDED_BY(host_lock) = 0;
 };
 
 }  // namespace caravan

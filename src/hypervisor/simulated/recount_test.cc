@@ -54,9 +54,9 @@ class RecountTest : public testing::Test, public Environment, public SimulatedBa
   }
 
   Recount::Findings count_on_a_busy_host() {
-    Recount recount(host);
+    Recount recount(host.store());
     int slices = 0;
-    while (recount.count_some()) carry_on(++slices);
+    while (recount.count_some(host)) carry_on(++slices);
     EXPECT_GT(slices, 16);
     return recount.findings();
   }

@@ -20,7 +20,7 @@ constexpr Duration kLinger = 1ms;
 }  // namespace
 
 Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const size_t rank = std::ranges::count_if(
       pumps_, [&](const Pump& pump) { return pump.lane == lane && pump.direction == direction; });
   if (closed_) return error(Code::kAborted, "the migration is over");
@@ -33,7 +33,7 @@ Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction,
 }
 
 void Link::start(Ports ports) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (closed_) return;
   ports_ = std::move(ports);
   started_ = true;
@@ -51,7 +51,7 @@ void Link::run(Pump& pump) {
 }
 
 Duration Link::longest_silence() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Duration longest{};
   for (const Pump& pump : pumps_) {
     if (pump.direction == Direction::kSend) continue;
@@ -61,7 +61,7 @@ Duration Link::longest_silence() {
 }
 
 void Link::close() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   closed_ = true;
   for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
   for (const Pump& pump : pumps_) pump.stream->shut_down();

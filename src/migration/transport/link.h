@@ -3,10 +3,10 @@
 #include <atomic>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "base/meters.h"
+#include "base/mutex.h"
 #include "base/notifier.h"
 #include "migration/transfer/message.h"
 #include "migration/transport/carrier.h"
@@ -81,10 +81,10 @@ class Link final : public Carrier {
   RateMeter receiving_rate_{500ms};
   Instant width_chosen_at_{};
 
-  std::mutex mutex_;
-  std::list<Pump> pumps_;  // Guarded by mutex_, as are the two below.
-  bool started_ = false;
-  bool closed_ = false;
+  Mutex mutex_;
+  std::list<Pump> pumps_ GUARDED_BY(mutex_);
+  bool started_ GUARDED_BY(mutex_) = false;
+  bool closed_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace caravan

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 
 #include "base/clock.h"
+#include "base/mutex.h"
 
 namespace caravan {
 
@@ -17,7 +17,7 @@ class Pacer {
 
   void charge(size_t bytes, Instant now) {
     if (bytes_per_s_ == 0) return;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     paid_until_ = std::max(paid_until_, now - slack_.load()) +
                   from_seconds(static_cast<double>(bytes) / bytes_per_s_);
   }
@@ -28,7 +28,7 @@ class Pacer {
 
   // How long it is until all that was sent has been paid for.
   Duration debt(Instant now) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return paid_until_ - now;
   }
 
@@ -38,8 +38,8 @@ class Pacer {
 
   const double bytes_per_s_;
   std::atomic<Duration> slack_ = kIdleSlack;
-  mutable std::mutex mutex_;
-  Instant paid_until_{};
+  mutable Mutex mutex_;
+  Instant paid_until_ GUARDED_BY(mutex_){};
 };
 
 }  // namespace caravan

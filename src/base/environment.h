@@ -8,10 +8,11 @@ namespace caravan {
 
 // All that a host's logic asks of the world around it.
 //
-// That logic (frame store, VMs, transfers, state machines) is single-threaded: whoever calls it
-// holds the host's one lock. It gets its speed by doing the expensive parts, which are copying and
-// hashing, with the lock released. The agent implements this with a mutex and threads. The
-// simulator implements it by running other events in the gap, so it reaches the same interleavings.
+// Whoever calls that logic holds the host's lock, and so its VMs and state machines are
+// single-threaded. Work on pages is done with that lock released, under the locks of the guest and
+// the frame store (hypervisor/host_lock.h has the order). The agent implements this with a mutex
+// and threads. The simulator implements it by running other threads in the gaps, so it reaches the
+// same interleavings.
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -21,6 +22,11 @@ class Environment {
   // Runs `work` without the lock. Anything may have happened by the time that this returns, except
   // that the object which called it still exists.
   virtual void unlocked(absl::FunctionRef<void()> work) = 0;
+
+  // The same for `work` that takes other locks, and has `preemptible` parts between them.
+  virtual void concurrently(absl::FunctionRef<void()> work) { unlocked(work); }
+  // Runs a copy or a hash, for a thread that holds no lock at all.
+  virtual void preemptible(absl::FunctionRef<void()> work) { work(); }
 
   // Lets others in, between two slices of a long walk.
   virtual void yield() = 0;

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/sparse_array.h"
+#include "hypervisor/memory/frames_lock.h"
 
 namespace caravan {
 
@@ -17,16 +18,17 @@ class FrameAccount {
   virtual uint32_t pages_held() const = 0;
   // The frame that a page holds a reference to, or the zero frame if it holds none.
   virtual FrameId frame_held(PageNumber page) const = 0;
-  // Lets go of up to `most` pages, from the end. Returns whether any are left.
-  virtual bool release_some(uint32_t most) = 0;
+  // Lets go of up to `most` pages, from the end, which then map the zero frame. Returns whether
+  // any are left.
+  virtual bool release_some(uint32_t most) EXCLUDES(frames_lock) = 0;
 
   // For a recount: adds up to `most` further pages to `references`, and keeps that up to date with
   // them until `stop_counting`. Returns how many of them are writable although their frame is
   // shared.
   using References = SparseArray<FrameId, uint32_t>;
-  virtual uint32_t count_some(References& references, uint32_t most) = 0;
-  virtual bool counted() const = 0;
-  virtual void stop_counting() = 0;
+  virtual uint32_t count_some(References& references, uint32_t most) REQUIRES(frames_lock) = 0;
+  virtual bool counted() const REQUIRES(frames_lock) = 0;
+  virtual void stop_counting() REQUIRES(frames_lock) = 0;
 };
 
 }  // namespace caravan

@@ -18,8 +18,8 @@ namespace caravan {
 // In place of a frame: the page is the guest's own, and only the guest knows where its bytes are.
 inline constexpr FrameId kPrivatePage{~uint32_t{0}};
 
-// A batch of one guest's pages, on their way out. It is made and destroyed with the host's lock,
-// and used without it, whatever has become of the guest meanwhile.
+// A batch of one guest's pages, on their way out. It may be read whatever has become of the guest
+// meanwhile.
 class PageReader {
  public:
   virtual ~PageReader() = default;
@@ -35,7 +35,7 @@ class PageReader {
   }
 };
 
-// A batch of one guest's pages, on their way in. Only `fill` is called without the host's lock.
+// A batch of one guest's pages, on their way in.
 class PageWriter {
  public:
   virtual ~PageWriter() = default;
@@ -53,6 +53,9 @@ class PageWriter {
 //
 // A page is *absent* while its bytes are yet to come from another host. A guest that touches an
 // absent page faults, and so does one that writes a page which it has not been allowed to.
+//
+// Thread-safe, apart from the dirty log and `serve_faults`, which need the host's lock. Methods,
+// and the batches' destructors, may take frames_lock, so only `identify` is called with that.
 class GuestMemory {
  public:
   virtual ~GuestMemory() = default;
@@ -61,7 +64,8 @@ class GuestMemory {
 
   // Identity.
 
-  // The frame that each page of a range maps read-only, or kPrivatePage.
+  // The frame that each page of a range maps read-only, or kPrivatePage. It takes no lock, and its
+  // answer holds for as long as the caller has frames_lock.
   virtual void identify(PageNumber first, std::span<FrameId> frames) const = 0;
   FrameId identify(PageNumber page) const {
     FrameId frame{};
@@ -86,7 +90,7 @@ class GuestMemory {
   // Changes from outside. The guest must be paused, unless the pages are absent. Those that take
   // memory fail with RESOURCE_EXHAUSTED when there is none, perhaps having done a part.
 
-  // Says that much is about to be mapped and installed. It is called without the host's lock.
+  // Says that much is about to be mapped and installed.
   virtual void warm_up() const {}
   // Makes each page of a range share a frame, and passes over those that are kPrivatePage.
   virtual void map(PageNumber first, std::span<const FrameId> frames) = 0;

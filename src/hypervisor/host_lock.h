@@ -9,10 +9,19 @@
 
 namespace caravan {
 
+// A host's locks, in the order in which they are taken:
+//
+//   host_lock        its VMs, its state machines, and the plan of each migration
+//   a guest's lock   in a Receiver or an Audit: what that knows of the guest's pages
+//   Receiver::presence_
+//   frames_lock      its frame store, and what each page maps (memory/frames_lock.h)
+//
+// The Hypervisor, a Source and a Destination take no lock for themselves. They are GUARDED_BY this
+// one where the agent keeps them, and so is everything that is reached through them, unless its
+// comment says that it is thread-safe.
 inline LockName host_lock;
 
-// The one lock over a host's frames, VMs and state machines. It is held for microseconds at a time:
-// never across I/O, and long walks yield.
+// It is held for microseconds at a time: never across I/O or work on pages, and long walks yield.
 class HostLock : public Environment {
  public:
   virtual void lock() = 0;

@@ -106,7 +106,10 @@ bool Hypervisor::make_room() {
 }
 
 void Hypervisor::tick() {
-  store_->free_list().age();
+  {
+    const FramesLocked locked(*store_);
+    store_->free_list().age();
+  }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
   for (const auto& vm : select([](const Vm& vm) { return !vm.alive() && vm.idle(); })) destroy(*vm);
   serve_starved();
@@ -133,7 +136,10 @@ std::vector<std::shared_ptr<Vm>> Hypervisor::copies() const {
 
 bool Hypervisor::tidy_some() {
   const auto next = std::ranges::find_if(gone_, &Vm::inert);
-  if (next == gone_.end()) return store_->free_list().trim_some();
+  if (next == gone_.end()) {
+    const FramesLocked locked(*store_);
+    return store_->free_list().trim_some();
+  }
 
   const bool was_full = store_->available() == 0;
   if (!(*next)->frames().release_some(kSliceEntries)) gone_.erase(next);

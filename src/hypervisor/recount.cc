@@ -11,7 +11,9 @@ Recount::Findings Recount::of(Hypervisor& host) {
 }
 
 bool Recount::count_some(const Hypervisor& host) {
-  for (const auto& vm : host.copies()) {
+  const std::vector<std::shared_ptr<Vm>> copies = host.copies();
+  const FramesLocked locked(store_);
+  for (const auto& vm : copies) {
     if (vm->frames().counted()) continue;
     findings_.wrong += vm->frames().count_some(references_, kSliceEntries);
     return true;

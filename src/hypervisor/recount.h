@@ -29,8 +29,8 @@ class Recount {
   const Findings& findings() const { return findings_; }
 
  private:
-  void judge(FrameId frame);
-  void finish(const Hypervisor& host);
+  void judge(FrameId frame) REQUIRES(frames_lock);
+  void finish(const Hypervisor& host) REQUIRES(frames_lock);
 
   FrameStore& store_;
   FrameAccount::References references_;

@@ -29,8 +29,10 @@ Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
       planner_(options.mode(), options.commit_each(), max_stall_) {}
 
-void Exporter::survey_some() {
-  if (!sender_.survey_some()) send_offer();
+bool Exporter::survey_some() {
+  if (!sender_.surveyed()) return sender_.survey_some();
+  send_offer();
+  return true;
 }
 
 void Exporter::send_offer() {

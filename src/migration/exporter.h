@@ -21,8 +21,9 @@ class Exporter {
   Exporter(Participant& source, const protocol::SourceProtocol& protocol,
            const api::MigrationOptions& options, uint64_t audit_seed);
 
-  // Walks a slice of the page tables, and makes the offer after the last.
-  void survey_some();
+  // Surveys a guest with the lock released, or makes the offer after the last. Returns whether it
+  // did.
+  bool survey_some();
   // It releases the lock.
   Status accept(const wire::Accept& accept);
   bool admitted() const { return admitted_at_.has_value(); }

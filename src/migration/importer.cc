@@ -42,7 +42,8 @@ Status Importer::admit(const wire::Capacity& capacity) {
   ASSIGN_OR_RETURN(const uint64_t frames,
                    policy::admit(offer(), capacity, figures, destination_.terms().destination));
   admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
-  if (!offer().dry_run()) CHECK(reservation_.grow_to(frames));
+  // Another migration may have taken frames since they were counted.
+  if (!offer().dry_run() && !reservation_.grow_to(frames)) return explain(out_of_frames());
   return ok();
 }
 
@@ -116,7 +117,9 @@ void Importer::launch_next() {
 }
 
 Status Importer::install(const wire::Map& map) {
-  RETURN_IF_ERROR(explain(receiver_->install(map)));
+  Status installed;
+  host_.environment().concurrently([&] { installed = receiver_->install(map); });
+  RETURN_IF_ERROR(explain(installed));
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
   return ok();
@@ -139,10 +142,10 @@ void Importer::announce_if_built() {
 // Filling.
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  const auto follow = [&](std::span<const FrameId> filled) {
-    if (huge_pages_.follow(filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
-  };
-  RETURN_IF_ERROR(explain(receiver_->land(frames, payload, follow)));
+  Result<std::vector<FrameId>> filled;
+  host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
+  RETURN_IF_ERROR(explain(filled.status()));
+  if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
   return ok();
 }
@@ -217,11 +220,10 @@ Status Importer::explain(const Status& status) const {
 bool Importer::audit_some() {
   // With trouble, the guests that have yet to pass are gone, and their tables mean nothing.
   if (protocol_.state().facts.trouble) return host_.dismantling() && host_.tidy_some();
-  const std::optional<Audit::Sweep> sweep = audit_->sweep_some();
-  if (!sweep) return false;
-  if (!borrowed(sweep->guest)) return true;
-  receiver_->unprotect(sweep->guest, sweep->first_page, sweep->end_page);
-  report_if_audited(sweep->guest);
+  const std::optional<GuestIndex> guest =
+      audit_->sweep_some(std::bind_front(&Receiver::unprotect, receiver_.get()));
+  if (!guest) return false;
+  report_if_audited(*guest);
   if (audit_->wants_more_threads()) destination_.wake(Duty::kWork);
   return true;
 }

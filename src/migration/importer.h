@@ -26,8 +26,9 @@ class Importer {
   Status admit(const wire::Capacity& capacity);
   Status place_shares();
 
+  // These two release the lock.
   Status install(const wire::Map& map);
-  Status land(const wire::Frames& frames, const Payload& payload);  // It releases the lock.
+  Status land(const wire::Frames& frames, const Payload& payload);
   Status forget(const wire::Stale& stale) { return explain(receiver_->forget(stale)); }
   // The guest is about to run, and after `finish` it is no longer this migration's.
   void seal(GuestIndex guest);

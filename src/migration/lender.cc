@@ -130,7 +130,9 @@ void Lender::fill(std::span<Staged> checkpoints) {
 
 std::optional<uint64_t> Lender::known_hash(GuestIndex guest, PageNumber page) const {
   if (const uint64_t hash = (*hashes_[guest])[page]; hash != 0) return hash;
-  const FrameId frame = group_[guest]->memory().identify(page);
+  const GuestMemory& memory = group_[guest]->memory();
+  const FramesLocked locked(host_.store());
+  const FrameId frame = memory.identify(page);
   return frame == kPrivatePage ? std::nullopt : audit_.recall(frame);
 }
 
@@ -147,9 +149,9 @@ Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
 
 bool Lender::audit_some() {
   if (protocol_.state().facts.trouble) return false;  // A guest may be running here again.
-  const std::optional<Audit::Sweep> sweep = audit_.sweep_some();
-  if (!sweep) return false;
-  judge(sweep->guest);
+  const std::optional<GuestIndex> guest = audit_.sweep_some([](GuestIndex, uint32_t, uint32_t) {});
+  if (!guest) return false;
+  judge(*guest);
   if (audit_.wants_more_threads()) source_.wake(Duty::kWork);
   return true;
 }

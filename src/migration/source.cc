@@ -41,10 +41,7 @@ SourceProtocol Source::begin(const Order& order, const Group& group) {
 // What happens.
 
 bool Source::work() {
-  if (is<source_copy::Surveying>(protocol_.state().copy)) {
-    exporter_.survey_some();
-    return true;
-  }
+  if (is<source_copy::Surveying>(protocol_.state().copy)) return exporter_.survey_some();
   if (is<source_copy::Freeing>(protocol_.state().copy)) {
     if (host().dismantling()) return host().tidy_some();
     tell(Freed{});

@@ -18,6 +18,7 @@ class World final : public Environment {
     yield();
     work();
   }
+  void preemptible(absl::FunctionRef<void()> work) override { unlocked(work); }
   void yield() override {
     if (in_gap) in_gap();
   }

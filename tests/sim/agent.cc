@@ -206,15 +206,31 @@ void Agent::unlock() { CHECK(std::exchange(locked_, false)); }
 
 void Agent::unlocked(absl::FunctionRef<void()> work) {
   unlock();
-  linger(Gap::kBeforeWork);
-  work();
-  linger(Gap::kAfterWork);
+  preemptible(work);
   lock();
 }
 
-void Agent::linger(Gap gap) {
+void Agent::concurrently(absl::FunctionRef<void()> work) {
+  unlock();
+  dawdle();
+  work();
+  dawdle();
+  lock();
+}
+
+void Agent::preemptible(absl::FunctionRef<void()> work) {
+  linger(Gap::kBeforeWork);
+  work();
+  linger(Gap::kAfterWork);
+}
+
+void Agent::dawdle() {
   Dice& dice = scheduler_.dice();
   sleep(!machine_.world().calm && dice.chance(0.2) ? dice.scale(50us, 5ms) : 0s);
+}
+
+void Agent::linger(Gap gap) {
+  dawdle();
   while (machine_.holds_thread(scheduler_.thread_name(), gap)) sleep(100us);
 }
 

@@ -49,6 +49,7 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   void take_over_host();
   [[noreturn]] void serve_guests();
   std::unique_ptr<GuestProcess> watch(const std::shared_ptr<Vm>& vm, Copy& copy);
+  void dawdle();
   void linger(Gap gap);
 
   void spawn(const char* name, std::function<void()> body) override;
@@ -63,6 +64,8 @@ class Agent final : Platform, HostLock, SimulatedBackend {
   void unlock() override;
   Instant now() const override { return process_.clock.at(scheduler_.now()); }
   void unlocked(absl::FunctionRef<void()> work) override;
+  void concurrently(absl::FunctionRef<void()> work) override;
+  void preemptible(absl::FunctionRef<void()> work) override;
   void yield() override { nap(0s); }
   void nap(Duration duration) override;
 

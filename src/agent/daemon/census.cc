@@ -28,7 +28,7 @@ class Walk {
     uint32_t parent;             // Following these leads to the first of its family.
   };
 
-  void count(uint32_t index, FrameId frame);
+  void count(uint32_t index, FrameId frame) REQUIRES(frames_lock);
   uint32_t eldest(uint32_t index);
 
   Hypervisor& host_;
@@ -43,16 +43,18 @@ void Walk::visit(const Vm& vm) {
   guests_.push_back({.gone = vm.metadata().standing == Standing::kGone, .parent = index});
   guests_.back().counts.set_name(vm.name());
   guests_.back().counts.set_pages(vm.memory().pages());
-  for (uint32_t page = 0; page < vm.frames().pages_held();) {
-    const FrameId frame = vm.frames().frame_held(PageNumber{page});
-    if (frame != kZeroFrame) {
-      count(index, frame);
-    } else if (vm.memory().identify(PageNumber{page}) == kPrivatePage) {
-      guests_[index].counts.set_private_pages(guests_[index].counts.private_pages() + 1);
+  for (uint32_t page = 0; page < vm.frames().pages_held(); host_.environment().yield()) {
+    const FramesLocked locked(store_);
+    for (const uint32_t end = std::min(page + kSliceEntries, vm.frames().pages_held()); page < end;
+         ++page) {
+      const FrameId frame = vm.frames().frame_held(PageNumber{page});
+      if (frame != kZeroFrame) {
+        count(index, frame);
+      } else if (vm.memory().identify(PageNumber{page}) == kPrivatePage) {
+        guests_[index].counts.set_private_pages(guests_[index].counts.private_pages() + 1);
+      }
     }
-    if (++page % kSliceEntries == 0) host_.environment().yield();
   }
-  host_.environment().yield();
 }
 
 void Walk::count(uint32_t index, FrameId frame) {
@@ -82,13 +84,17 @@ uint32_t Walk::eldest(uint32_t index) {
 
 std::vector<FrameIdentity> Walk::find_unmapped() {
   std::vector<FrameIdentity> unmapped;
-  for (uint32_t number = 1; number <= store_.capacity(); ++number) {
-    if (number % kSliceEntries == 0) host_.environment().yield();
-    const FrameId frame{number};
-    if (store_.references(frame) == 0 || first_user_[frame] != 0 || store_.pinned(frame)) continue;
-    const auto origin = store_.templates().origin(frame);
-    if (!origin || !store_.templates().held(origin->slot))
-      unmapped.push_back(store_.identity(frame));
+  for (uint32_t number = 1; number <= store_.capacity(); host_.environment().yield()) {
+    const FramesLocked locked(store_);
+    for (const uint32_t last = std::min(number + kSliceEntries, store_.capacity()); number <= last;
+         ++number) {
+      const FrameId frame{number};
+      if (store_.references(frame) == 0 || first_user_[frame] != 0 || store_.pinned(frame))
+        continue;
+      const auto origin = store_.templates().origin(frame);
+      if (!origin || !store_.templates().held(origin->slot))
+        unmapped.push_back(store_.identity(frame));
+    }
   }
   return unmapped;
 }
@@ -108,6 +114,7 @@ api::Census Walk::report(TemplateFrames counted) {
 
   std::map<TemplateSlot, int> template_pools;
   for (const auto& [slot, entry] : store_.templates().entries()) {
+    const FramesLocked locked(store_);
     const uint64_t frames =
         counted == TemplateFrames::kPresent ? entry.present : template_frames_[slot];
     if (frames == 0) continue;

@@ -39,9 +39,12 @@ api::Host describe_host(const Host& host) {
   description.set_name(host.name());
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
   description.set_memory_cap_bytes(store.capacity() * kPageBytes);
-  description.set_frames_used(store.used());
-  description.set_frames_reserved(store.reserved());
-  description.set_frames_peak(store.peak());
+  {
+    const FramesLocked frames(store);  // So that they add up.
+    description.set_frames_used(store.used());
+    description.set_frames_reserved(store.reserved());
+    description.set_frames_peak(store.peak());
+  }
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
   description.set_vms(host.hypervisor.vms().size());

@@ -15,6 +15,22 @@ bool holds(const Host& host, FrameId frame, std::span<const std::byte> bytes) {
   return std::memcmp(host.store().arena().read(frame).data(), bytes.data(), kPageBytes) == 0;
 }
 
+// Pins a frame for the template's next page, and returns it if it has yet to be filled, or else the
+// zero frame. Empty if there is none to be had.
+std::optional<FrameId> pin_page(const Host& host, const TemplateIdentity& known,
+                                std::span<const std::byte> page, Pins& frames,
+                                Reservation& reservation) {
+  const FramesLocked locked(host.store());
+  const TemplateIndex::Entry* const here = host.store().templates().find(known);
+  const FrameId existing = here != nullptr ? here->frames.slots()[frames.size()] : kZeroFrame;
+  for (const FrameId frame : {kZeroFrame, existing}) {
+    if (!holds(host, frame, page)) continue;
+    frames.add(frame);
+    return kZeroFrame;
+  }
+  return frames.add_new(reservation);
+}
+
 void generate(const api::TemplatePiece::Generated& recipe, uint32_t first, std::string& slice) {
   const auto bytes = std::as_writable_bytes(std::span(slice));
   for (uint32_t i = 0; i < bytes.size() / kPageBytes; ++i) {
@@ -84,26 +100,19 @@ Status import_template(Host& host, TemplateImage& image, const TemplateIdentity&
                        Pins& frames) {
   Reservation unreserved(host.store());
   while (frames.size() < known.pages) {
-    const auto first = static_cast<uint32_t>(frames.size());
     Result<std::span<const std::byte>> bytes;
     host.lock.unlocked([&] { bytes = image.next(); });
     RETURN_IF_ERROR(bytes.status());
 
-    const TemplateIndex::Entry* const here = host.store().templates().find(known);
     std::vector<FrameId> to_fill(bytes->size() / kPageBytes);
     for (size_t i = 0; i < to_fill.size(); ++i) {
-      const FrameId existing = here != nullptr ? here->frames.slots()[first + i] : kZeroFrame;
-      const std::span<const std::byte> page = bytes->subspan(i * kPageBytes, kPageBytes);
-      if (holds(host, kZeroFrame, page)) {
-        frames.add(kZeroFrame);
-      } else if (holds(host, existing, page)) {
-        frames.add(existing);
-      } else if (const std::optional<FrameId> fresh = frames.add_new(unreserved)) {
-        to_fill[i] = *fresh;
-      } else {
+      const std::optional<FrameId> fresh =
+          pin_page(host, known, bytes->subspan(i * kPageBytes, kPageBytes), frames, unreserved);
+      if (!fresh) {
         frames.drop(frames.size());
         return host.out_of_memory(fmt::format("template {}", known.name), known.pages);
       }
+      to_fill[i] = *fresh;
     }
     host.lock.unlocked([&] { host.store().arena().copy_in(to_fill, *bytes); });
   }
@@ -111,6 +120,7 @@ Status import_template(Host& host, TemplateImage& image, const TemplateIdentity&
 }
 
 Status install_template(Host& host, const TemplateIdentity& identity, const Pins& frames) {
+  const FramesLocked locked(host.store());
   TemplateIndex& index = host.store().templates();
   const std::optional<TemplateSlot> slot = index.open(identity);
   if (!slot) {
@@ -132,6 +142,7 @@ Status install_template(Host& host, const TemplateIdentity& identity, const Pins
 }
 
 void release_template(Host& host, TemplateSlot slot) {
+  const FramesLocked locked(host.store());
   TemplateIndex& index = host.store().templates();
   index.set_held(slot, false);
   for (const FrameId frame : index.entries().at(slot).frames.slots()) host.store().release(frame);

@@ -263,7 +263,8 @@ Status Templates::load(const std::string& name) {
 Status Templates::read_in(const api::TemplateFile& label, Pins& frames) {
   // An attempt that must fail would take the guests' last free frames first.
   const TemplateIndex::Entry* const part = host_.store().templates().find(identity_of(label));
-  const uint64_t room = host_.store().available() + (part != nullptr ? part->present : 0);
+  const uint64_t room =
+      host_.store().available() + (part != nullptr ? host_.store().frames_of(*part) : 0);
   if (label.frames() > room && !host_.hypervisor.vms().empty())
     return host_.out_of_memory("a template", label.frames());
   TemplateImage image = template_image_in(folder_, label);
@@ -382,7 +383,7 @@ api::Template Templates::describe(const TemplateIdentity& identity) const {
   description.set_on_disk(on_disk(identity));
   const TemplateIndex& index = host_.store().templates();
   if (const std::optional<TemplateSlot> slot = index.slot_of(identity)) {
-    description.set_frames(index.entries().at(*slot).present);
+    description.set_frames(host_.store().frames_of(index.entries().at(*slot)));
     description.set_held(index.held(*slot));
   }
   if (description.held() && !description.on_disk())
@@ -402,7 +403,7 @@ api::TemplateList Templates::list() const {
   }
   const TemplateIndex& index = host_.store().templates();
   for (const auto& [slot, entry] : index.entries()) {
-    if ((entry.present > 0 || index.held(slot)) &&
+    if ((host_.store().frames_of(entry) > 0 || index.held(slot)) &&
         !listed.contains({entry.identity.name, entry.identity.digest}))
       *list.add_templates() = describe(entry.identity);
   }

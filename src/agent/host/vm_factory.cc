@@ -94,7 +94,10 @@ class VmBatch {
     Pins pool(host_.store());
     while (pool.size() < wanted.frames()) {
       const uint64_t seed = mix(wanted.seed(), pool.size());
-      const std::optional<FrameId> fresh = pool.add_new(reservation);
+      const std::optional<FrameId> fresh = [&] {
+        const FramesLocked locked(host_.store());
+        return pool.add_new(reservation);
+      }();
       if (!fresh) return host_.out_of_memory("the merged pages", wanted.frames());
       const MutablePageView frame = arena.write(*fresh);
       const FrameId model =

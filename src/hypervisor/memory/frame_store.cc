@@ -46,6 +46,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
     return invalid("the arena's ledger was laid out by an incompatible version of Caravan");
   }
   std::unique_ptr<FrameStore> store(new FrameStore(std::move(arena)));
+  const FramesLocked locked(*store);
   store->free_list_.assume_all_warm();
   for (const auto& [slot, entry] : store->templates_.entries()) {
     if (!store->templates_.held(slot)) continue;
@@ -67,6 +68,7 @@ void FrameStore::recover(FrameId frame) {
 }
 
 void FrameStore::finish_recovery() {
+  const FramesLocked locked(*this);
   for (const auto& [slot, entry] : templates_.entries()) {
     for (const FrameId frame : entry.frames.slots()) {
       if (references(frame) == 0) templates_.erase(frame);
@@ -75,8 +77,14 @@ void FrameStore::finish_recovery() {
 }
 
 uint32_t FrameStore::room() const {
+  const FramesLocked locked(*this);
   const uint32_t obtainable = free_list_.obtainable();
-  return obtainable - std::min(obtainable, reserved_);
+  return obtainable - std::min(obtainable, reserved());
+}
+
+bool FrameStore::short_of_disk() const {
+  const FramesLocked locked(*this);
+  return free_list_.obtainable() < free_list_.size();
 }
 
 void FrameStore::retain(FrameId frame) {
@@ -101,10 +109,14 @@ void FrameStore::prefault_records(uint32_t count) const {
   constexpr uint32_t kStep = 1 << 16;
   for (uint32_t first = 0; first < count; first += kStep) {
     const uint32_t frames = std::min(kStep, count - first);
-    prefault(records_.slots().subspan(first, frames));
+    prefault(record_slots_.subspan(first, frames));
     prefault(templates_.origins().subspan(first, frames));
     prefault(std::span(arena_.ledger_file().at(first), frames));
   }
+}
+
+void FrameStore::note_peak() {
+  if (used_ + reserved_ > peak_) peak_ = used_ + reserved_;
 }
 
 void FrameStore::end_life(FrameId frame) {
@@ -120,15 +132,17 @@ void FrameStore::free_if_unused(FrameId frame) {
 }
 
 bool Reservation::grow_to(uint64_t frames) {
+  const FramesLocked locked(store_);
   if (frames <= frames_) return true;
   const auto more = static_cast<uint32_t>(std::min<uint64_t>(frames - frames_, store_.available()));
   frames_ += more;
   store_.reserved_ += more;
-  store_.peak_ = std::max(store_.peak_, store_.used_ + store_.reserved_);
+  store_.note_peak();
   return frames_ == frames;
 }
 
 void Reservation::shrink_to(uint64_t frames) {
+  const FramesLocked locked(store_);
   if (frames >= frames_) return;
   store_.reserved_ -= frames_ - static_cast<uint32_t>(frames);
   frames_ = static_cast<uint32_t>(frames);
@@ -138,9 +152,12 @@ std::optional<FrameId> Reservation::allocate(Fill fill) {
   if (frames_ == 0 && store_.available() == 0) return std::nullopt;
   const std::optional<FreeList::Frame> taken = store_.free_list_.take();
   if (!taken) return std::nullopt;
-  CHECK(grow_to(1));
-  shrink_to(frames_ - 1);
+  if (frames_ > 0) {
+    --frames_;
+    --store_.reserved_;
+  }
   ++store_.used_;
+  store_.note_peak();
   ++allocated_;
 
   const FreeList::Frame frame = *taken;
@@ -159,7 +176,7 @@ void Pins::add(FrameId frame) {
 }
 
 void Pins::add(std::span<const FrameId> frames) {
-  for (const FrameId frame : frames) __builtin_prefetch(&store_.records_[frame]);
+  for (const FrameId frame : frames) __builtin_prefetch(&store_.record_slots_[raw(frame)]);
   for (const FrameId frame : frames) add(frame);
 }
 
@@ -173,12 +190,16 @@ std::optional<FrameId> Pins::add_new(Reservation& reservation) {
 }
 
 void Pins::drop(size_t most) {
-  for (; most > 0 && !frames_.empty(); --most) {
-    const FrameId frame = frames_.back();
-    frames_.pop_back();
-    if (frame == kZeroFrame) continue;
-    --store_.records_[frame].pins;
-    store_.free_if_unused(frame);
+  const size_t kept = frames_.size() - std::min(most, frames_.size());
+  while (frames_.size() > kept) {
+    const FramesLocked locked(store_);
+    for (uint32_t done = 0; done < kEntriesPerHold && frames_.size() > kept; ++done) {
+      const FrameId frame = frames_.back();
+      frames_.pop_back();
+      if (frame == kZeroFrame) continue;
+      --store_.records_[frame].pins;
+      store_.free_if_unused(frame);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -10,6 +12,7 @@
 #include "base/sparse_array.h"
 #include "base/status.h"
 #include "hypervisor/memory/arena.h"
+#include "hypervisor/memory/frames_lock.h"
 #include "hypervisor/memory/free_list.h"
 #include "hypervisor/memory/template_index.h"
 
@@ -28,10 +31,12 @@ struct FrameIdentity {
 //
 // A frame is in use while it has references or pins. A *reference* is a page table's entry or a
 // template's hold, so references can be recounted. A *pin* belongs to work in progress: it keeps
-// the frame from being freed or taken over while the host's lock is released.
+// the frame from being freed or taken over while no lock is held.
 //
 // Invariant: used() + reserved() <= capacity(). Frames are had only through a Reservation.
-class FrameStore {
+//
+// Thread-safe, by a FramesLocked. The totals may be read without it, each as of some moment.
+class FrameStore : public FramesMutex {
  public:
   // In memory, or else in `file`.
   static Result<std::unique_ptr<FrameStore>> create(
@@ -39,37 +44,48 @@ class FrameStore {
   // Takes over an earlier agent's arena, with its templates. Every other frame counts as free until
   // it is `recover`ed; when that is done, call `finish_recovery`.
   static Result<std::unique_ptr<FrameStore>> adopt(Arena arena);
-  void recover(FrameId frame);
-  void finish_recovery();
+  void recover(FrameId frame) REQUIRES(frames_lock);
+  void finish_recovery() EXCLUDES(frames_lock);
 
   const Arena& arena() const { return arena_; }
   TemplateIndex& templates() { return templates_; }
-  FreeList& free_list() { return free_list_; }
+  // How many of its frames the host has.
+  uint32_t frames_of(const TemplateIndex::Entry& entry) const EXCLUDES(frames_lock) {
+    const FramesLocked locked(*this);
+    return entry.present;
+  }
+  FreeList& free_list() REQUIRES(frames_lock) { return free_list_; }
 
   uint32_t capacity() const { return arena_.capacity(); }
   uint32_t used() const { return used_; }
   uint32_t reserved() const { return reserved_; }
-  uint32_t available() const { return capacity() - used_ - reserved_; }
+  uint32_t available() const { return capacity() - std::min(capacity(), used_ + reserved_); }
   // What is available, or less if the arena is in a file whose file system could not hold that.
-  uint32_t room() const;
-  bool short_of_disk() const { return free_list_.obtainable() < free_list_.size(); }
+  uint32_t room() const EXCLUDES(frames_lock);
+  bool short_of_disk() const EXCLUDES(frames_lock);
   uint32_t peak() const { return peak_; }
 
-  void retain(FrameId frame);
-  void release(FrameId frame);
-  uint32_t references(FrameId frame) const { return records_[frame].references; }
-  bool pinned(FrameId frame) const { return records_[frame].pins != 0; }
-  bool in_use(FrameId frame) const { return references(frame) > 0 || pinned(frame); }
+  void retain(FrameId frame) REQUIRES(frames_lock);
+  void release(FrameId frame) REQUIRES(frames_lock);
+  uint32_t references(FrameId frame) const REQUIRES(frames_lock) {
+    return records_[frame].references;
+  }
+  bool pinned(FrameId frame) const REQUIRES(frames_lock) { return records_[frame].pins != 0; }
+  bool in_use(FrameId frame) const REQUIRES(frames_lock) {
+    return references(frame) > 0 || pinned(frame);
+  }
 
   // A guest's frames lie all over the arena, so a walk of its pages waits for memory at each one
   // unless it asks well ahead.
   void prefetch(FrameId frame) const {
-    __builtin_prefetch(&records_[frame]);
+    __builtin_prefetch(&record_slots_[raw(frame)]);
     arena_.prefetch_flag(frame);
   }
 
-  FrameIdentity identity(FrameId frame) const { return {frame, records_[frame].generation}; }
-  bool current(FrameIdentity identity) const {
+  FrameIdentity identity(FrameId frame) const REQUIRES(frames_lock) {
+    return {frame, records_[frame].generation};
+  }
+  bool current(FrameIdentity identity) const REQUIRES(frames_lock) {
     return records_[identity.frame].generation == identity.generation;
   }
 
@@ -77,7 +93,7 @@ class FrameStore {
   void prefault_records(uint32_t count) const;
 
   // Gives a frame a new life as private memory, if its one reference is all that it has.
-  [[nodiscard]] bool take_over(FrameId frame);
+  [[nodiscard]] bool take_over(FrameId frame) REQUIRES(frames_lock);
 
  private:
   friend class Pins;
@@ -90,16 +106,19 @@ class FrameStore {
   };
 
   explicit FrameStore(Arena arena);
-  void end_life(FrameId frame);
-  void free_if_unused(FrameId frame);
+  void note_peak() REQUIRES(frames_lock);
+  void end_life(FrameId frame) REQUIRES(frames_lock);
+  void free_if_unused(FrameId frame) REQUIRES(frames_lock);
 
   Arena arena_;
   TemplateIndex templates_;
-  FreeList free_list_;
-  SparseArray<FrameId, Record> records_;
-  uint32_t used_ = 0;
-  uint32_t reserved_ = 0;
-  uint32_t peak_ = 0;
+  FreeList free_list_ GUARDED_BY(frames_lock);
+  SparseArray<FrameId, Record> records_ GUARDED_BY(frames_lock);
+  const std::span<Record> record_slots_ = records_.slots();  // For prefetching and prefaulting.
+                                                             // These change only with the lock.
+  std::atomic<uint32_t> used_ = 0;
+  std::atomic<uint32_t> reserved_ = 0;
+  std::atomic<uint32_t> peak_ = 0;
 };
 
 inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame is free"); }
@@ -108,7 +127,8 @@ inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame
 // frame absent, before any guest can see it.
 enum class Fill { kAnything, kZeros };
 
-// A claim on part of the cap. What is left of it returns to the store when it is destroyed.
+// A claim on part of the cap. What is left of it returns to the store when it is destroyed, which
+// takes frames_lock. Thread-safe.
 class Reservation {
  public:
   explicit Reservation(FrameStore& store) : store_(store) {}
@@ -119,21 +139,21 @@ class Reservation {
   uint32_t frames() const { return frames_; }
   uint64_t allocated() const { return allocated_; }  // In its whole life.
   // Gets as near to `frames` as the cap allows, and returns whether it got there.
-  bool grow_to(uint64_t frames);
-  void shrink_to(uint64_t frames);
+  bool grow_to(uint64_t frames) EXCLUDES(frames_lock);
+  void shrink_to(uint64_t frames) EXCLUDES(frames_lock);
 
   // A frame with one reference, for the caller to put in a table. It comes out of the reservation
   // if any is left, or else out of what nobody has reserved. Even a reserved frame is not to be
   // had if the arena is in a file, and its file system is full.
-  std::optional<FrameId> allocate(Fill fill = Fill::kAnything);
+  std::optional<FrameId> allocate(Fill fill = Fill::kAnything) REQUIRES(frames_lock);
 
  private:
   FrameStore& store_;
-  uint32_t frames_ = 0;
-  uint64_t allocated_ = 0;
+  std::atomic<uint32_t> frames_ = 0;
+  std::atomic<uint64_t> allocated_ = 0;
 };
 
-// Pins, which are dropped when this is destroyed. That must happen under the host's lock.
+// Pins, which are dropped when this is destroyed. That takes frames_lock.
 class Pins {
  public:
   explicit Pins(FrameStore& store) : store_(store) {}
@@ -142,12 +162,12 @@ class Pins {
   ~Pins() { drop(frames_.size()); }
 
   void reserve(size_t pins) { frames_.reserve(pins); }
-  void add(FrameId frame);
+  void add(FrameId frame) REQUIRES(frames_lock);
   // Several times faster than one by one.
-  void add(std::span<const FrameId> frames);
+  void add(std::span<const FrameId> frames) REQUIRES(frames_lock);
   // Allocates a frame that has only this pin, until somebody retains it.
-  std::optional<FrameId> add_new(Reservation& reservation);
-  void drop(size_t most);  // The newest first.
+  std::optional<FrameId> add_new(Reservation& reservation) REQUIRES(frames_lock);
+  void drop(size_t most) EXCLUDES(frames_lock);  // The newest first.
 
   size_t size() const { return frames_.size(); }
   FrameId operator[](size_t i) const { return frames_[i]; }

@@ -62,11 +62,13 @@ bool HugePages::prepare_some() {
   environment_.unlocked([&] { supported = collapse(start, end - *first); });
   supported_ &= supported;
   // Any that were freed meanwhile may have been given back, and now have memory again.
+  const FramesLocked locked(store_);
   store_.free_list().assume_warm(*first * kBlockFrames, end * kBlockFrames);
   return true;
 }
 
 bool HugePages::all_absent(uint32_t block) const {
+  const FramesLocked locked(store_);
   for (uint32_t number = block * kBlockFrames; number < (block + 1) * kBlockFrames; ++number) {
     const FrameId frame{number};
     if (!store_.in_use(frame) || !store_.arena().absent(frame)) return false;

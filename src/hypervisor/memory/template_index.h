@@ -9,6 +9,7 @@
 #include "base/fixed_string.h"
 #include "base/ids.h"
 #include "base/sparse_array.h"
+#include "hypervisor/memory/frames_lock.h"
 
 namespace caravan {
 
@@ -31,6 +32,9 @@ enum class TemplateSlot : uint32_t {};
 // The index counts no references, and a host may have any part of a template. A frame leaves the
 // index when it is freed or about to be written, so an indexed frame always has the template's
 // bytes. What cannot be recomputed is kept in the arena's ledger, and outlives the agent.
+//
+// The set of templates changes only with both the host's lock and frames_lock, so either serves for
+// reading it. Which are held needs the host's lock.
 class TemplateIndex {
  public:
   static constexpr uint32_t kMaxTemplates = 1024;
@@ -42,9 +46,10 @@ class TemplateIndex {
 
   struct Entry {
     TemplateIdentity identity;
-    // The zero frame stands for both zeros and a page not here.
+    // The zero frame stands for both zeros and a page not here. This needs frames_lock,
+    // unless the template is held.
     SparseArray<PageNumber, FrameId> frames{identity.pages};
-    uint32_t present = 0;
+    uint32_t present GUARDED_BY(frames_lock) = 0;
   };
 
   static size_t ledger_bytes(uint32_t capacity);
@@ -53,16 +58,16 @@ class TemplateIndex {
   const std::map<TemplateSlot, Entry>& entries() const { return entries_; }
   const Entry* find(const TemplateIdentity& identity) const;
   std::optional<TemplateSlot> slot_of(const TemplateIdentity& identity) const;
-  std::optional<Origin> origin(FrameId frame) const;
+  std::optional<Origin> origin(FrameId frame) const REQUIRES(frames_lock);
   std::span<Origin> origins() const { return origins_; }
 
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
   // frames may make way for another, so a slot is not to be kept across a yield.
-  std::optional<TemplateSlot> open(const TemplateIdentity& identity);
+  std::optional<TemplateSlot> open(const TemplateIdentity& identity) REQUIRES(frames_lock);
   // Does nothing if the page already has a frame here, or the frame another page, or if the
   // template is held: then what it lacks are its pages of zeros.
-  void insert(Origin origin, FrameId frame);
-  void erase(FrameId frame);
+  void insert(Origin origin, FrameId frame) REQUIRES(frames_lock);
+  void erase(FrameId frame) REQUIRES(frames_lock);
 
   // A held template is whole, and the hold counts as a reference to each of its frames.
   bool held(TemplateSlot slot) const { return labels_[raw(slot)].held; }

@@ -62,8 +62,11 @@ std::optional<FrameId> AddressSpace::vacate(PageNumber page, Reservation& reserv
 }
 
 bool AddressSpace::release_some(uint32_t most) {
+  const FramesLocked locked(store_);
   for (; most > 0 && held_ > 0; --most) {
     const FrameId frame = at(PageNumber{--held_}).frame;
+    if (frame == kZeroFrame) continue;
+    table_.set(PageNumber{held_}, {});
     if (held_ < counted_) [[unlikely]]
       --(*references_)[frame];
     store_.release(frame);

@@ -25,37 +25,37 @@ class AddressSpace final : public FrameAccount {
   Mapping at(PageNumber page) const { return table_.get(page); }
 
   // Points a page at a frame, and adds a reference. Only a frame's one user may have it writable.
-  void map(PageNumber page, Mapping mapping);
+  void map(PageNumber page, Mapping mapping) REQUIRES(frames_lock);
   // Makes a page fault on its next write, so that its frame can be shared.
-  FrameId write_protect(PageNumber page);
+  FrameId write_protect(PageNumber page) REQUIRES(frames_lock);
 
   // Makes a page writable, if its frame has no other user.
-  void unprotect(PageNumber page);
+  void unprotect(PageNumber page) REQUIRES(frames_lock);
 
   // Serves a write fault: copy on write, or in place for a frame's last user.
   using Grant = GuestMemory::Grant;
-  Grant allow_write(PageNumber page, Access access, Reservation& reservation);
+  Grant allow_write(PageNumber page, Access access, Reservation& reservation) REQUIRES(frames_lock);
 
   // Gives a page an absent frame of its own, read-only, for bytes that are yet to come.
-  std::optional<FrameId> vacate(PageNumber page, Reservation& reservation);
+  std::optional<FrameId> vacate(PageNumber page, Reservation& reservation) REQUIRES(frames_lock);
 
   uint32_t pages_held() const override { return held_; }
   FrameId frame_held(PageNumber page) const override { return at(page).frame; }
-  // The table keeps its entries, which from then on mean nothing.
+
   bool release_some(uint32_t most) override;
-  uint32_t count_some(References& references, uint32_t most) override;
-  bool counted() const override { return counted_ >= held_; }
-  void stop_counting() override { counted_ = 0; }
+  uint32_t count_some(References& references, uint32_t most) override REQUIRES(frames_lock);
+  bool counted() const override REQUIRES(frames_lock) { return counted_ >= held_; }
+  void stop_counting() override REQUIRES(frames_lock) { counted_ = 0; }
 
  private:
   // Like map, for a frame whose reference the caller already has.
-  void install(PageNumber page, Mapping mapping);
+  void install(PageNumber page, Mapping mapping) REQUIRES(frames_lock);
 
   FrameStore& store_;
   PageTable table_;
-  uint32_t held_ = table_.pages();
-  uint32_t counted_ = 0;  // The pages below this are in `references_`.
-  References* references_ = nullptr;
+  uint32_t held_ = table_.pages();  // It changes with both the host's lock and frames_lock.
+  uint32_t counted_ GUARDED_BY(frames_lock) = 0;  // The pages below this are in `references_`.
+  References* references_ GUARDED_BY(frames_lock) = nullptr;
 };
 
 }  // namespace caravan

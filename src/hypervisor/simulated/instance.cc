@@ -1,6 +1,15 @@
 #include "hypervisor/simulated/instance.h"
 
 namespace caravan {
+namespace {
+
+void recover_frames(FrameStore& store, const PageTable& table) {
+  const FramesLocked locked(store);
+  for (uint32_t page = 0; page < table.pages(); ++page)
+    store.recover(table.get(PageNumber{page}).frame);
+}
+
+}  // namespace
 
 SimulatedGuest::SimulatedGuest(Hypervisor& host, GuestRegion region)
     : region_(std::move(region)),
@@ -13,10 +22,7 @@ std::shared_ptr<Vm> SimulatedGuest::adopt(Hypervisor& host, GuestRegion region) 
   const Metadata& metadata = AgentArea::of(region).metadata;
   if (metadata.standing == Standing::kGone || host.find(metadata.name.str())) return nullptr;
   SimulatedLending::redo_checkpoint(region);
-  const PageTable table = region.page_table();
-  for (uint32_t page = 0; page < table.pages(); ++page) {
-    host.store().recover(table.get(PageNumber{page}).frame);
-  }
+  recover_frames(host.store(), region.page_table());
   return host.adopt(std::make_unique<SimulatedGuest>(host, std::move(region)));
 }
 

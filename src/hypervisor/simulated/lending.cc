@@ -11,7 +11,7 @@ class SimulatedLending::Staged final : public StagedCheckpoint {
   Staged(SimulatedLending& lending, const CpuState& cpu)
       : lending_(lending), cpu_(cpu), frames_(lending.store_) {}
 
-  bool add(PageNumber page, Reservation& reservation) {
+  bool add(PageNumber page, Reservation& reservation) REQUIRES(frames_lock) {
     const std::optional<FrameId> frame = frames_.add_new(reservation);
     if (frame) pages_.push_back({page, *frame});
     return frame.has_value();
@@ -55,6 +55,7 @@ Result<std::unique_ptr<StagedCheckpoint>> SimulatedLending::stage(
   CHECK(written.size() <= kMaxCheckpointPages);
   ASSIGN_OR_RETURN(const CpuState cpu, SimulatedExecution::parse_state(state));
   auto staged = std::make_unique<Staged>(*this, cpu);
+  const FramesLocked locked(store_);
   for (const PageNumber page : written) {
     if (!staged->add(page, reservation)) return out_of_frames();
   }
@@ -66,6 +67,7 @@ void SimulatedLending::apply(const CpuState& cpu, std::span<const RedoLog::Page>
   redo.cpu = cpu;
   redo.count = static_cast<uint32_t>(pages.size());
   std::ranges::copy(pages, redo.pages.begin());
+  const FramesLocked locked(store_);
   redo.pending = true;
   for (const auto& [page, frame] : pages) space_.map(page, {frame, true});
   execution_.set_cpu(cpu);

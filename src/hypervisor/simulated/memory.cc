@@ -9,9 +9,9 @@ namespace {
 
 class Reader final : public PageReader {
  public:
-  Reader(FrameStore& store, std::span<const FrameId> frames) : arena_(store.arena()), pins_(store) {
-    pins_.add(frames);
-  }
+  explicit Reader(FrameStore& store) : arena_(store.arena()), pins_(store) {}
+
+  Pins& pins() { return pins_; }
 
   void visit(absl::FunctionRef<void(size_t, PageView)> see) const override {
     for (size_t i = 0; i < pins_.size(); ++i) see(i, arena_.read(pins_[i]));
@@ -62,45 +62,69 @@ void SimulatedMemory::harvest(absl::FunctionRef<void(PageNumber)> visit) {
   region_.dirty_log().harvest(visit);
 }
 
-std::vector<FrameId> SimulatedMemory::frames_of(std::span<const PageNumber> pages) const {
-  std::vector<FrameId> frames(pages.size());
-  std::ranges::transform(pages, frames.begin(),
-                         [&](PageNumber page) { return space_.at(page).frame; });
-  return frames;
+template <typename Change>
+bool SimulatedMemory::for_each(std::span<const PageNumber> pages, Change change) const {
+  while (!pages.empty()) {
+    const auto some = pages.first(std::min<size_t>(pages.size(), kEntriesPerHold));
+    pages = pages.subspan(some.size());
+    for (const PageNumber page : some) store_.prefetch(space_.at(page).frame);
+    const FramesLocked locked(store_);
+    for (const PageNumber page : some) {
+      if (!change(page)) return false;
+    }
+  }
+  return true;
 }
 
 std::unique_ptr<PageReader> SimulatedMemory::read(std::span<const PageNumber> pages) const {
-  return std::make_unique<Reader>(store_, frames_of(pages));
+  auto reader = std::make_unique<Reader>(store_);
+  reader->pins().reserve(pages.size());
+  for_each(pages, [&](PageNumber page) REQUIRES(frames_lock) {
+    reader->pins().add(space_.at(page).frame);
+    return true;
+  });
+  return reader;
 }
 
 void SimulatedMemory::warm_up() const { prefault(region_.page_table().entries()); }
 
 void SimulatedMemory::map(PageNumber first, std::span<const FrameId> frames) {
-  for (uint32_t number = raw(first); const FrameId frame : frames) {
-    const PageNumber page{number++};
-    if (frame == kPrivatePage || (frame == kZeroFrame && space_.at(page).frame == frame)) continue;
-    space_.map(page, {frame});
+  for (uint32_t number = raw(first); !frames.empty();) {
+    const auto some = frames.first(std::min<size_t>(frames.size(), kEntriesPerHold));
+    frames = frames.subspan(some.size());
+    const FramesLocked locked(store_);
+    for (const FrameId frame : some) {
+      const PageNumber page{number++};
+      if (frame == kPrivatePage || (frame == kZeroFrame && space_.at(page).frame == frame))
+        continue;
+      space_.map(page, {frame});
+    }
   }
 }
 
 Status SimulatedMemory::forget(std::span<const PageNumber> pages, Reservation& reservation) {
-  for (const PageNumber page : pages) {
-    if (!space_.vacate(page, reservation)) return out_of_frames();
-  }
-  return ok();
+  const auto vacate = [&](PageNumber page) REQUIRES(frames_lock) {
+    return space_.vacate(page, reservation).has_value();
+  };
+  return for_each(pages, vacate) ? ok() : out_of_frames();
 }
 
 Result<std::unique_ptr<PageWriter>> SimulatedMemory::install(std::span<const PageNumber> pages,
                                                              Reservation& reservation) {
   auto writer = std::make_unique<Writer>(store_);
   writer->pins().reserve(pages.size());
-  for (const PageNumber page : pages) store_.prefetch(space_.at(page).frame);
-  for (const PageNumber page : pages) {
+  const auto claim = [&](PageNumber page) REQUIRES(frames_lock) {
     const std::optional<FrameId> frame = space_.vacate(page, reservation);
-    if (!frame) return out_of_frames();
-    writer->pins().add(*frame);
-  }
+    if (frame) writer->pins().add(*frame);
+    return frame.has_value();
+  };
+  if (!for_each(pages, claim)) return out_of_frames();
   return writer;
+}
+
+Result<FrameId> SimulatedMemory::share(PageNumber page) {
+  const FramesLocked locked(store_);
+  return space_.write_protect(page);
 }
 
 bool SimulatedMemory::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
@@ -127,6 +151,7 @@ void SimulatedMemory::drop_faults() {
 
 GuestMemory::Grant SimulatedMemory::allow_write(PageNumber page, Access access,
                                                 Reservation& reservation) {
+  const FramesLocked locked(store_);
   const Grant grant = space_.allow_write(page, access, reservation);
   // The page leaves its share now, even if the guest is stopped before it writes. A migration
   // learns of that from the dirty log, as it does of any other change.
@@ -135,7 +160,10 @@ GuestMemory::Grant SimulatedMemory::allow_write(PageNumber page, Access access,
 }
 
 void SimulatedMemory::unprotect(std::span<const PageNumber> pages) {
-  for (const PageNumber page : pages) space_.unprotect(page);
+  for_each(pages, [&](PageNumber page) REQUIRES(frames_lock) {
+    space_.unprotect(page);
+    return true;
+  });
 }
 
 }  // namespace caravan

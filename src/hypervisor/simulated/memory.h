@@ -29,7 +29,7 @@ class SimulatedMemory final : public GuestMemory {
   Status forget(std::span<const PageNumber> pages, Reservation& reservation) override;
   Result<std::unique_ptr<PageWriter>> install(std::span<const PageNumber> pages,
                                               Reservation& reservation) override;
-  Result<FrameId> share(PageNumber page) override { return space_.write_protect(page); }
+  Result<FrameId> share(PageNumber page) override;
 
   bool serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) override;
   void drop_faults() override;
@@ -37,7 +37,9 @@ class SimulatedMemory final : public GuestMemory {
   void unprotect(std::span<const PageNumber> pages) override;
 
  private:
-  std::vector<FrameId> frames_of(std::span<const PageNumber> pages) const;
+  // Calls `change` with frames_lock for each page, until that returns false.
+  template <typename Change>
+  bool for_each(std::span<const PageNumber> pages, Change change) const;
 
   FrameStore& store_;
   const GuestRegion& region_;

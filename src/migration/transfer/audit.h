@@ -2,12 +2,14 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <list>
 #include <optional>
 #include <vector>
 
 #include "base/bitmap.h"
+#include "base/mutex.h"
 #include "base/random.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
@@ -41,20 +43,19 @@ class Audit {
   // The pages must be present. Capturing one again does nothing.
   void capture(GuestIndex guest, std::span<const PageNumber> pages);
 
-  struct Sweep {
-    GuestIndex guest;
-    uint32_t first_page;
-    uint32_t end_page;
-  };
-  // Captures a run of pages, hashing with the lock released, so several threads may sweep at once.
-  // Empty if every page that is left is absent or being swept.
-  std::optional<Sweep> sweep_some();
-  // Many would keep the copy from the lock for as long as a guest is large. So only one may sweep,
-  // unless the audit has fallen behind or has reached the last guest.
+  // Captures a run of one guest's pages with the lock released, so several threads may sweep at
+  // once. It calls `swept` meanwhile, also without the lock, for each part of the run. Empty if
+  // every page that is left is absent or being swept.
+  using Swept = absl::FunctionRef<void(GuestIndex, uint32_t first_page, uint32_t end_page)>;
+  std::optional<GuestIndex> sweep_some(Swept swept);
+  // Many would take processors from the copy. So only one may sweep, unless the audit has fallen
+  // behind or has reached the last guest.
   bool wants_more_threads() const { return to_sweep_.size() > 1 || begun_ == guests_.size(); }
 
-  bool complete(GuestIndex guest) const;
-  size_t blocks(GuestIndex guest) const { return guests_[guest].blocks.size(); }
+  bool complete(GuestIndex guest) const { return guests_[guest].complete; }
+  size_t blocks(GuestIndex guest) const {
+    return (group_[guest]->memory().pages() - 1) / kBlockPages + 1;
+  }
   // These need the guest to be complete, and the other end's digests to have as many blocks.
   wire::Digests digests(GuestIndex guest) const;
   std::optional<Mismatch> compare(GuestIndex guest, const wire::Digests& theirs) const;
@@ -62,13 +63,18 @@ class Audit {
   // A page's hash, as a checkpoint's reads have it too. It needs no lock.
   uint64_t hash(PageView page) const { return hash_bytes(page, seed_); }
   // That of a shared frame which a sweep has come across in this life of it.
-  std::optional<uint64_t> recall(FrameId frame) const;
+  std::optional<uint64_t> recall(FrameId frame) const REQUIRES(frames_lock);
 
  private:
   struct Guest {
-    Bitmap captured;
-    std::vector<Digest> blocks;
-    uint32_t next_page = 0;
+    void record(PageNumber page, uint64_t hash) REQUIRES(mutex);
+
+    mutable Mutex mutex;
+    Bitmap captured GUARDED_BY(mutex);
+    std::vector<Digest> blocks GUARDED_BY(mutex);
+    // These change only with the mutex.
+    std::atomic<uint32_t> next_page = 0;
+    std::atomic<bool> complete = false;
   };
 
   struct Remembered {
@@ -76,27 +82,29 @@ class Audit {
     uint64_t generation_plus_one;
   };
 
-  // The pages of a sweep that have to be hashed.
-  struct Unknown {
+  // A part of a sweep, and those of its pages that have to be hashed.
+  struct Step {
     Pins shared_frames;
+    uint32_t first_page = 0;
+    uint32_t end_page = 0;
     std::vector<PageNumber> shared_pages;
     std::vector<PageNumber> private_pages;
   };
 
   std::optional<GuestIndex> next_guest();
-  // Goes through the present pages from the sweep's end on, and returns whether it may go on.
-  bool extend(Sweep& sweep, Unknown& unknown);
-  void record(GuestIndex guest, PageNumber page, uint64_t hash);
+  // These are thread-safe. The first takes the next pages that are present, which may be none.
+  void claim(GuestIndex guest, Step& step);
+  void capture(GuestIndex guest, const Step& step);
 
   Hypervisor& host_;
   FrameStore& store_ = host_.store();
   const Group& group_;
-  uint64_t seed_;
+  const uint64_t seed_;
   PerGuest<Guest> guests_;
   std::list<GuestIndex> to_sweep_;
   size_t begun_ = 0;
   uint32_t sweeping_ = 0;  // Threads.
-  SparseArray<FrameId, Remembered> remembered_;
+  SparseArray<FrameId, Remembered> remembered_ GUARDED_BY(frames_lock);
 };
 
 }  // namespace caravan

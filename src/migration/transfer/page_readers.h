@@ -9,8 +9,7 @@
 
 namespace caravan {
 
-// Pages of several guests, for one message. Like a PageReader, it is filled and destroyed with the
-// host's lock, and read without it.
+// Pages of several guests, for one message.
 class PageReaders {
  public:
   void add(const GuestMemory& memory, std::span<const PageNumber> pages) {

@@ -67,6 +67,8 @@ wire::Accept Receiver::link() {
   for (const wire::Offer::Template& offered : offer_.templates()) {
     std::string& linked = *accept.add_linked() = make_bits(offered.pages());
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
+      host_.environment().yield();
+      const FramesLocked locked(store_);
       const TemplateIndex::Entry* const here = store_.templates().find(identity_of(offered));
       for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
         const FrameId frame = here != nullptr ? here->frames[PageNumber{page}] : kZeroFrame;
@@ -79,7 +81,6 @@ wire::Accept Receiver::link() {
         arrived_shares_.insert(share);
         set_bit(linked, page);
       }
-      host_.environment().yield();
     }
   }
   accept.mutable_capacity()->set_linked_frames(pins_.size());
@@ -87,6 +88,7 @@ wire::Accept Receiver::link() {
 }
 
 Result<bool> Receiver::place_some() {
+  const FramesLocked locked(store_);
   std::optional<uint32_t> share = 0;
   for (uint32_t placed = 0; placed < kSliceEntries && (share = to_place_.take(*share)); ++placed) {
     const std::optional<FrameId> frame = pins_.add_new(reservation_);
@@ -98,11 +100,14 @@ Result<bool> Receiver::place_some() {
 }
 
 void Receiver::prefault_tables(GuestIndex guest) {
-  host_.environment().unlocked(
-      [&memory = group_[guest]->memory(), stamps = guests_[guest].stamps.slots()] {
-        memory.warm_up();
-        prefault(stamps);
-      });
+  Guest& state = state_of(guest);
+  host_.environment().unlocked([&, &memory = group_[guest]->memory()] {
+    memory.warm_up();
+    MutexLock lock(state.mutex);
+    const std::span stamps = state.stamps.slots();
+    lock.unlock();
+    prefault(stamps);
+  });
 }
 
 Status Receiver::install(const wire::Map& map) {
@@ -110,31 +115,46 @@ Status Receiver::install(const wire::Map& map) {
   GuestMemory& memory = group_[guest]->memory();
   const uint32_t first = map.first_page();
   const auto count = static_cast<uint32_t>(map.codes_size());
-  if (first >= memory.pages() || first % kSliceEntries != 0 ||
-      count != std::min(kSliceEntries, memory.pages() - first) ||
-      !guests_[guest].mapped_slices.insert(first / kSliceEntries)) {
+  const auto out_of_place = [&] {
     return protocol_error("a map of {} pages from page {} is out of place", count, first);
-  }
-
-  MapCodec codec;
-  std::vector<FrameId> frames(count, kZeroFrame);
+  };
+  if (first >= memory.pages() || first % kSliceEntries != 0 ||
+      count != std::min(kSliceEntries, memory.pages() - first))
+    return out_of_place();
+  ASSIGN_OR_RETURN(const std::vector<FrameId> frames, decode(map));
   std::vector<PageNumber> private_pages;
   for (uint32_t i = 0; i < count; ++i) {
-    const PageNumber page{first + i};
-    const uint64_t code = map.codes(static_cast<int>(i));
-    if (code == MapCodec::kPrivate) {
-      frames[i] = kPrivatePage;
-      private_pages.push_back(page);
-    } else if (code != MapCodec::kZero) {
-      const ShareId share = codec.decode(page, code);
-      RETURN_IF_ERROR(check(share));
-      frames[i] = shares_[share].frame;
-    }
+    if (frames[i] == kPrivatePage) private_pages.push_back(PageNumber{first + i});
   }
+
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  if (!state.mapped_slices.insert(first / kSliceEntries)) return out_of_place();
+  // The shares stay pinned until every slice is mapped, or every guest is finished.
+  if (state.finished) return ok();
   memory.map(PageNumber{first}, frames);
   RETURN_IF_ERROR(memory.forget(private_pages, reservation_));
   pages_to_map_ -= count;
   return ok();
+}
+
+Result<std::vector<FrameId>> Receiver::decode(const wire::Map& map) const {
+  MapCodec codec;
+  std::vector<FrameId> frames(map.codes_size(), kZeroFrame);
+  for (uint32_t i = 0; i < frames.size();) {
+    const FramesLocked locked(store_);
+    for (const size_t end = std::min<size_t>(i + kEntriesPerHold, frames.size()); i < end; ++i) {
+      const uint64_t code = map.codes(static_cast<int>(i));
+      if (code == MapCodec::kPrivate) {
+        frames[i] = kPrivatePage;
+      } else if (code != MapCodec::kZero) {
+        const ShareId share = codec.decode(PageNumber{map.first_page() + i}, code);
+        RETURN_IF_ERROR(check(share));
+        frames[i] = shares_[share].frame;
+      }
+    }
+  }
+  return frames;
 }
 
 Status Receiver::check(ShareId share) const {
@@ -142,45 +162,46 @@ Status Receiver::check(ShareId share) const {
   return protocol_error("there is no share {}", raw(share));
 }
 
+bool Receiver::Guest::supersedes(PageNumber page, uint32_t stamp) {
+  if (stamp <= stamps[page] || finished) return false;
+  stamps[page] = stamp;
+  return true;
+}
+
 Status Receiver::forget(const wire::Stale& stale) {
   for (const wire::Pages& list : stale.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
-    if (guests_[guest].sealed) return protocol_error("a page went stale after its handover");
+    Guest& state = state_of(guest);
+    const MutexLock lock(state.mutex);
+    if (state.sealed) return protocol_error("a page went stale after its handover");
     std::vector<PageNumber> pages;
     for (const PageNumber page : to_pages(list.pages())) {
-      ASSIGN_OR_RETURN(const bool news, supersedes(guest, page, stale.stamp()));
-      if (news) pages.push_back(page);
+      if (state.supersedes(page, stale.stamp())) pages.push_back(page);
     }
     RETURN_IF_ERROR(group_[guest]->memory().forget(pages, reservation_));
   }
   return ok();
 }
 
-Result<bool> Receiver::supersedes(GuestIndex guest, PageNumber page, uint32_t stamp) {
-  uint32_t& newest = guests_[guest].stamps[page];
-  if (stamp <= newest || guests_[guest].finished) return false;
-  if (guests_[guest].sealed && group_[guest]->memory().present(page))
-    return protocol_error("a page was sent again after its handover");
-  newest = stamp;
-  return true;
-}
-
 Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                        std::vector<Landing>& landings) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
+  GuestMemory& memory = group_[guest]->memory();
   const std::vector<PageNumber> pages = to_pages(list.pages());
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
   // A page that is old news ends a run.
   for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
-    for (; end < pages.size(); ++end) {
-      ASSIGN_OR_RETURN(const bool news, supersedes(guest, pages[end], stamp));
-      if (!news) break;
-    }
-    if (end == first) continue;
-    ASSIGN_OR_RETURN(std::unique_ptr<PageWriter> writer,
-                     group_[guest]->memory().install(std::span(pages).subspan(first, end - first),
-                                                     reservation_));
+    while (end < pages.size() && state.supersedes(pages[end], stamp)) ++end;
+    const std::span run = std::span(pages).subspan(first, end - first);
+    if (run.empty()) continue;
+    const MutexLock presence(presence_);
+    if (state.sealed &&
+        std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
+      return protocol_error("a page was sent again after its handover");
+    ASSIGN_OR_RETURN(std::unique_ptr<PageWriter> writer, memory.install(run, reservation_));
     landings.push_back(
-        {std::move(writer), bytes.subspan(first * kPageBytes, (end - first) * kPageBytes)});
+        {std::move(writer), bytes.subspan(first * kPageBytes, run.size() * kPageBytes)});
   }
   return ok();
 }
@@ -194,8 +215,7 @@ FrameId Receiver::claim(ShareId share) {
   return store_.current(shares_[share]) ? shares_[share].frame : kZeroFrame;
 }
 
-Status Receiver::land(const wire::Frames& frames, const Payload& payload,
-                      absl::FunctionRef<void(std::span<const FrameId>)> filled) {
+Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Payload& payload) {
   size_t count = frames.shares_size();
   for (const wire::Pages& list : frames.private_pages()) count += list.pages_size();
   if (payload.size() != count * kPageBytes) return protocol_error("frames without their bytes");
@@ -204,9 +224,12 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload,
     return protocol_error("pages came before their table");
 
   Pins shares(store_);
-  for (const uint32_t share : frames.shares()) {
-    RETURN_IF_ERROR(check(ShareId{share}));
-    shares.add(claim(ShareId{share}));
+  if (!frames.shares().empty()) {
+    const FramesLocked locked(store_);
+    for (const uint32_t share : frames.shares()) {
+      RETURN_IF_ERROR(check(ShareId{share}));
+      shares.add(claim(ShareId{share}));
+    }
   }
   std::vector<Landing> landings;
   for (size_t first = shares.size(); const wire::Pages& list : frames.private_pages()) {
@@ -214,26 +237,42 @@ Status Receiver::land(const wire::Frames& frames, const Payload& payload,
     first += list.pages_size();
   }
 
-  host_.environment().unlocked([&] {
+  host_.environment().preemptible([&] {
     store_.arena().copy_in(shares.frames(), payload.bytes());
     for (const Landing& landing : landings) landing.writer->fill(landing.bytes);
   });
 
+  std::vector<FrameId> filled(shares.frames().begin(), shares.frames().end());
+  const MutexLock presence(presence_);
   for (const FrameId frame : shares.frames()) {
     if (frame != kZeroFrame) store_.arena().set_absent(frame, false);
   }
-  filled(shares.frames());
   for (const Landing& landing : landings) {
     landing.writer->publish();
-    filled(landing.writer->arena_frames());
+    std::ranges::copy(landing.writer->arena_frames(), std::back_inserter(filled));
   }
-  return ok();
+  return filled;
+}
+
+void Receiver::seal(GuestIndex guest) {
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  state.sealed = true;
+}
+
+void Receiver::finish(GuestIndex guest) {
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  state.finished = true;
 }
 
 void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page) {
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  if (state.finished) return;
   std::vector<PageNumber> pages;
   for (uint32_t page = first_page; page < end_page; ++page) {
-    if (guests_[guest].stamps[PageNumber{page}] != 0) pages.push_back(PageNumber{page});
+    if (state.stamps[PageNumber{page}] != 0) pages.push_back(PageNumber{page});
   }
   group_[guest]->memory().unprotect(pages);
 }
@@ -241,6 +280,8 @@ void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_pag
 void Receiver::index_templates() {
   for (const wire::Offer::Template& offered : offer_.templates()) {
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
+      host_.environment().yield();
+      const FramesLocked locked(store_);
       const std::optional<TemplateSlot> slot = store_.templates().open(identity_of(offered));
       if (!slot) break;
       for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
@@ -250,7 +291,6 @@ void Receiver::index_templates() {
           store_.templates().insert({*slot, PageNumber{page}}, share.frame);
         }
       }
-      host_.environment().yield();
     }
   }
 }

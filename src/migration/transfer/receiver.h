@@ -1,12 +1,13 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
+#include <atomic>
+#include <deque>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/bitmap.h"
+#include "base/mutex.h"
 #include "base/sparse_array.h"
 #include "hypervisor/hypervisor.h"
 #include "migration/transfer/group.h"
@@ -22,6 +23,9 @@ namespace caravan {
 // all of the references, and destroying the VMs frees everything.
 //
 // Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
+//
+// From `install` to `unprotect` it is thread-safe, and so is called without the host's lock. The
+// rest need that.
 class Receiver {
  public:
   static Status validate(const wire::Offer& offer, const FrameStore& store);
@@ -33,24 +37,23 @@ class Receiver {
   // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
   // whether there are more. Once there are none, shares may land and Maps may be installed.
   Result<bool> place_some();
-  // Makes `install` and `land` quicker for this guest. It releases the lock.
-  void prefault_tables(GuestIndex guest);
-  Status install(const wire::Map& map);
-  bool mapped() const { return pages_to_map_ == 0; }
   // Shares are pinned until the tables hold them. This drops a slice of those pins.
   void unpin_some() { pins_.drop(kSliceEntries); }
   bool pins_shares() const { return pins_.size() > 0; }
 
+  // Makes `install` and `land` quicker for this guest. It releases the lock.
+  void prefault_tables(GuestIndex guest);
+  Status install(const wire::Map& map);
+  bool mapped() const { return pages_to_map_ == 0; }
+
   Status forget(const wire::Stale& stale);
-  // Releases the lock for the copy, then calls `filled` with the parts of the arena that it wrote.
-  // The zero frame may be among them.
-  Status land(const wire::Frames& frames, const Payload& payload,
-              absl::FunctionRef<void(std::span<const FrameId>)> filled);
+  // Returns the parts of the arena that it has filled. The zero frame may be among them.
+  Result<std::vector<FrameId>> land(const wire::Frames& frames, const Payload& payload);
 
   // The guest is about to run: from now on, its pages that are present are final.
-  void seal(GuestIndex guest) { guests_[guest].sealed = true; }
-  // The guest has committed: nothing more may be done to it.
-  void finish(GuestIndex guest) { guests_[guest].finished = true; }
+  void seal(GuestIndex guest);
+  // The guest has committed or is gone: once this returns, nothing more is done to it.
+  void finish(GuestIndex guest);
   // Makes those of these pages that arrived as private writable, to save the guest a fault.
   void unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page);
 
@@ -64,11 +67,15 @@ class Receiver {
  private:
   struct Guest {
     explicit Guest(uint32_t pages) : stamps(pages), mapped_slices(pages / kSliceEntries + 1) {}
+    // Whether this is the newest word on the page, which it then records.
+    bool supersedes(PageNumber page, uint32_t stamp) REQUIRES(mutex);
 
-    SparseArray<PageNumber, uint32_t> stamps;  // Of the newest word on each page. 0 is the Map.
-    Bitmap mapped_slices;
-    bool sealed = false;
-    bool finished = false;
+    Mutex mutex;
+    // Of the newest word on each page. 0 is the Map.
+    SparseArray<PageNumber, uint32_t> stamps GUARDED_BY(mutex);
+    Bitmap mapped_slices GUARDED_BY(mutex);
+    bool sealed GUARDED_BY(mutex) = false;
+    bool finished GUARDED_BY(mutex) = false;
   };
 
   // A run of private pages, and its part of a payload.
@@ -77,13 +84,14 @@ class Receiver {
     std::span<const std::byte> bytes;
   };
 
-  Status check(ShareId share) const;
+  Guest& state_of(GuestIndex guest) { return guests_.at(raw(guest)); }
+  Status check(ShareId share) const REQUIRES(frames_lock);
+  // The frame that each page of a Map shares, or kPrivatePage.
+  Result<std::vector<FrameId>> decode(const wire::Map& map) const;
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);
-  // Whether this is the newest word on the page, which it then records.
-  Result<bool> supersedes(GuestIndex guest, PageNumber page, uint32_t stamp);
   // The frame that its bytes belong in, or the zero frame if they are old news.
-  FrameId claim(ShareId share);
+  FrameId claim(ShareId share) REQUIRES(frames_lock);
 
   Hypervisor& host_;
   FrameStore& store_ = host_.store();
@@ -91,13 +99,15 @@ class Receiver {
   Reservation& reservation_;
   const wire::Offer offer_;
 
-  SparseArray<ShareId, FrameIdentity> shares_;
-  Bitmap arrived_shares_;
+  SparseArray<ShareId, FrameIdentity> shares_ GUARDED_BY(frames_lock);
+  Bitmap arrived_shares_ GUARDED_BY(frames_lock);
   Bitmap to_place_;
   Pins pins_{store_};
-  PerGuest<Guest> guests_;
-  uint64_t pages_to_map_ = 0;
-  uint64_t shares_resent_ = 0;
+  // Held to make pages present, and from finding a running guest's page absent to replacing it.
+  Mutex presence_;
+  std::deque<Guest> guests_;
+  std::atomic<uint64_t> pages_to_map_ = 0;
+  std::atomic<uint64_t> shares_resent_ = 0;
 };
 
 }  // namespace caravan

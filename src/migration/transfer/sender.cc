@@ -1,6 +1,7 @@
 #include "migration/transfer/sender.h"
 
 #include <algorithm>
+#include <array>
 
 #include "migration/transfer/map_codec.h"
 #include "migration/transfer/page_readers.h"
@@ -15,38 +16,56 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
       backlogs_(group.size()) {}
 
 bool Sender::survey_some() {
-  if (raw(surveying_) == group_.size()) return false;
-  const Vm& vm = *group_[surveying_];
+  if (surveyed() || std::exchange(surveying_, true)) return false;
+  const GuestIndex guest{surveyed_};
+  GuestMemory& memory = group_[guest]->memory();
   // From here on, whatever changes behind the survey's back is in the dirty log.
-  if (surveyed_pages_ == 0) vm.memory().harvest([](PageNumber) {});
+  memory.harvest([](PageNumber) {});
 
+  Survey survey;
+  host_.environment().concurrently([&] {
+    for (uint32_t first = 0; first < memory.pages(); first += kSliceEntries)
+      survey_slice(guest, first, survey);
+  });
+
+  private_pages_ += survey.backlog.size();
+  backlogs_[guest] = std::move(survey.backlog);
+  std::ranges::move(survey.maps, std::back_inserter(maps_));
+  surveying_ = false;
+  ++surveyed_;
+  const FramesLocked locked(store_);
+  shares_found_ = shares_.count();
+  return true;
+}
+
+void Sender::survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey) {
+  const GuestMemory& memory = group_[guest]->memory();
+  const uint32_t end = std::min(first_page + kSliceEntries, memory.pages());
   wire::Map map;
-  map.set_guest(raw(surveying_));
-  map.set_first_page(surveyed_pages_);
+  map.set_guest(raw(guest));
+  map.set_first_page(first_page);
+  map.mutable_codes()->Reserve(static_cast<int>(end - first_page));
+  survey.backlog.grow_to(end, memory.pages());
+
   MapCodec codec;
-  const uint32_t end = std::min(surveyed_pages_ + kSliceEntries, vm.memory().pages());
-  backlogs_[surveying_].grow_to(end, vm.memory().pages());
-  std::vector<FrameId> frames(end - surveyed_pages_);
-  vm.memory().identify(PageNumber{surveyed_pages_}, frames);
-  for (const FrameId frame : frames) {
-    const PageNumber page{surveyed_pages_++};
-    if (sharing_ && frame == kZeroFrame) {
-      map.add_codes(MapCodec::kZero);
-    } else if (const auto share = sharing_ ? shares_.enrol(frame) : std::nullopt) {
-      map.add_codes(codec.encode(page, *share));
-    } else {
-      map.add_codes(MapCodec::kPrivate);
-      backlogs_[surveying_].add_unwritten(page);
-      ++private_pages_;
+  std::array<FrameId, kEntriesPerHold> buffer{};
+  for (uint32_t next = first_page; next < end;) {
+    const std::span frames = std::span(buffer).first(std::min(kEntriesPerHold, end - next));
+    const FramesLocked locked(store_);
+    memory.identify(PageNumber{next}, frames);
+    for (const FrameId frame : frames) {
+      const PageNumber page{next++};
+      if (sharing_ && frame == kZeroFrame) {
+        map.add_codes(MapCodec::kZero);
+      } else if (const auto share = sharing_ ? shares_.enrol(frame) : std::nullopt) {
+        map.add_codes(codec.encode(page, *share));
+      } else {
+        map.add_codes(MapCodec::kPrivate);
+        survey.backlog.add_unwritten(page);
+      }
     }
   }
-  maps_.push_back(map.SerializeAsString());
-
-  if (end == vm.memory().pages()) {
-    surveying_ = GuestIndex{raw(surveying_) + 1};
-    surveyed_pages_ = 0;
-  }
-  return true;
+  survey.maps.push_back(map.SerializeAsString());
 }
 
 void Sender::describe(wire::Offer& offer) const {
@@ -57,30 +76,41 @@ void Sender::describe(wire::Offer& offer) const {
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
   }
+  const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
   offer.set_share_numbers(shares_.numbers());
   offer.set_frames(footprint());
 }
 
 Status Sender::accept(const wire::Accept& accept) {
-  const auto& templates = shares_.templates();
+  Result<Bitmap> unsent;
+  host_.environment().concurrently([&] { unsent = shares_to_send(accept); });
+  ASSIGN_OR_RETURN(unsent_shares_, std::move(unsent));
+  return ok();
+}
+
+Result<Bitmap> Sender::shares_to_send(const wire::Accept& accept) const {
+  const auto [numbers, templates] = [&] {
+    const FramesLocked locked(store_);
+    return std::pair(shares_.numbers(), shares_.templates());
+  }();
   if (accept.linked_size() != std::ssize(templates))
     return protocol_error("wrong templates linked");
-
-  unsent_shares_ = Bitmap(shares_.numbers());
-  for (uint32_t share = 0; share < shares_.numbers(); ++share) {
-    if (shares_.frame(ShareId{share})) unsent_shares_.insert(share);
-    if (share % kSliceEntries == 0) host_.environment().yield();
+  Bitmap unsent(numbers);
+  for (uint32_t share = 0; share < numbers;) {
+    const FramesLocked locked(store_);
+    for (const uint32_t end = std::min(share + kEntriesPerHold, numbers); share < end; ++share) {
+      if (shares_.frame(ShareId{share})) unsent.insert(share);
+    }
   }
   for (int i = 0; i < accept.linked_size(); ++i) {
     if (!fits_bits(accept.linked(i), templates[i].pages()))
       return protocol_error("wrong pages linked");
     for (uint32_t page = 0; page < templates[i].pages(); ++page) {
-      if (get_bit(accept.linked(i), page)) unsent_shares_.erase(templates[i].first_share() + page);
-      if (page % kSliceEntries == 0) host_.environment().yield();
+      if (get_bit(accept.linked(i), page)) unsent.erase(templates[i].first_share() + page);
     }
   }
-  return ok();
+  return unsent;
 }
 
 bool Sender::pack_map(Message& message) {
@@ -107,8 +137,14 @@ std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const
   return shares_.find(group_[guest]->memory().identify(page));
 }
 
+bool Sender::is_shared(GuestIndex guest, PageNumber page) const {
+  const FramesLocked locked(store_);
+  return share_at(guest, page).has_value();
+}
+
 void Sender::seek(GuestIndex guest, PageNumber page) {
   backlogs_[guest].seek(page);
+  const FramesLocked locked(store_);
   if (const std::optional<ShareId> share = share_at(guest, page)) share_cursor_ = raw(*share);
 }
 
@@ -119,6 +155,8 @@ uint64_t Sender::frames_left() const {
 }
 
 void Sender::Batch::add_shares() {
+  if (sender_.unsent_shares_.empty()) return;
+  const FramesLocked locked(sender_.store_);
   while (!full()) {
     const std::optional<uint32_t> share = sender_.unsent_shares_.take(sender_.share_cursor_);
     if (!share) return;
@@ -136,9 +174,9 @@ void Sender::Batch::add_pages(GuestIndex guest, int heat) {
 }
 
 void Sender::Batch::add_page(GuestIndex guest, PageNumber page) {
-  if (sender_.backlogs_[guest].erase(page)) {
-    add_private(guest, page);
-  } else if (const std::optional<ShareId> share = sender_.share_at(guest, page)) {
+  if (sender_.backlogs_[guest].erase(page)) return add_private(guest, page);
+  const FramesLocked locked(sender_.store_);
+  if (const std::optional<ShareId> share = sender_.share_at(guest, page)) {
     if (sender_.unsent_shares_.erase(raw(*share))) add_share(*share);
   }
 }
@@ -146,7 +184,7 @@ void Sender::Batch::add_page(GuestIndex guest, PageNumber page) {
 void Sender::Batch::add_share(ShareId share) {
   const std::optional<FrameId> frame = sender_.shares_.frame(share);
   if (!frame) return;
-  shares_.push_back(*frame);
+  shares_.add(*frame);
   frames_.add_shares(raw(share));
   ++sender_.counts_.shares_sent;
 }
@@ -159,22 +197,22 @@ void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
 }
 
 bool Sender::Batch::pack(Message& message) {
-  if (shares_.empty() && pages_ == 0) return false;
-  // The pin makes even a share's last user copy it, and not write it while it is being read.
-  Pins shares(sender_.host_.store());
-  shares.add(shares_);
-  PageReaders pages;
-  for (const wire::Pages& list : frames_.private_pages())
-    pages.add(sender_.group_[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
+  if (shares_.size() + pages_ == 0) return false;
   frames_.set_stamp(++sender_.stamp_);
-  *message.header.mutable_frames() = std::move(frames_);
+  const wire::Frames& frames = *message.header.mutable_frames() = std::move(frames_);
 
-  const Arena& arena = sender_.host_.store().arena();
-  sender_.host_.environment().unlocked([&] {
-    message.payload.resize((shares.size() + pages.size()) * kPageBytes);
-    for (size_t i = 0; i < shares.size(); ++i)
-      std::ranges::copy(arena.read(shares[i]), message.payload.pages(i, 1).begin());
-    pages.copy_to(message.payload.pages(shares.size(), pages.size()));
+  Environment& environment = sender_.host_.environment();
+  environment.concurrently([&, &group = sender_.group_, &arena = sender_.store_.arena()] {
+    PageReaders pages;
+    for (const wire::Pages& list : frames.private_pages())
+      pages.add(group[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
+    environment.preemptible([&] {
+      message.payload.resize((shares_.size() + pages.size()) * kPageBytes);
+      for (size_t i = 0; i < shares_.size(); ++i)
+        std::ranges::copy(arena.read(shares_[i]), message.payload.pages(i, 1).begin());
+      pages.copy_to(message.payload.pages(shares_.size(), pages.size()));
+    });
+    shares_.drop(shares_.size());
   });
   return true;
 }

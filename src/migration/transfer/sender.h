@@ -33,13 +33,14 @@ class Sender {
     bool pack(Message& message);
 
    private:
-    void add_share(ShareId share);
+    void add_share(ShareId share) REQUIRES(frames_lock);
     void add_private(GuestIndex guest, PageNumber page);
 
     Sender& sender_;
     size_t capacity_;
     wire::Frames frames_;
-    std::vector<FrameId> shares_;
+    // The pin makes even a share's last user copy it, and not write it while it is being read.
+    Pins shares_{sender_.store_};
     size_t pages_ = 0;
   };
 
@@ -52,10 +53,12 @@ class Sender {
   // Without `sharing`, every page is sent and lands on its own.
   Sender(Hypervisor& host, const Group& group, bool sharing);
 
-  // Walks a slice of the page tables, while the guests run. Returns whether there is more.
+  // Walks the next guest's pages while it runs, with the lock released. False if there is none, or
+  // another thread is at it.
   bool survey_some();
+  bool surveyed() const { return surveyed_ == group_.size(); }
   void describe(wire::Offer& offer) const;
-  Status accept(const wire::Accept& accept);
+  Status accept(const wire::Accept& accept);  // It releases the lock.
   bool pack_map(Message& message);
 
   // Moves a guest's dirty log into its backlog, and lists the pages that the destination must
@@ -65,25 +68,33 @@ class Sender {
 
   const Backlog& backlog(GuestIndex guest) const { return backlogs_[guest]; }
   void seek(GuestIndex guest, PageNumber page);
-  bool is_shared(GuestIndex guest, PageNumber page) const {
-    return share_at(guest, page).has_value();
-  }
+  bool is_shared(GuestIndex guest, PageNumber page) const;
   uint32_t shares_left() const { return unsent_shares_.count(); }
   uint64_t frames_left() const;
-  uint64_t footprint() const { return shares_.count() + private_pages_; }
+  uint64_t footprint() const { return shares_found_ + private_pages_; }
   const Counts& counts() const { return counts_; }
 
  private:
-  std::optional<ShareId> share_at(GuestIndex guest, PageNumber page) const;
+  struct Survey {
+    Backlog backlog;
+    std::vector<std::string> maps;
+  };
+
+  // These two are thread-safe.
+  void survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey);
+  Result<Bitmap> shares_to_send(const wire::Accept& accept) const;
+  std::optional<ShareId> share_at(GuestIndex guest, PageNumber page) const REQUIRES(frames_lock);
 
   Hypervisor& host_;
+  FrameStore& store_ = host_.store();
   const Group& group_;
-  bool sharing_;
+  const bool sharing_;
 
-  GuestIndex surveying_{0};
-  uint32_t surveyed_pages_ = 0;
+  bool surveying_ = false;
+  uint32_t surveyed_ = 0;         // Guests.
   std::deque<std::string> maps_;  // Encoded, which takes an eighth of the room.
   uint64_t private_pages_ = 0;
+  uint64_t shares_found_ = 0;
 
   ShareMap shares_;
   Bitmap unsent_shares_;

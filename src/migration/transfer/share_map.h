@@ -23,7 +23,7 @@ class ShareMap {
 
   // The share that a page with this identity belongs to, which may be new. Empty for a private
   // page.
-  std::optional<ShareId> enrol(FrameId frame) {
+  std::optional<ShareId> enrol(FrameId frame) REQUIRES(frames_lock) {
     if (frame == kPrivatePage) return std::nullopt;
     if (const std::optional<ShareId> known = find(frame)) return known;
     // A template's frame is a share even with one user: the destination may have it, or want it for
@@ -32,7 +32,7 @@ class ShareMap {
     return add(frame);
   }
 
-  std::optional<ShareId> find(FrameId frame) const {
+  std::optional<ShareId> find(FrameId frame) const REQUIRES(frames_lock) {
     if (frame == kPrivatePage) return std::nullopt;
     const ShareId share = numbers_[frame];
     if (raw(share) < numbers() && this->frame(share) == frame) return share;
@@ -40,7 +40,7 @@ class ShareMap {
   }
 
   // Empty if the share is dead, or if no page maps that number.
-  std::optional<FrameId> frame(ShareId share) const {
+  std::optional<FrameId> frame(ShareId share) const REQUIRES(frames_lock) {
     const std::vector<FrameIdentity>& slice = shares_[raw(share) / kSliceEntries];
     if (slice.empty()) return std::nullopt;
     const FrameIdentity identity = slice[raw(share) % kSliceEntries];
@@ -48,23 +48,26 @@ class ShareMap {
     return identity.frame;
   }
 
-  uint32_t numbers() const { return numbers_used_; }
-  uint32_t count() const { return count_; }
-  const std::vector<wire::Offer::Template>& templates() const { return templates_; }
+  uint32_t numbers() const REQUIRES(frames_lock) { return numbers_used_; }
+  uint32_t count() const REQUIRES(frames_lock) { return count_; }
+  const std::vector<wire::Offer::Template>& templates() const REQUIRES(frames_lock) {
+    return templates_;
+  }
 
  private:
-  ShareId add(FrameId frame);
-  ShareId number(FrameId frame);
-  uint32_t take_numbers(uint32_t count);
-  wire::Offer::Template& range_of(TemplateSlot slot);
+  ShareId add(FrameId frame) REQUIRES(frames_lock);
+  ShareId number(FrameId frame) REQUIRES(frames_lock);
+  uint32_t take_numbers(uint32_t count) REQUIRES(frames_lock);
+  wire::Offer::Template& range_of(TemplateSlot slot) REQUIRES(frames_lock);
 
   FrameStore& store_;
   // In slices, each empty until it is needed, so that growing never takes long.
-  std::vector<std::vector<FrameIdentity>> shares_;
-  uint32_t numbers_used_ = 0;
-  SparseArray<FrameId, ShareId> numbers_;  // Believed only if `shares_` agrees.
-  std::vector<wire::Offer::Template> templates_;
-  uint32_t count_ = 0;
+  std::vector<std::vector<FrameIdentity>> shares_ GUARDED_BY(frames_lock);
+  uint32_t numbers_used_ GUARDED_BY(frames_lock) = 0;
+  SparseArray<FrameId, ShareId> numbers_
+      GUARDED_BY(frames_lock);  // Believed only if `shares_` agrees.
+  std::vector<wire::Offer::Template> templates_ GUARDED_BY(frames_lock);
+  uint32_t count_ GUARDED_BY(frames_lock) = 0;
 };
 
 }  // namespace caravan

@@ -167,14 +167,9 @@ TEST_F(Loan, ALentCopyOutlivesAProcessThatIsKilledBeforeItHasBooted) {
 class SlowBoot : public Stage {
  protected:
   void SetUp() override {
-    held = every(Kind::kMap);
+    destination.freezes_new_copies = true;
     start(vms, Options::POSTCOPY);
     AWAIT(destination.copies(&Copy::alive).size() == vms.size());
-    for (const std::string& vm : vms) {
-      ++copy(vm, destination).process().freezes;
-      copy(vm, destination).control().booted = false;
-    }
-    release();
   }
 
   void boot(const std::string& vm) {

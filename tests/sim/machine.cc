@@ -35,6 +35,7 @@ Copy& Machine::add_copy(GuestRegion region, const Arena& arena) {
       earlier != 0 ? Endpoint::unpack(earlier) : address_.with_port(copies_.size() + 1);
   if (earlier != 0) world_.chronicle.reach("a lent copy got a new process");
   Copy& copy = copies_.emplace_back(*this, std::move(region), arena, address);
+  if (freezes_new_copies) ++copy.process().freezes;
   world_.oracle.copy_launched(copy);
   return copy;
 }

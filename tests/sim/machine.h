@@ -44,6 +44,7 @@ class Machine {
   void restart();
 
   MemoryFolder disk;
+  bool freezes_new_copies = false;  // Before they have booted.
   // Keeps a thread of the agent in a gap for as long as this says so.
   std::function<bool(std::string_view thread, Gap)> holds_thread = [](auto, Gap) { return false; };
 

@@ -97,7 +97,7 @@ Status forward_signals(const Spawner& spawner, const std::vector<Orphans::Guest>
   std::vector<int> processes;
   for (const Orphans::Guest& guest : guests) processes.push_back(guest.handles.process.fd());
   ASSIGN_OR_RETURN(ProcessHandle process,
-                   spawner.spawn({"--tether", std::to_string(guests.size())}, processes));
+                   spawner.spawn({"--forward-signals", std::to_string(guests.size())}, processes));
   std::thread([process = std::move(process)] { process.reap(); }).detach();
   return ok();
 }

@@ -1,8 +1,8 @@
 // caravan-guest. It runs one of three things:
 //
-//   --vm      a guest (process.h)
-//   --replay  a guest's twin (replay.h)
-//   --tether  see tether.h
+//   --vm               a guest (process.h)
+//   --replay           a guest's twin (replay.h)
+//   --forward-signals  see signal_forwarder.h
 //
 // The last is here because this program is tiny, and like a guest it outlives its agent.
 
@@ -11,7 +11,7 @@
 #include <iostream>
 
 #include "hypervisor/simulated/guest/process.h"
-#include "hypervisor/simulated/guest/tether.h"
+#include "hypervisor/simulated/guest/signal_forwarder.h"
 #include "hypervisor/simulated/guest/twin.h"
 
 namespace caravan {
@@ -83,20 +83,21 @@ int run(int argc, char** argv) {
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
   app.add_option("--agent", "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
-  int tethered = 0;
-  app.add_option("--tether", tethered, "Only pass its group's signals on to so many processes");
+  int forwarded = 0;
+  app.add_option("--forward-signals", forwarded,
+                 "Only pass its group's signals on to so many processes");
   ReplayOptions options;
   const CLI::Option* const replaying = add_replay_options(app, options);
   try {
     app.parse(argc, argv);
-    if (!*vm && !*replaying && tethered == 0) throw CLI::RequiredError("--vm or --replay");
+    if (!*vm && !*replaying && forwarded == 0) throw CLI::RequiredError("--vm or --replay");
   } catch (const CLI::ParseError& failure) {
     return app.exit(failure) == 0 ? 0 : 2;
   }
 
-  const Status status = *replaying     ? replay(options)
-                        : tethered > 0 ? run_tether(tethered)
-                                       : run_guest_process();
+  const Status status = *replaying      ? replay(options)
+                        : forwarded > 0 ? run_signal_forwarder(forwarded)
+                                        : run_guest_process();
   if (status.ok()) return 0;
   std::cerr << "caravan-guest: " << status.message() << '\n';
   return status.code() == Code::kInvalidArgument ? 2 : 1;

@@ -1,4 +1,4 @@
-#include "hypervisor/simulated/guest/tether.h"
+#include "hypervisor/simulated/guest/signal_forwarder.h"
 
 #include <poll.h>
 #include <sys/prctl.h>
@@ -16,11 +16,11 @@ namespace caravan {
 
 // SIGSTOP and SIGKILL cannot be caught, but a parent is told of them. So a child stays in the group
 // to take its signals, and the parent leaves the group and passes them on.
-Status run_tether(int count) {
+Status run_signal_forwarder(int count) {
   std::vector<int> processes(count);
   std::iota(processes.begin(), processes.end(), STDERR_FILENO + 1);
   const pid_t child = ::fork();
-  if (child < 0) return os_error("cannot start the tether");
+  if (child < 0) return os_error("cannot start the forwarder");
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     for (const int process : processes) {

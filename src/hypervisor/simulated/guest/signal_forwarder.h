@@ -4,9 +4,9 @@
 
 namespace caravan {
 
-// A *tether* makes other processes share the fate of its process group: they are stopped,
+// A *signal forwarder* makes other processes share the fate of its process group: they are stopped,
 // continued and killed when that is. They are given as `count` pidfds, from descriptor 3 on. It
 // ends when they all have.
-Status run_tether(int count);
+Status run_signal_forwarder(int count);
 
 }  // namespace caravan

@@ -1,0 +1,82 @@
+#include <gtest/gtest.h>
+
+#include "hypervisor/simulated/guest/guest.h"
+#include "hypervisor/simulated/instance.h"
+
+namespace caravan {
+namespace {
+
+constexpr std::string_view kIdle = "writes_per_s=0 reads_per_s=0";
+
+// A real guest, whose output is held.
+class OutputTest : public testing::Test, public Environment, public SimulatedBackend {
+ protected:
+  OutputTest() {
+    vm->execution().enter_service();
+    vm->output().hold();
+    vm->start();
+    for (int batch = 0; batch < 10; ++batch) run();
+  }
+
+  Instant now() const override { return {}; }
+  void unlocked(absl::FunctionRef<void()> work) override { work(); }
+  void yield() override {}
+  Result<std::unique_ptr<GuestProcess>> start_process(const std::shared_ptr<Vm>&) override {
+    return nullptr;
+  }
+
+  void run() {
+    EXPECT_FALSE(guest->run(now()).exit);
+    host.guest_signalled(*vm);
+  }
+  Connection& ask(int client) {
+    guest->connection(client).receive("PING\r\n");
+    run();
+    EXPECT_TRUE(vm->output().waiting());
+    return guest->connection(client);
+  }
+  void seal() {
+    const Vm::Stop stop(*vm);
+    vm->output().seal();
+  }
+
+  Hypervisor host{*this, FrameStore::create(256).value(), *this};
+  const std::shared_ptr<Vm> vm =
+      host.create({.name = "vm", .pages = 128, .boot = std::string(kIdle)}).value();
+  const std::unique_ptr<Guest> guest =
+      Guest::boot(SimulatedGuest::of(*vm).region(), host.store().arena()).value();
+};
+
+TEST_F(OutputTest, DiscardingClosesEveryConnectionUnansweredAndTheGuestGoesOnHolding) {
+  const Connection& sealed = ask(1);
+  seal();
+  const Connection& open = ask(2);
+  {
+    const Vm::Stop stop(*vm);
+    vm->output().discard();
+    run();
+  }
+  EXPECT_FALSE(vm->output().waiting());
+  EXPECT_TRUE(sealed.finished() && sealed.output().empty());
+  EXPECT_TRUE(open.finished() && open.output().empty());
+
+  const Connection& later = ask(3);
+  seal();
+  run();
+  EXPECT_EQ(later.output(), "");
+  vm->output().release();
+  run();
+  EXPECT_EQ(later.output(), "+PONG\r\n");
+}
+
+TEST_F(OutputTest, WhatWasDiscardedStaysInEvenIfAllIsReleasedBeforeTheGuestLooks) {
+  const Connection& client = ask(1);
+  const Vm::Stop stop(*vm);
+  vm->output().discard();
+  vm->output().release_all();
+  run();
+  EXPECT_TRUE(client.finished() && client.output().empty());
+}
+
+}  // namespace
+}  // namespace caravan

@@ -13,6 +13,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [tables-first.md](tables-first.md) | How sharing is found on the source and rebuilt on the destination |
 | [admission.md](admission.md) | How much of a forecast of growth counts against a drain |
 | [addresses.md](addresses.md) | How a port is kept from coming to mean another guest |
+| [boundary.md](boundary.md) | What a migration may know of a guest, so that another hypervisor can plug in |
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |
@@ -21,6 +22,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [policy.md](policy.md) | How the policy is kept apart, and held to its outcomes in simulated time |
 | [queues.md](queues.md) | How a link is kept full and its queue empty |
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
+| [locks.md](locks.md) | Which lock guards what, how the compiler checks it, and page work without the host's lock |
 | [huge-pages.md](huge-pages.md) | How the destination touches its memory, and what it does before the first frame |
 | [size.md](size.md) | How stalls are kept from growing with the guests |
 | [compression.md](compression.md) | Going below the floor on real memory |

@@ -13,7 +13,7 @@ INSIDES = tuple(
     for name in ("control_block", "dirty_log", "gate", "guest_region", "page_table", "read_set")
 )
 # The simulator and the fuzzers stand in for its process, and the benchmark replays it.
-MAY_SEE_INSIDES = (SIMULATED, "src/lab/bench/", "tests/sim/", "tests/fuzz/")
+MAY_SEE_INSIDES = (SIMULATED, "src/lab/bench/", "tests/sim/", "tests/outcomes/", "tests/fuzz/")
 MAY_SEE_NONE_OF_IT = ("src/migration/", "src/agent/host/", "src/hypervisor/", "tests/boundary/")
 
 

@@ -209,6 +209,7 @@ def test_an_agent_that_restarts_without_etcd_serves_its_residents_and_nothing_el
     cluster.etcd.kill()
     a.begin_start()
     assert resident("SET", 0, "a first write, which needs a frame")
+    wait_until(lambda: "adopted" in a.log(), "the log, which a thread of its own writes")
     assert "listening on" not in a.log().rpartition("adopted")[2]
 
     cluster.etcd.start()

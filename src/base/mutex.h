@@ -16,15 +16,15 @@
 #define PT_GUARDED_BY ABSL_PT_GUARDED_BY
 #endif
 
-// A unit test may drive guarded code from its one thread without taking locks.
-#ifdef CARAVAN_UNIT_TEST
-#define REQUIRES(...)
-#else
 #define REQUIRES ABSL_EXCLUSIVE_LOCKS_REQUIRED
-#endif
 #define EXCLUDES ABSL_LOCKS_EXCLUDED
 #define ACQUIRE ABSL_EXCLUSIVE_LOCK_FUNCTION
 #define RELEASE ABSL_UNLOCK_FUNCTION
+
+// A unit test may drive guarded code from its one thread without taking locks.
+#if defined(CARAVAN_UNIT_TEST) && defined(__clang__)
+#pragma clang diagnostic ignored "-Wthread-safety"
+#endif
 
 namespace caravan {
 

@@ -27,6 +27,7 @@ foreach(folder
     cli)
   add_subdirectory(src/${folder})
 endforeach()
+add_compile_definitions(CARAVAN_TEST)  # For the folders below. See src/base/mutex.h.
 add_subdirectory(tests/boundary)
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/sim)

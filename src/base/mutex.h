@@ -21,8 +21,8 @@
 #define ACQUIRE ABSL_EXCLUSIVE_LOCK_FUNCTION
 #define RELEASE ABSL_UNLOCK_FUNCTION
 
-// A unit test may drive guarded code from its one thread without taking locks.
-#if defined(CARAVAN_UNIT_TEST) && defined(__clang__)
+// A test may drive guarded code from its one thread without taking locks.
+#if defined(CARAVAN_TEST) && defined(__clang__)
 #pragma clang diagnostic ignored "-Wthread-safety"
 #endif
 

@@ -18,10 +18,10 @@ With the clamp the shaper's backlog is 93 KB, the link carries 943 to 949 of 954
 drain, and a fault beside bulk takes 0.66 ms at the median. Lumenfield at 1/32 took 1.034 with 0.7 ms,
 1.031 with 2 ms, and 1.039 with BBR and no clamp, so the short queue costs little or nothing.
 
-Two things had to be added. The forward queue delays the acknowledgements of checkpoints, so a window
+Two things had to be added, and both have since been [replaced](both-ways.md). The forward queue delays the acknowledgements of checkpoints, so a window
 sized from their own rate could never grow; it is sized from the faster direction. And behind somebody
 else's standing queue a small window would starve, so the clamp is lifted while the round trip stays
-long. That last rule has not been measured against real cross traffic.
+long. Neither had been measured on a link that others use.
 
 ## Long paths
 

@@ -96,6 +96,7 @@ class Circuit {
     End(Circuit& circuit, Side side) : circuit(circuit), side(std::move(side)) {}
     void start(Ports given) override;
     void wake(Lane lane) override;
+    void set_bandwidth(uint64_t bits_per_s) override { circuit.bandwidth_bits_per_s_ = bits_per_s; }
     Duration longest_silence() override;
     void close() override;
 
@@ -123,7 +124,7 @@ class Circuit {
   Scheduler& scheduler_;
   const std::list<Tap*>& taps_;
   const std::string migration_;
-  const uint64_t bandwidth_bits_per_s_;
+  uint64_t bandwidth_bits_per_s_;  // One for both ends.
   End source_;
   End destination_;
   std::deque<Pipe> pipes_;

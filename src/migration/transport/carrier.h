@@ -24,6 +24,8 @@ class Carrier {
   virtual void start(Ports ports) = 0;
   // There may be something new to produce.
   virtual void wake(Lane lane) = 0;
+  // Holds what this end sends to a new rate, from now on. 0 is no limit.
+  virtual void set_bandwidth(uint64_t bits_per_s) = 0;
   // How many bytes have really crossed, each way, if that is not just the sum of the messages.
   struct Traffic {
     uint64_t sent;

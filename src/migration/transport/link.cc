@@ -73,17 +73,29 @@ void Link::close() {
 
 Status Link::receive(const Pump& pump) {
   Stream& stream = *pump.stream;
-  std::optional<WindowLimiter> limiter;
-  if (pump.lane == Lane::kBulk) limiter.emplace(stream.fd());
+  if (pump.lane == Lane::kBulk) {
+    // The source dials, so what comes in on a stream that was dialled is on the way back.
+    const bool yields = stream.role() == Stream::Role::kDialled;
+    stream.on_progress([limiter = WindowLimiter(stream.fd(), gauge_, yields)]() mutable {
+      limiter.tend(Clock::now());
+    });
+  }
   Message message;
   while (true) {
+    std::optional<Duration> arrived_at;
+    if (pump.lane == Lane::kControl) {
+      ASSIGN_OR_RETURN(arrived_at, stream.await_arrival());
+    }
     const uint64_t before = stream.bytes_read();
     RETURN_IF_ERROR(stream.read(message.header, &message.payload));
     bytes_received_ += stream.bytes_read() - before;
-    if (limiter) limiter->received(sending_bytes_per_s_, Clock::now());
     if (message.header.lossy_path()) lossy_path_ = true;
-    if (message.header.kind_case() != wire::Header::KIND_NOT_SET)
+    if (message.header.kind_case() != wire::Header::KIND_NOT_SET) {
       ports_.consume(pump.lane, message);
+    } else if (QueueGauge::Probe probe; arrived_at && message.payload.size() == probe.size()) {
+      std::ranges::copy(message.payload.bytes(), probe.begin());
+      gauge_.hear(probe, *arrived_at);
+    }
   }
 }
 
@@ -93,6 +105,7 @@ Status Link::send(const Pump& pump) {
   Outflow outflow(pump.stream->fd());
   Compressor compressor;
   Message message;
+  Instant probe_at = bulk ? kNever : Clock::now();
   for (Instant last_sent = Clock::now(); !closing_.closed();) {
     outflow.tend(Clock::now(), lossy_path_);
     if (bulk) tend_bulk(pump, outflow);
@@ -107,6 +120,11 @@ Status Link::send(const Pump& pump) {
     last_sent = Clock::now();
     if (bulk && width_ > 1) wanted.signal();
     if (!bulk) message.header.set_lossy_path(lossy_path_);
+    if (last_sent >= probe_at && !outflow.backed_up()) {
+      RETURN_IF_ERROR(write_probe(pump));
+      probe_at =
+          last_sent + QueueGauge::kProbeInterval * 9 / 10;  // Heartbeats come a little early too.
+    }
 
     // While the link waits for us, compressing would only make it wait longer.
     const bool compress = compress_ && bulk && !message.header.has_padding() &&
@@ -115,6 +133,16 @@ Status Link::send(const Pump& pump) {
     if (message.can_gather) std::this_thread::sleep_for(last_sent + kLinger - Clock::now());
   }
   return error(Code::kCancelled, "the link was closed");
+}
+
+// A probe is the payload of a message of no kind. It leaves in one packet with the next message,
+// which in a migration is at worst the heartbeat.
+Status Link::write_probe(const Pump& pump) {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const QueueGauge::Probe probe = gauge_.probe(now, shortest_round_trip(pump.stream->fd()));
+  pacer_.charge(Message::kPrefixBytes + probe.size(), Clock::now());
+  bytes_sent_ += Message::kPrefixBytes + probe.size();
+  return pump.stream->write(wire::Header(), probe);
 }
 
 void Link::tend_bulk(const Pump& pump, Outflow& outflow) {

@@ -12,6 +12,7 @@
 #include "migration/transport/carrier.h"
 #include "migration/transport/outflow.h"
 #include "migration/transport/pacer.h"
+#include "migration/transport/queue_gauge.h"
 #include "migration/transport/stream.h"
 
 namespace caravan {
@@ -37,6 +38,7 @@ class Link final : public Carrier {
   void wake(Lane lane) override {
     (lane == Lane::kControl ? control_wanted_ : bulk_wanted_).signal();
   }
+  void set_bandwidth(uint64_t bits_per_s) override { pacer_.set_rate(bits_per_s, Clock::now()); }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
   Duration longest_silence() override;
   void close() override;
@@ -52,6 +54,7 @@ class Link final : public Carrier {
 
   void run(Pump& pump);
   Status receive(const Pump& pump);
+  Status write_probe(const Pump& pump);
   Status send(const Pump& pump);
   // Waits until the stream should carry more, unless that is not soon.
   enum class Turn { kNotYet, kLinkIdle, kLinkBusy };
@@ -62,6 +65,7 @@ class Link final : public Carrier {
 
   Ports ports_;
   Pacer pacer_;
+  QueueGauge gauge_;
   const bool compress_;
   const std::shared_ptr<Allowance> allowance_;
   std::atomic<uint64_t> bytes_sent_ = 0;

@@ -141,6 +141,35 @@ TEST(Pacer, LetsASenderWithABacklogMakeUpForALateWakeUp) {
   EXPECT_NEAR(to_milliseconds(pacer.debt(start + 80ms)), 10, 4);
 }
 
+TEST(Pacer, PaysWhatItOwesAtANewRate) {
+  Pacer pacer(8'000);
+  const Instant start{1h};
+  pacer.charge(1'000'000, start);
+  pacer.set_rate(8'000'000, start);
+  EXPECT_NEAR(to_seconds(pacer.debt(start)), 1, 0.01);
+  pacer.set_rate(0, start);
+  pacer.charge(1'000'000, start);
+  EXPECT_LT(pacer.debt(start), 0s);
+  pacer.set_rate(4'000'000, start);
+  pacer.charge(1'000'000, start);
+  EXPECT_NEAR(to_seconds(pacer.debt(start)), 2, 0.01);
+}
+
+TEST(LossCounter, TellsSteadyLossFromACut) {
+  const auto look = [](LossCounter& counter, tcp_info& info, uint32_t delivered, uint32_t resent) {
+    info.tcpi_delivered += delivered;
+    info.tcpi_data_segs_out += delivered + resent;
+    info.tcpi_total_retrans += resent;
+    return counter.look(info);
+  };
+  LossCounter counter;
+  tcp_info info{};
+  for (int i = 0; i < 20; ++i) EXPECT_FALSE(look(counter, info, 0, 1));
+  EXPECT_FALSE(look(counter, info, 100, 80));
+  for (int i = 0; i < 10; ++i) look(counter, info, 4000, 4);
+  EXPECT_TRUE(look(counter, info, 4000, 4));
+}
+
 TEST(Pacer, WithoutALimitHasNoDebt) {
   Pacer pacer(0);
   pacer.charge(1'000'000'000, Instant{1h});

@@ -5,8 +5,7 @@
 #include <cstdlib>
 #include <limits>
 #include <string_view>
-
-#include "migration/transport/path.h"
+#include <utility>
 
 namespace caravan {
 namespace {
@@ -25,19 +24,21 @@ uint64_t bbr_bytes_per_s(int socket) {
   return uint64_t{info.bbr_bw_hi} << 32 | info.bbr_bw_lo;
 }
 
-// Packets that were only overtaken are sent again too, but the receiver reports those.
-bool lossy(const tcp_info& info) {
-  constexpr uint32_t kOneIn = 2000;
-  const uint32_t lost =
-      info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
-  return lost > 8 + info.tcpi_data_segs_out / kOneIn;
-}
-
 void limit_rate(int socket, uint64_t bytes_per_s) {
   ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
 }
 
 }  // namespace
+
+bool LossCounter::look(const tcp_info& info) {
+  constexpr uint32_t kLossyIsOneIn = 2000;
+  constexpr uint32_t kAtMostOneIn = 200;
+  const uint32_t resent = info.tcpi_total_retrans - std::exchange(resent_, info.tcpi_total_retrans);
+  const uint32_t delivered = info.tcpi_delivered - std::exchange(delivered_, info.tcpi_delivered);
+  lost_ += std::min(resent, (delivered + kAtMostOneIn - 1) / kAtMostOneIn);
+  // Packets that were only overtaken are sent again too, but the receiver reports those.
+  return lost_ > 8 + info.tcpi_dsack_dups + info.tcpi_data_segs_out / kLossyIsOneIn;
+}
 
 Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(socket)) {
   // A lost packet with none behind it waits for a timer, which by default is longer than any stall
@@ -47,6 +48,10 @@ Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(
   const auto least_timeout_us =
       static_cast<int>(std::min<Duration>(20ms + 4 * round_trip_, 200ms) / 1us);
   ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
+  // While the link is cut, the wait doubles with each try. This is the lowest cap that Linux takes.
+  constexpr int kRtoMaxOption = 44;
+  constexpr int kLongestTimeoutMs = 1000;
+  ::setsockopt(socket, IPPROTO_TCP, kRtoMaxOption, &kLongestTimeoutMs, sizeof kLongestTimeoutMs);
 
   if (round_trip_ < kShortPath) {
     use_congestion_control(socket, "cubic");
@@ -65,7 +70,7 @@ void Outflow::tend(Instant now, std::atomic<bool>& lossy_path) {
   constexpr uint64_t kLeastBytesPerS = 4'000'000;
   if (now >= look_for_loss_at_) {
     look_for_loss_at_ = now + 50ms;
-    if (lossy(info_of(socket_))) lossy_path = true;
+    if (losses_.look(info_of(socket_))) lossy_path = true;
     if (lossy_path) use_bbr(now);
   }
   if (now >= restart_at_) {

@@ -4,8 +4,22 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "migration/transport/path.h"
 
 namespace caravan {
+
+// Tells a path that keeps losing packets from one that lost many at once, as in a cut. Each look
+// counts only so many losses for the packets that were delivered since the last.
+class LossCounter {
+ public:
+  // Whether the path is lossy.
+  bool look(const tcp_info& info);
+
+ private:
+  uint32_t resent_ = 0;
+  uint32_t delivered_ = 0;
+  uint32_t lost_ = 0;
+};
 
 // Looks after the sending end of one connection.
 //
@@ -35,6 +49,7 @@ class Outflow {
   int socket_;
   Duration round_trip_;
   int unsent_limit_ = 0;
+  LossCounter losses_;
   Instant look_for_loss_at_ = kNever;
   Instant restart_at_ = kNever;
   Instant release_at_ = kNever;

@@ -37,7 +37,7 @@ void Stream::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsContext& tls,
                                              Duration patience) {
   make_blocking(socket.get(), patience);
-  std::unique_ptr<Stream> stream(new Stream(std::move(socket), patience));
+  std::unique_ptr<Stream> stream(new Stream(std::move(socket), role, patience));
   BIO* const buffer = BIO_new(BIO_f_buffer());
   stream->chain_.reset(BIO_push(buffer, BIO_new_socket(stream->fd(), BIO_NOCLOSE)));
   BIO_set_write_buffer_size(buffer, kWriteBufferBytes);
@@ -45,8 +45,8 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
 
   BIO* const filter = BIO_new_ssl(tls.get(), role == Role::kDialled ? 1 : 0);
   stream->chain_.reset(BIO_push(filter, stream->chain_.release()));
-  SSL* session = nullptr;
-  BIO_get_ssl(filter, &session);
+  BIO_get_ssl(filter, &stream->session_);
+  SSL* const session = stream->session_;
   SSL_set_quiet_shutdown(session, 1);
   // Reads bypass the buffer, which would wait to be filled.
   SSL_set0_rbio(session, BIO_new_socket(stream->fd(), BIO_NOCLOSE));
@@ -93,6 +93,27 @@ Status Stream::flush() {
   return ok();
 }
 
+Result<std::optional<Duration>> Stream::await_arrival() {
+  constexpr int kOn = 1;
+  if (!std::exchange(stamps_arrivals_, true))
+    ::setsockopt(fd(), SOL_SOCKET, SO_TIMESTAMPNS, &kOn, sizeof kOn);
+  // TLS reads ahead, so the message may have left the socket already.
+  if (session_ != nullptr && SSL_has_pending(session_) == 1) return std::nullopt;
+
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &data,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  for (errno = 0; ::recvmsg(fd(), &message, MSG_PEEK) != 1; errno = 0) RETURN_IF_ERROR(diagnose());
+  if (message.msg_controllen == 0) return std::nullopt;
+  timespec time{};
+  std::memcpy(&time, control.data() + CMSG_LEN(0), sizeof time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 Status Stream::read(google::protobuf::Message& header, Payload* payload) {
   Prefix prefix{};
   RETURN_IF_ERROR(read_bytes(std::as_writable_bytes(std::span(prefix))));
@@ -135,6 +156,7 @@ Status Stream::read_bytes(std::span<std::byte> bytes) {
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
     errno = 0;
     if (BIO_read_ex(reader, bytes.data(), bytes.size(), &done) != 1) RETURN_IF_ERROR(diagnose());
+    if (on_progress_) on_progress_();
   }
   return ok();
 }

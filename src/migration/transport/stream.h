@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,6 +29,7 @@ class Stream {
   static Result<std::unique_ptr<Stream>> open(Fd socket, Role role, const TlsContext& tls,
                                               Duration patience);
 
+  Role role() const { return role_; }
   int fd() const { return socket_.get(); }
   // Empty in plain text, where anybody may claim to be anybody.
   const std::optional<std::string>& peer_host() const { return peer_host_; }
@@ -38,6 +40,12 @@ class Stream {
   Status flush();
   // With no `payload` to read into, only a short message will do.
   Status read(google::protobuf::Message& header, Payload* payload = nullptr);
+  // Waits for the next message without reading it, and gives the time at which the kernel had it,
+  // since the epoch of the wall clock. That is not known for the first few, nor for one that was
+  // read together with an earlier one.
+  Result<std::optional<Duration>> await_arrival();
+  // `callback` is called whenever some bytes have been read, also in the middle of a message.
+  void on_progress(std::function<void()> callback) { on_progress_ = std::move(callback); }
   // A stream has an allowance of its own until it is told its peer's. Call this before any message.
   void draw_on(const std::shared_ptr<Allowance>& allowance) { claims_.emplace(allowance); }
   uint64_t bytes_read() const { return bytes_read_; }
@@ -55,7 +63,8 @@ class Stream {
     Allowance::Claim encoded, decoded, packed, payload;
   };
 
-  Stream(Fd socket, Duration patience) : socket_(std::move(socket)), patience_(patience) {}
+  Stream(Fd socket, Role role, Duration patience)
+      : socket_(std::move(socket)), role_(role), patience_(patience) {}
   Status read_message(google::protobuf::Message& header, size_t bytes);
   Status read_payload(Payload& payload, size_t bytes, bool compressed);
   Status write_bytes(std::span<const std::byte> bytes);
@@ -64,14 +73,18 @@ class Stream {
   Status diagnose() const;
 
   Fd socket_;
+  Role role_;
   Duration patience_;
   std::unique_ptr<BIO, FreeChain> chain_;  // TLS, if any; then a buffer; then the socket.
+  SSL* session_ = nullptr;                 // The chain owns it.
   std::optional<std::string> peer_host_;
   std::string scratch_;
   Payload packed_;
   Decompressor decompressor_;
   std::optional<Claims> claims_{std::in_place, std::make_shared<Allowance>()};
   uint64_t bytes_read_ = 0;
+  bool stamps_arrivals_ = false;
+  std::function<void()> on_progress_;
 };
 
 }  // namespace caravan

@@ -53,6 +53,23 @@ TEST_P(Streams, CarryMessagesOfAnySizeInOrder) {
               FailsWith(Code::kUnavailable, "closed"));
 }
 
+TEST_P(Streams, DoNotAwaitAMessageThatCameWithTheLast) {
+  auto dialling = std::async(std::launch::async, [&, tls = tls_of("a")] {
+    return must(Stream::open(port_.connect(), kDialled, tls, kTestPatience));
+  });
+  const auto stream = must(Stream::open(port_.accept(), kAccepted, tls_of("b"), kTestPatience));
+  const auto sender = dialling.get();
+  Message message;
+  for (int i = 0; i < 2; ++i) must(sender->write(message.header));
+  must(sender->flush());
+  sender->shut_down();
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_EQ(stream->await_arrival().status(), ok());
+    must(stream->read(message.header, &message.payload));
+  }
+  EXPECT_THAT(stream->await_arrival().status(), FailsWith(Code::kUnavailable, "closed"));
+}
+
 // What a read makes of these words, if nothing follows them.
 Status read_words(const std::vector<uint32_t>& words, bool greeting = false) {
   const LoopbackPort port;

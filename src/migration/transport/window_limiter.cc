@@ -11,63 +11,116 @@ namespace {
 
 // Enough to cover the gaps between acknowledgements.
 constexpr Duration kStandingQueue = 700us;
-constexpr double kOpenWindowBytes = 16 << 20;
-// The other direction's queue is at times a little longer than it is meant to be.
-constexpr double kOppositeMargin = 1.3;
+constexpr Duration kLongQueue = 4ms;
+constexpr double kMostWindowBytes = 16 << 20;
 
 // A sender that cannot fit a whole segment in the window waits for a timer, and the rate that the
 // window follows then never rises. On loopback a segment is 64 KiB.
-double least_window_bytes(int socket) {
-  return std::max(24U << 10, 2 * info_of(socket).tcpi_advmss);
-}
+double least_window_bytes(int socket) { return 2.0 * info_of(socket).tcpi_advmss; }
 
 }  // namespace
 
-WindowLimiter::WindowLimiter(int socket)
-    : socket_(socket),
-      round_trip_(shortest_round_trip(socket)),
-      least_window_bytes_(least_window_bytes(socket)),
-      queue_last_short_(Clock::now()) {
-  // If this end is the slower one, the queue moves into its buffer, so that is kept short too.
-  constexpr int kBufferBytes = 1 << 20;
-  if (round_trip_ < kStandingQueue)
-    ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &kBufferBytes, sizeof kBufferBytes);
+double Yielder::window_bytes(double least_bytes, double usual_bytes, std::optional<Duration> queue,
+                             Instant now) {
+  // Small steps, since the other direction loses as much as this window is too large.
+  constexpr double kShrinkTo = 0.95;
+  constexpr Duration kFirstDoubling = 500ms;
+  const double periods = std::min(to_seconds(now - shrunk_at_) / to_seconds(kFirstDoubling), 4.0);
+  const double window =
+      std::min(usual_bytes, shrunk_to_bytes_.value_or(usual_bytes) * std::exp2(periods * periods));
+  spent_ = queue && shrunk_to_bytes_ == least_bytes;
+  if (!queue) return window;
+  shrunk_at_ = now;
+  return shrunk_to_bytes_.emplace(std::max(
+      least_bytes, window * std::min(kShrinkTo, to_seconds(kLongQueue) / to_seconds(*queue))));
 }
 
-void WindowLimiter::received(double opposite_bytes_per_s, Instant now) {
-  if (round_trip_ >= kShortPath) return;
-  if (now - since_ >= 10ms) sample(now);
+double Contender::window_bytes(double usual_bytes, std::optional<Duration> long_queue,
+                               uint64_t received_bytes, Instant now) {
+  constexpr double kWorthwhile = 1.3;
+  constexpr int kMostSteps = 40;
+  constexpr int kStepsOfRest = 10;
+  const Duration step = std::max<Duration>(100ms, 16 * long_queue.value_or(0s));
 
-  // While a lost packet is sent again, all that follows it stays in the window.
-  const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
-  const double held = std::max(peak_bytes_per_s_, kOppositeMargin * opposite_bytes_per_s) *
-                      to_seconds(path + kStandingQueue);
-  const auto window = static_cast<int>(
-      now < competing_until_ ? kOpenWindowBytes : std::max(least_window_bytes_, held));
-  // The kernel's own tuning raises the clamp now and then, so it is set every time.
-  ::setsockopt(socket_, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, sizeof window);
+  queue_was_short_ |= !long_queue;
+  if (now - step_at_ < step) return window_bytes_;
+  const double rate =
+      static_cast<double>(received_bytes - std::exchange(received_bytes_, received_bytes)) /
+      to_seconds(now - std::exchange(step_at_, now));
+  const double last_rate = std::exchange(bytes_per_s_, rate);
+  const bool larger_was_better =
+      raised_ ? rate > kWorthwhile * last_rate : last_rate > kWorthwhile * rate;
+  steps_ = window_bytes_ > 0 ? steps_ + 1 : 0;
+  raised_ = !std::exchange(queue_was_short_, false) &&
+            (steps_ > 0 ? larger_was_better && steps_ < kMostSteps : now >= rest_until_);
+  if (raised_) {
+    window_bytes_ = std::min(2 * std::max(window_bytes_, usual_bytes), kMostWindowBytes);
+  } else {
+    if (steps_ == 1) rest_until_ = now + kStepsOfRest * step;  // The first try gained nothing.
+    window_bytes_ = window_bytes_ / 2 > usual_bytes ? window_bytes_ / 2 : 0;
+  }
+  return window_bytes_;
+}
+
+WindowLimiter::WindowLimiter(int socket, const QueueGauge& gauge, bool yields)
+    : socket_(socket),
+      gauge_(gauge),
+      round_trip_(shortest_round_trip(socket)),
+      least_window_bytes_(least_window_bytes(socket)) {
+  if (yields) yielder_.emplace();
+}
+
+void WindowLimiter::tend(Instant now) {
+  if (round_trip_ >= kShortPath || now - clamped_at_ < 1ms) return;
+  clamped_at_ = now;
+  if (now - sampled_at_ >= 10ms) sample(now);
+  // The kernel's own tuning raises the clamp now and then, so it is set more often than it changes.
+  ::setsockopt(socket_, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window_bytes_, sizeof window_bytes_);
 }
 
 void WindowLimiter::sample(Instant now) {
   constexpr Duration kPeakMemory = 1s;
-  constexpr Duration kForeignQueue = 4ms;
-  constexpr Duration kPatience = 200ms;
-  constexpr Duration kCompeteFor = 2s;
+  // Silence says nothing of the rate, so after a cut the window is much as it was.
+  constexpr Duration kLongestGap = 100ms;
 
-  const double elapsed_s = to_seconds(now - std::exchange(since_, now));
+  const Duration elapsed = now - std::exchange(sampled_at_, now);
   const tcp_info info = info_of(socket_);
   // As the kernel counts them: a reader that was held up catches up faster than any link.
   const uint64_t bytes = info.tcpi_bytes_received - std::exchange(bytes_, info.tcpi_bytes_received);
-  peak_bytes_per_s_ = std::max(peak_bytes_per_s_ * std::exp(-elapsed_s / to_seconds(kPeakMemory)),
-                               static_cast<double>(bytes) / elapsed_s);
-
+  const double kept =
+      std::exp(-to_seconds(std::min(elapsed, kLongestGap)) / to_seconds(kPeakMemory));
+  peak_bytes_per_s_ =
+      std::max(peak_bytes_per_s_ * kept, static_cast<double>(bytes) / to_seconds(elapsed));
   if (info.tcpi_rcv_ooopack != std::exchange(out_of_order_, info.tcpi_rcv_ooopack))
     lossy_until_ = now + kPeakMemory;
-  if (now < competing_until_ || info.tcpi_rcv_rtt * 1us < round_trip_ + kForeignQueue) {
-    queue_last_short_ = now;
-  } else if (now - queue_last_short_ > kPatience) {
-    competing_until_ = now + kCompeteFor;
+
+  // While a lost packet is sent again, all that follows it stays in the window.
+  const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
+  const Duration inbound = gauge_.standing_inbound();
+  const Duration outbound = gauge_.mean_outbound();
+  // A stream that yields can afford to be ready for a burst.
+  const double idle_bytes = (yielder_ ? 64 : 24) << 10;
+  double usual = std::clamp(peak_bytes_per_s_ * to_seconds(path + outbound + kStandingQueue),
+                            std::max(least_window_bytes_, idle_bytes), kMostWindowBytes);
+  if (yielder_) {
+    // Delay that comes and goes in both directions is no reason to yield.
+    const bool moved_here = inbound >= std::max(kStandingQueue, outbound) / 2;
+    const auto queue = moved_here ? std::optional(inbound) : std::nullopt;
+    usual = yielder_->window_bytes(least_window_bytes_, usual, queue, now);
   }
+  const bool is_long = inbound >= kLongQueue || (yielder_ && yielder_->spent());
+  const auto long_queue = is_long ? std::optional(inbound) : std::nullopt;
+  window_bytes_ =
+      static_cast<int>(std::max(usual, contender_.window_bytes(usual, long_queue, bytes_, now)));
+  fit_buffer();
+}
+
+// If this end is the slower one, the queue moves into its buffer, so that is kept short too.
+void WindowLimiter::fit_buffer() {
+  constexpr int kLeastBufferBytes = 1 << 20;
+  const int wanted = std::max(kLeastBufferBytes, window_bytes_);
+  if (round_trip_ < kStandingQueue && std::exchange(buffer_bytes_, wanted) != wanted)
+    ::setsockopt(socket_, SOL_SOCKET, SO_RCVBUF, &wanted, sizeof wanted);
 }
 
 }  // namespace caravan

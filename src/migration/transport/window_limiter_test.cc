@@ -15,13 +15,59 @@ TEST(WindowLimiter, TheWindowOfASlowStreamStillHoldsAWholeSegment) {
   ASSERT_TRUE(wait_for(listener.get(), POLLIN, 30s));
   const Fd receiver = accept_from(listener);
 
-  WindowLimiter(receiver.get()).received(0, Clock::now());
+  const QueueGauge gauge;
+  WindowLimiter(receiver.get(), gauge, /*yields=*/true).tend(Clock::now());
 
   uint32_t window = 0;
   socklen_t size = sizeof window;
   ASSERT_EQ(::getsockopt(receiver.get(), IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, &size), 0);
   EXPECT_GE(window, info_of(sender.get()).tcpi_advmss);
 }
+
+// A window over a round trip gives a rate, up to the link's. The rest of the window is the queue.
+TEST(Yielder, KeepsJustUnderWhatTheLinkCarriesAndFollowsItUpAgain) {
+  constexpr double kRoundTripS = 700e-6;
+  Yielder yielder;
+  Instant now{1h};
+  std::optional<Duration> queue;
+  const auto mean_window_after = [&](Duration settling, double link_bytes_per_s) {
+    double sum = 0;
+    for (const Instant settled = now + settling; now < settled + 1s; now += 10ms) {
+      const double window = yielder.window_bytes(3e3, 200e3, queue, now);
+      queue.reset();
+      if (window > link_bytes_per_s * kRoundTripS) queue = from_seconds(window / link_bytes_per_s);
+      if (now >= settled) sum += window;
+    }
+    return sum / 100;
+  };
+  EXPECT_NEAR(mean_window_after(500ms, 50e6), 34e3, 1e3);
+  EXPECT_NEAR(mean_window_after(50ms, 250e3), 3e3, 1);
+  EXPECT_TRUE(yielder.spent());
+  EXPECT_NEAR(mean_window_after(1500ms, 1e9), 200e3, 1);
+  EXPECT_FALSE(yielder.spent());
+}
+
+// The mean window over 10 s, on a link whose queue holds `foreign_bytes` of somebody else's.
+double contend(double link_bytes_per_s, double foreign_bytes, double usual_bytes) {
+  Contender contender;
+  double window = usual_bytes;
+  double received = 0;
+  double sum = 0;
+  for (Instant now{1h}; now < Instant{1h} + 10s; now += 10ms) {
+    const double queue_s = (window + foreign_bytes) / link_bytes_per_s;
+    received += window / queue_s / 100;
+    window = std::max(usual_bytes, contender.window_bytes(usual_bytes, from_seconds(queue_s),
+                                                          static_cast<uint64_t>(received), now));
+    sum += window;
+  }
+  return sum / 1000;
+}
+
+TEST(Contender, TakesAShareBehindSomebodyElsesQueue) {
+  EXPECT_GT(contend(125e6, 1e6, 24e3), 500e3);
+}
+
+TEST(Contender, DoesNotFillTheQueueOfASlowLink) { EXPECT_LT(contend(250e3, 0, 3e3), 3.6e3); }
 
 }  // namespace
 }  // namespace caravan

@@ -1,7 +1,6 @@
 #include "migration/transfer/message.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace caravan {
 
@@ -34,7 +33,7 @@ std::string tidy_text(std::string_view text) {
 void Message::fill_with_padding(size_t pages) {
   header.mutable_padding();
   payload.resize(pages * kPageBytes);
-  std::memset(payload.bytes().data(), 0, payload.size());
+  std::ranges::fill(payload.bytes(), std::byte{0});
 }
 
 void add_page(google::protobuf::RepeatedPtrField<wire::Pages>& list, GuestIndex guest,

@@ -54,8 +54,9 @@ class Execution {
 
   // Limits. The guest must keep the first two by itself, since it can outlive its agent.
 
-  // It executes only before this instant.
-  virtual void set_lease(Instant until) = 0;
+  // It executes only before the first instant. From the second it closes the connections of any
+  // clients that it does not redirect, so that they look for it elsewhere.
+  virtual void set_lease(Instant until, Instant turn_away_at) = 0;
   // Its process exits at this instant.
   virtual void set_expiry(Instant at) = 0;
   // The throttle: it waits while GuestMemory::pages_dirtied has reached the limit, and signals when

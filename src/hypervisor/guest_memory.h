@@ -115,6 +115,8 @@ class GuestMemory {
   virtual Grant allow_write(PageNumber page, Access access, Reservation& reservation) = 0;
   // These pages were installed and are present, and nobody needs to hear of their first write.
   virtual void unprotect(std::span<const PageNumber> pages) = 0;
+  // The next write to each page of a range faults.
+  virtual void protect(PageNumber first, uint32_t count) = 0;
 };
 
 }  // namespace caravan

@@ -12,7 +12,7 @@ namespace caravan {
 // A host's locks, in the order in which they are taken:
 //
 //   host_lock        its VMs, its state machines, and the plan of each migration
-//   a guest's lock   in a Receiver or an Audit: what that knows of the guest's pages
+//   a guest's lock   in an Audit, and then in a Receiver: what that knows of the guest's pages
 //   Receiver::presence_
 //   frames_lock      its frame store, and what each page maps (memory/frames_lock.h)
 //

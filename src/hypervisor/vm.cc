@@ -27,7 +27,7 @@ void Vm::take_residence() {
   execution_.set_dirty_limit(Execution::kUnlimited);
   output_.release_all();
   if (lending() != nullptr) lending()->end();
-  execution_.set_lease(kNever);
+  execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
   metadata_.standing = Standing::kResident;
   start();

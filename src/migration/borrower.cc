@@ -31,7 +31,7 @@ bool Borrower::can_borrow() const {
   return policy::allows_loan(checkpoint_pages_) && group_.lendable();
 }
 
-void Borrower::borrow(GuestIndex guest) {
+void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   const Vm& vm = *group_[guest];
   vm.output().hold();
   vm.lending()->begin(audit_seed_);
@@ -39,7 +39,8 @@ void Borrower::borrow(GuestIndex guest) {
   state.checkpointed_at = destination_.now();
   state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
-  state.lent = true;
+  state.loan = loan;
+  state.last = state.repeat = false;
   lent_.push_back(guest);
   share_credit();
 }
@@ -56,7 +57,7 @@ void Borrower::review_all() {
 
 void Borrower::queue_if_due(GuestIndex guest) {
   Guest& state = guests_[guest];
-  if (!state.lent || state.due_at || !needs_checkpoint(guest)) return;
+  if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
   state.due_at = destination_.now();
   line_.push_back(guest);
 }
@@ -64,6 +65,7 @@ void Borrower::queue_if_due(GuestIndex guest) {
 bool Borrower::needs_checkpoint(GuestIndex guest) const {
   const Vm& vm = *group_[guest];
   const Guest& state = guests_[guest];
+  if (state.last || state.repeat) return true;
   const uint64_t dirtied = vm.memory().pages_dirtied();
   return policy::checkpoint_due({.time = destination_.now() - state.checkpointed_at,
                                  .pages_dirtied = dirtied - state.dirtied_at_checkpoint,
@@ -72,6 +74,16 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
                                  .out_of_credit = dirtied >= vm.execution().dirty_limit(),
                                  .acknowledged = state.sent.empty()},
                                 max_stall_);
+}
+
+void Borrower::take_last(GuestIndex guest) {
+  guests_[guest].last = true;
+  review(guest);
+}
+
+void Borrower::repeat(GuestIndex guest) {
+  guests_[guest].repeat = !guests_[guest].sent.empty();
+  review(guest);
 }
 
 bool Borrower::pack(Message& message) {
@@ -128,10 +140,24 @@ void Borrower::set_polled(bool polled) {
   for (const GuestIndex guest : lent_) group_[guest]->output().set_polled(polled);
 }
 
+std::vector<PageNumber> Borrower::with_unacknowledged(GuestIndex guest,
+                                                      std::vector<PageNumber> pages) const {
+  for (const Unacknowledged& sent : guests_[guest].sent)
+    pages.insert(pages.end(), sent.written.begin(), sent.written.end());
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  return pages;
+}
+
 Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint,
                       PageReaders& pages) {
   const Vm& vm = *group_[guest];
+  Guest& state = guests_[guest];
   Checkpoint taken = vm.lending()->take_checkpoint();
+  if (std::exchange(state.repeat, false)) {
+    taken.written = with_unacknowledged(guest, std::move(taken.written));
+    taken.reads.reset();  // There is no telling which of the earlier ones the source has applied.
+  }
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
   for (const PageNumber page : taken.written) written.add_pages(raw(page));
@@ -145,11 +171,11 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   }
   const bool holds_reply = vm.output().waiting();
   vm.output().seal();
-  checkpoint.set_number(++guests_[guest].checkpoints_taken);
-  destination_.tell(protocol::Checkpoint{guest, checkpoint.number()});
+  checkpoint.set_loan(state.loan);
+  checkpoint.set_number(++state.checkpoints_taken);
   checkpoint.set_state(std::move(taken.state));
+  destination_.tell(protocol::Checkpoint{guest, state.loan, checkpoint.number(), state.last});
 
-  Guest& state = guests_[guest];
   state.dirtied_at_checkpoint = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
   state.checkpointed_at = destination_.now();
@@ -157,20 +183,21 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                   .round_trip = destination_.round_trip(),
                   .guests_slowed = slowed_ > 0},
                  state.checkpointed_at);
-  state.sent.push_back(
-      {state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt), holds_reply});
+  state.sent.push_back({checkpoint.number(), std::move(taken.written), state.dirtied_at_checkpoint,
+                        *std::exchange(state.due_at, std::nullopt), holds_reply});
+  if (state.last) state.loan = 0;
   return ok();
 }
 
-void Borrower::release(GuestIndex guest) {
+void Borrower::release(GuestIndex guest, uint64_t number) {
   Guest& state = guests_[guest];
-  const Unacknowledged checkpoint = state.sent.front();
-  state.sent.pop_front();
-  state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
-  group_[guest]->output().release();
-  if (!checkpoint.holds_reply) return;
-
-  state.longest_hold = std::max(state.longest_hold, destination_.now() - checkpoint.due_at);
+  for (; !state.sent.empty() && state.sent.front().number <= number; state.sent.pop_front()) {
+    const Unacknowledged& checkpoint = state.sent.front();
+    state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
+    group_[guest]->output().release();
+    if (checkpoint.holds_reply)
+      state.longest_hold = std::max(state.longest_hold, destination_.now() - checkpoint.due_at);
+  }
 }
 
 void Borrower::share_credit() {
@@ -190,10 +217,28 @@ void Borrower::share_credit() {
 
 void Borrower::end(GuestIndex guest) {
   Guest& state = guests_[guest];
-  state.lent = false;
+  state.loan = 0;
+  state.due_at.reset();
   std::erase(lent_, guest);
   line_.remove(guest);
   state.stop.reset();
+}
+
+void Borrower::roll_back(GuestIndex guest) {
+  const Vm& vm = *group_[guest];
+  Guest& state = guests_[guest];
+  std::vector<PageNumber> written;
+  vm.memory().harvest([&](PageNumber page) { written.push_back(page); });
+  state.rolled_back = with_unacknowledged(guest, std::move(written));
+  // After a gentle recall nothing is held, and its clients keep their connections.
+  if (vm.output().waiting() || !state.sent.empty()) vm.output().discard();
+  state.sent.clear();
+  end(guest);
+}
+
+std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
+  const Guest& state = guests_[guest];
+  return state.sent.empty() ? state.due_at : state.sent.front().due_at;
 }
 
 Duration Borrower::longest_hold(GuestIndex guest) const {

@@ -26,15 +26,19 @@ class Borrower {
   void set_limits(uint32_t checkpoint_pages, double pages_per_s);
   bool can_borrow() const;
   // Sets up a guest that is about to run on loan.
-  void borrow(GuestIndex guest);
+  void borrow(GuestIndex guest, uint32_t loan);
 
   // Puts the guest in line for a checkpoint if it needs one.
   void review(GuestIndex guest);
   void review_all();
   // Takes the checkpoints that are due. It releases the lock for the copy.
   bool pack(Message& message);
-  // The source has applied the guest's oldest checkpoint. Share the credit anew after a batch.
-  void release(GuestIndex guest);
+  // The guest's next checkpoint is due at once, and either is its last, or has in it all that has
+  // had no receipt.
+  void take_last(GuestIndex guest);
+  void repeat(GuestIndex guest);
+  // The source has applied this checkpoint. Share the credit anew after a batch.
+  void release(GuestIndex guest, uint64_t number);
   void share_credit();
 
   uint32_t guests_slowed() const { return slowed_; }
@@ -44,18 +48,32 @@ class Borrower {
 
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
-  // The longest that any of its replies has waited for an acknowledgement.
+  // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
+  void roll_back(GuestIndex guest);
+  // The pages in which it then differs from the source's copy, or may.
+  const std::vector<PageNumber>& rolled_back(GuestIndex guest) const {
+    return guests_[guest].rolled_back;
+  }
+
+  // Since when its oldest checkpoint has waited for a receipt, if any does.
+  std::optional<Instant> waiting_since(GuestIndex guest) const;
+  // The longest that any of its replies has waited for one.
   Duration longest_hold(GuestIndex guest) const;
+  Duration max_stall() const { return max_stall_; }
 
  private:
   struct Unacknowledged {
+    uint64_t number;
+    std::vector<PageNumber> written;
     uint64_t pages_dirtied;
     Instant due_at;
     bool holds_reply;
   };
 
   struct Guest {
-    bool lent = false;
+    uint32_t loan = 0;  // While it is lent.
+    bool last = false;
+    bool repeat = false;
     std::optional<Instant> due_at;  // While it is in line.
     std::unique_ptr<Vm::Stop> stop;
     Instant stop_asked_at{};
@@ -67,11 +85,14 @@ class Borrower {
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     Duration longest_hold{};
+    std::vector<PageNumber> rolled_back;
   };
 
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void set_polled(bool polled);
+  std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
+                                              std::vector<PageNumber> pages) const;
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 
   Participant& destination_;

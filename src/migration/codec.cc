@@ -1,5 +1,7 @@
 #include "migration/codec.h"
 
+#include <algorithm>
+
 #include "migration/transfer/message.h"
 
 namespace caravan {
@@ -9,6 +11,11 @@ using Numbers = google::protobuf::RepeatedField<uint32_t>;
 
 void add(const protocol::Guests& guests, Numbers& numbers) {
   for (const GuestIndex guest : guests) numbers.Add(raw(guest));
+}
+
+Result<GuestIndex> check(uint32_t number, size_t group_size) {
+  if (number >= group_size) return protocol_error("there is no VM {}", number);
+  return GuestIndex{number};
 }
 
 Result<protocol::Guests> check(const Numbers& numbers, size_t group_size) {
@@ -21,17 +28,41 @@ Result<protocol::Guests> check(const Numbers& numbers, size_t group_size) {
   return guests;
 }
 
+int64_t to_ns(Instant instant) { return instant.time_since_epoch().count(); }
+
+// Far beyond any clock, and with room to add a lease.
+Instant from_ns(int64_t ns) { return Instant{Duration(std::clamp<int64_t>(ns, 0, 1LL << 62))}; }
+
 void put(protocol::Renew renew, wire::Header& out) {
-  out.mutable_renew()->set_asked_ns(renew.asked_at.time_since_epoch().count());
+  out.mutable_renew()->set_asked_ns(to_ns(renew.asked_at));
+  out.mutable_renew()->set_length_ns(renew.length.count());
 }
 
 void put(protocol::Grant grant, wire::Header& out) {
-  out.mutable_grant()->set_asked_ns(grant.asked_at.time_since_epoch().count());
+  out.mutable_grant()->set_until_ns(to_ns(grant.until));
 }
 
-void put(const protocol::Returned& returned, wire::Header& out) {
-  out.mutable_returned()->set_guest(raw(returned.guest));
-  out.mutable_returned()->set_reason(returned.reason);
+void put(protocol::Running running, wire::Header& out) {
+  out.mutable_running()->set_guest(raw(running.guest));
+}
+
+void put(protocol::Recall recall, wire::Header& out) {
+  out.mutable_recall()->set_guest(raw(recall.guest));
+  out.mutable_recall()->set_loan(recall.loan);
+  out.mutable_recall()->set_gently(recall.gently);
+}
+
+void put(protocol::Returned returned, wire::Header& out) {
+  out.mutable_returned()->mutable_written()->set_guest(raw(returned.guest));
+  out.mutable_returned()->set_loan(returned.loan);
+}
+
+void put(protocol::Declined declined, wire::Header& out) {
+  out.mutable_declined()->set_round(declined.round);
+}
+
+void put(const protocol::Failing& failing, wire::Header& out) {
+  out.mutable_failing()->set_reason(failing.reason);
 }
 
 void put(const protocol::Leave& leave, wire::Header& out) {
@@ -40,6 +71,7 @@ void put(const protocol::Leave& leave, wire::Header& out) {
 }
 
 void put(const protocol::Confirmed& confirmed, wire::Header& out) {
+  out.mutable_confirmed()->set_round(confirmed.round);
   add(confirmed.guests, *out.mutable_confirmed()->mutable_guests());
 }
 
@@ -57,20 +89,32 @@ void encode(const protocol::PeerMessage& header, wire::Header& encoded) {
 Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t guests) {
   switch (in.kind_case()) {
     case wire::Header::kRenew:
-      return protocol::Renew{Instant{Duration(in.renew().asked_ns())}};
+      return protocol::Renew{from_ns(in.renew().asked_ns()), Duration(in.renew().length_ns())};
     case wire::Header::kGrant:
-      return protocol::Grant{Instant{Duration(in.grant().asked_ns())}};
-    case wire::Header::kReturned:
-      if (in.returned().guest() >= guests) return protocol_error("an unknown VM was returned");
-      return protocol::Returned{GuestIndex{in.returned().guest()},
-                                tidy_text(in.returned().reason())};
+      return protocol::Grant{from_ns(in.grant().until_ns())};
+    case wire::Header::kRunning: {
+      ASSIGN_OR_RETURN(const GuestIndex guest, check(in.running().guest(), guests));
+      return protocol::Running{guest};
+    }
+    case wire::Header::kRecall: {
+      ASSIGN_OR_RETURN(const GuestIndex guest, check(in.recall().guest(), guests));
+      return protocol::Recall{guest, in.recall().loan(), in.recall().gently()};
+    }
+    case wire::Header::kReturned: {
+      ASSIGN_OR_RETURN(const GuestIndex guest, check(in.returned().written().guest(), guests));
+      return protocol::Returned{guest, in.returned().loan()};
+    }
+    case wire::Header::kDeclined:
+      return protocol::Declined{in.declined().round()};
+    case wire::Header::kFailing:
+      return protocol::Failing{tidy_text(in.failing().reason())};
     case wire::Header::kLeave: {
       ASSIGN_OR_RETURN(protocol::Guests listed, check(in.leave().guests(), guests));
       return protocol::Leave{{in.leave().round(), std::move(listed)}};
     }
     case wire::Header::kConfirmed: {
       ASSIGN_OR_RETURN(protocol::Guests listed, check(in.confirmed().guests(), guests));
-      return protocol::Confirmed{std::move(listed)};
+      return protocol::Confirmed{in.confirmed().round(), std::move(listed)};
     }
     case wire::Header::kAbort:
       return protocol::Abort{tidy_text(in.abort().reason()), in.abort().guests_moved()};

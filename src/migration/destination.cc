@@ -12,7 +12,10 @@ using namespace protocol;
 using namespace protocol::destination_copy;
 
 Terms terms_of(const Destination::Ticket& ticket, const Group& adopted) {
-  Terms terms{.source = ticket.source, .destination = ticket.destination};
+  Terms terms{.source = ticket.source,
+              .destination = ticket.destination,
+              .peer_incarnation = ticket.source_incarnation,
+              .resume_within = ticket.resume_within};
   for (const auto& guest : ticket.guests) terms.vms.push_back(guest.name);
   for (const auto& vm : adopted) terms.vms.push_back(vm->name());
   return terms;
@@ -38,6 +41,7 @@ Status Destination::handle(Lane, const Message& message) {
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
+  if (is<Building, Receiving>(copy) && header.has_heartbeat()) importer_->hear(header.heartbeat());
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
   if (is<Building, Receiving>(copy) && header.has_frames())
     return importer_->land(header.frames(), message.payload);
@@ -96,7 +100,7 @@ void Destination::consider_offer() {
   }();
   if (at_end(protocol_.state().copy)) return;
   if (admitted.ok()) {
-    *send().mutable_accept() = std::move(accept);
+    *send().mutable_accept() = accept_.emplace(std::move(accept));
     return;
   }
   wire::Refuse& refuse = *send().mutable_refuse();
@@ -117,6 +121,7 @@ Status Destination::create_guests() {
     }
     enlist(*vm);
     (*vm)->set_paused(offered.paused());
+    send_clients_home(index_of(**vm));
   }
   borrower_.emplace(*this, offer);
   tell(Admitted{});
@@ -125,17 +130,16 @@ Status Destination::create_guests() {
 
 Status Destination::on_handover(const wire::Handover& handover) {
   borrower_->set_limits(handover.checkpoint_pages(), importer_->pages_per_s());
-  wire::Running running;
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(handed.guest()));
     if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
       const Status loaded = group()[guest]->execution().load_state(handed.state());
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
     }
-    tell(HandedOver{guest, borrower_->can_borrow()});
-    running.add_guests(raw(guest));
+    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
+      return protocol_error("VM {} cannot be lent like that", terms().name(guest));
+    tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
-  *send().mutable_running() = std::move(running);
   wake(Duty::kWork);
   return ok();
 }
@@ -148,16 +152,39 @@ bool Destination::produce_more(Lane lane, Message& message) {
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : pinged_) group()[guest]->execution().answer_if_frozen();
   watch_guests();
+  report_overdue();
   tally(*heartbeat.mutable_tally());
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->review_all();
   wake(Duty::kWork);
 }
 
+void Destination::on_new_link() {
+  if (!suspended()) {
+    encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
+    return;
+  }
+  wire::Resumed& resumed = *send().mutable_resumed();
+  if (importer_) importer_->describe(resumed);
+  if (accept_) *resumed.mutable_accept() = *accept_;
+  tell(Reconnected{});
+}
+
+// The lease shows that the control lane works. This shows that the others do, and fast enough.
+void Destination::report_overdue() {
+  if (!borrower_) return;
+  const Instant limit = now() - lease() - borrower_->max_stall();
+  for (const GuestIndex guest : group().indexes()) {
+    if (std::min(importer_->waiting_since(guest).value_or(kNever),
+                 borrower_->waiting_since(guest).value_or(kNever)) < limit)
+      tell(Overdue{guest});
+  }
+}
+
 void Destination::guest_signalled(Vm& vm) {
   const GuestIndex guest = index_of(vm);
-  if (pinged_.contains(guest)) watch_guests();
-  if (!importer_ || !link_up()) return;
+  if (pinged_.contains(guest) || stopping_.contains(guest)) watch_guests();
+  if (!borrower_) return;
   importer_->guest_signalled(guest);
   borrower_->review(guest);
 }
@@ -207,7 +234,12 @@ void Destination::step(const Event& event) {
 void Destination::carry_out(const Send& sent) {
   wire::Header& header = send();
   encode(sent.message, header);
-  if (!header.has_confirmed() || !borrower_) return;
+  if (!borrower_) return;
+  if (const auto* returned = std::get_if<Returned>(&sent.message)) {
+    for (const PageNumber page : borrower_->rolled_back(returned->guest))
+      header.mutable_returned()->mutable_written()->add_pages(raw(page));
+  }
+  if (!header.has_confirmed()) return;
   wire::Confirmed& confirmed = *header.mutable_confirmed();
   tally(*confirmed.mutable_tally());
   for (const uint32_t guest : confirmed.guests())
@@ -215,13 +247,46 @@ void Destination::carry_out(const Send& sent) {
 }
 
 void Destination::carry_out(Borrow borrow) {
-  importer_->seal(borrow.guest);
-  if (borrow.on_loan) borrower_->borrow(borrow.guest);
-  group()[borrow.guest]->start();
+  Vm& vm = *group()[borrow.guest];
+  importer_->seal(borrow.guest, borrow.loan);
+  if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
+  vm.output().redirect(std::nullopt);
+  held_still_.erase(borrow.guest);
+  vm.start();
 }
 
 void Destination::carry_out(SetLease lease) {
-  group()[lease.guest]->execution().set_lease(lease.until);
+  group()[lease.guest]->execution().set_lease(lease.until, lease.turn_away_at);
+}
+
+void Destination::carry_out(ReleaseOutput output) {
+  borrower_->release(output.guest, output.checkpoint);
+}
+
+void Destination::carry_out(TakeLastCheckpoint take) {
+  hold_still(take.guest);
+  borrower_->take_last(take.guest);
+}
+
+void Destination::carry_out(Pause pause) {
+  hold_still(pause.guest);
+  borrower_->end(pause.guest);
+  stopping_.insert(pause.guest);
+}
+
+void Destination::carry_out(RollBack roll_back) {
+  group()[roll_back.guest]->execution().set_lease(Instant{}, kNever);
+  borrower_->roll_back(roll_back.guest);
+  importer_->unseal(roll_back.guest);
+  send_clients_home(roll_back.guest);
+  wake(Duty::kWork);
+}
+
+void Destination::hold_still(GuestIndex guest) { held_still_.try_emplace(guest, *group()[guest]); }
+
+void Destination::send_clients_home(GuestIndex guest) {
+  const uint64_t home = importer_->offer().guests(static_cast<int>(raw(guest))).address();
+  group()[guest]->output().redirect(Endpoint::unpack(home));
 }
 
 void Destination::carry_out(SetExpiry expiry) {
@@ -258,6 +323,7 @@ void Destination::carry_out(Destroy destroy) {
 
 void Destination::let_go(GuestIndex guest) {
   pinged_.erase(guest);
+  held_still_.erase(guest);
   if (borrower_) borrower_->end(guest);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,6 +32,8 @@ class Destination final : public Participant, public Reclaimable {
     std::string destination;
     std::vector<Guest> guests;  // None for a dry run, which has no record.
     std::string refusal;        // Why this host takes no guests just now.
+    uint64_t source_incarnation = 0;
+    Duration resume_within{};
   };
 
   // With guests that are `adopted`, it carries on for an agent that died in doubt.
@@ -44,6 +47,7 @@ class Destination final : public Participant, public Reclaimable {
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
+  bool suspended() const { return protocol_.suspended(); }
   bool in_doubt() const;
   bool committed() const;
   std::vector<std::string> moved() const;
@@ -58,6 +62,7 @@ class Destination final : public Participant, public Reclaimable {
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
+  void on_new_link() override;
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
@@ -68,19 +73,26 @@ class Destination final : public Participant, public Reclaimable {
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
   void watch_guests();
+  void report_overdue();
   void tally(wire::Tally& tally) const;
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
   void carry_out(protocol::SetLease lease);
   void carry_out(protocol::SetExpiry expiry);
-  void carry_out(protocol::ReleaseOutput output) { borrower_->release(output.guest); }
+  void carry_out(protocol::ReleaseOutput output);
+  void carry_out(protocol::RepeatCheckpoints repeat) { borrower_->repeat(repeat.guest); }
+  void carry_out(protocol::TakeLastCheckpoint take);
+  void carry_out(protocol::Pause pause);
+  void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::NoteCommit noted);
   void carry_out(protocol::Ping ping);
   void carry_out(protocol::Resume resume);
   void carry_out(protocol::Destroy destroy);
   void carry_out(const auto&) { CHECK(!"an effect of the source's"); }
+  void hold_still(GuestIndex guest);
+  void send_clients_home(GuestIndex guest);
   void let_go(GuestIndex guest);
 
   const Ticket ticket_;
@@ -88,8 +100,10 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Importer> importer_;  // From the offer on.
   std::optional<Borrower> borrower_;  // From the admission on.
   Instant offered_at_{};
-  std::set<GuestIndex> pinged_;    // Those that have yet to answer.
-  std::set<GuestIndex> stopping_;  // Destroyed, but perhaps still executing.
+  std::set<GuestIndex> pinged_;                // Those that have yet to answer.
+  std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
+  std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
+  std::optional<wire::Accept> accept_;
 };
 
 }  // namespace caravan

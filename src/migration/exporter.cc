@@ -11,7 +11,8 @@ policy::Place place_of(const protocol::source_loan::State& loan) {
   using namespace protocol::source_loan;
   if (protocol::is<Home>(loan)) return policy::Place::kHome;
   if (protocol::is<Pausing>(loan)) return policy::Place::kLeaving;
-  return at_end(loan) ? policy::Place::kSettled : policy::Place::kAway;
+  if (protocol::is<Lent>(loan)) return policy::Place::kAway;
+  return protocol::is<Gone>(loan) ? policy::Place::kSettled : policy::Place::kReturning;
 }
 
 }  // namespace
@@ -66,6 +67,7 @@ Status Exporter::accept(const wire::Accept& accept) {
 
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
+  sender_.settle_up_to(heartbeat.stamps_settled());
   gauge_.hear_of_way_back(checkpoint_bytes, heartbeat.tally().guests_slowed(), now);
   const bool sending = in<SendingMaps, Copying>() && sender_.frames_left() > 0;
   if (sending || in<Probing>()) {
@@ -79,8 +81,17 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
   return growth_->check_copy(heartbeat.room(), std::move(progress), source_.terms().destination);
 }
 
+void Exporter::resume(const wire::Resumed& resumed) {
+  if (in<Offering>() && !resumed.offered()) *source_.send().mutable_offer() = offer_;
+  sender_.resume(resumed);
+  situation_.shares_left = sender_.shares_left();
+  fetched_.clear();
+  gauge_.start_again();
+}
+
 void Exporter::harvest(bool can_lend) {
-  if (!in<Probing, Copying>() || !source_.link_up()) return;
+  if (!in<Probing, Copying>()) return;
+  if (!linked()) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
   const Instant deadline = source_.now() + policy::kHarvestTime;
   for (size_t left = group_.size(); left > 0 && source_.now() < deadline; --left) {
@@ -109,7 +120,7 @@ void Exporter::measure(bool can_lend) {
   for (const GuestIndex guest : group_.indexes()) {
     const Vm& vm = *group_[guest];
     policy::GuestFigures& figures = situation_.guests[guest];
-    figures.place = place_of(protocol_.loan(guest));
+    follow(guest);
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
     if (figures.place != policy::Place::kHome && figures.place != policy::Place::kLeaving) continue;
@@ -139,6 +150,7 @@ void Exporter::throttle(std::optional<double> ration) {
   throttle_->refill(*ration, source_.now());
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
+    if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
     const uint64_t dirtied = vm.memory().pages_dirtied();
     if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
     vm.execution().set_dirty_limit(dirtied + throttle_->allowance(guest));
@@ -152,17 +164,21 @@ void Exporter::end_dry_run_if_due() {
       message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
 }
 
-policy::Guests Exporter::take_due() {
-  policy::Guests due = planner_.take_due(situation_);
-  for (const GuestIndex guest : due) situation_.guests[guest].place = policy::Place::kLeaving;
-  return due;
+void Exporter::follow(GuestIndex guest) {
+  const bool rests = source_.now() < guests_[guest].rests_until;
+  situation_.guests[guest].place =
+      rests ? policy::Place::kReturning : place_of(protocol_.loan(guest));
+}
+
+void Exporter::take_back(GuestIndex guest, const wire::Pages& written) {
+  sender_.distrust(written);
+  guests_[guest].rests_until = source_.now() + policy::rest_after(++guests_[guest].loans_ended);
 }
 
 void Exporter::hand_over(GuestIndex guest) {
   sender_.harvest(guest, stale_);
   sender_.seek(guest, PageNumber{0});
   note_backlog(guest);
-  situation_.guests[guest].place = policy::Place::kAway;
   situation_.guests[guest].left_at = source_.now();
   head_start_due_ = policy::gives_head_start(source_.round_trip());
 }
@@ -175,6 +191,7 @@ void Exporter::send_stale() {
 }
 
 bool Exporter::produce(Lane lane, Message& message) {
+  if (!linked()) return false;
   if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
   if (in<SendingMaps>()) return pack_map_or_shares(message);
   if (in<Probing>()) {
@@ -195,7 +212,8 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
       note_backlog(pages->guest);
     } else if (const auto* fault = std::get_if<policy::Fault>(&source)) {
       sender_.seek(fault->guest, fault->page);
-      if (!sender_.is_shared(fault->guest, fault->page)) batch.add_pages(fault->guest, 0);
+      if (lent(fault->guest) && !sender_.is_shared(fault->guest, fault->page))
+        batch.add_pages(fault->guest, 0);
       note_backlog(fault->guest);
       situation_.last_fault.reset();
     } else {
@@ -220,15 +238,12 @@ bool Exporter::pack_map_or_shares(Message& message) {
 }
 
 Status Exporter::fetch(const wire::Fetch& fetch) {
-  using namespace protocol::source_loan;
   for (const wire::Pages& list : fetch.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
     // Each guest has two lines to fault on, but the answer may come by the other lane first.
-    if (protocol::is<Home, Pausing>(protocol_.loan(guest)) ||
-        fetched_.size() + list.pages_size() > 1'000'000) {
+    if (fetched_.size() + list.pages_size() > 1'000'000)
       return protocol_error("a fetch that no VM can be waiting for");
-    }
-    if (at_end(protocol_.loan(guest))) continue;
+    if (protocol::is<protocol::source_loan::Gone>(protocol_.loan(guest))) continue;
     for (const uint32_t number : list.pages()) {
       const PageNumber page{number};
       if (sender_.is_shared(guest, page)) ++shared_fetches_;
@@ -249,7 +264,9 @@ bool Exporter::pack_fetched(Message& message) {
   }
   for (; !fetched_.empty() && !batch.full(); fetched_.pop_front()) {
     const auto [guest, page] = fetched_.front();
-    batch.add_page(guest, page);
+    // Other guests may be counting on the request for a share.
+    if (lent(guest)) batch.add_private_at(guest, page);
+    if (place_of(protocol_.loan(guest)) != policy::Place::kSettled) batch.add_share_at(guest, page);
     note_backlog(guest);
   }
   return pack(batch, message);

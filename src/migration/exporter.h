@@ -32,13 +32,22 @@ class Exporter {
   // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
   // the destination.
   Status hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes);
+  void fill(wire::Heartbeat& heartbeat) const {
+    heartbeat.set_stamps_settled(sender_.stamps_settled());
+  }
+  // On a new link: makes good what was lost with the last.
+  void resume(const wire::Resumed& resumed);
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(bool can_lend);
-  // The guests that should pause for their handover now. Each is named once.
-  policy::Guests take_due();
+  // The guests that should pause for their handover now.
+  policy::Guests due() { return planner_.due(situation_); }
+  // Call it whenever the guest's loan has come to a new state.
+  void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.
   void hand_over(GuestIndex guest);
+  // The guest is back from a loan, on which it wrote these pages without a receipt.
+  void take_back(GuestIndex guest, const wire::Pages& written);
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
@@ -55,11 +64,17 @@ class Exporter {
     RateMeter resends{policy::kResendsWindow};
     uint32_t private_pages = 0;  // As surveyed.
     uint64_t once_shared = 0;    // Before it had split any.
+    uint32_t loans_ended = 0;
+    Instant rests_until{};
   };
 
   template <typename... States>
   bool in() const {
     return protocol::is<States...>(protocol_.state().copy);
+  }
+  bool linked() const { return protocol_.state().facts.peer_present(); }
+  bool lent(GuestIndex guest) const {
+    return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
   }
   void send_offer();
   wire::Growth growth(GuestIndex guest) const;

@@ -67,6 +67,7 @@ bool Importer::spare_frames() {
 void Importer::tick(wire::Heartbeat& heartbeat) {
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
+  heartbeat.set_stamps_settled(stamps_.settled());
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
   if (!in<Receiving>() ||
       !protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
@@ -77,6 +78,16 @@ void Importer::tick(wire::Heartbeat& heartbeat) {
   describe_room(*heartbeat.mutable_room());
 }
 
+void Importer::hear(const wire::Heartbeat& heartbeat) {
+  stamps_.settle_up_to(heartbeat.stamps_settled());
+}
+
+void Importer::describe(wire::Resumed& resumed) const {
+  resumed.set_offered(true);
+  stamps_.describe(resumed);
+  if (in<Receiving>()) *resumed.mutable_ready() = ready();
+}
+
 bool Importer::work() {
   if (in<Building>() && build_some()) return true;
   if (in<Building, Receiving>() && huge_pages_.prepare_some()) {
@@ -84,7 +95,7 @@ bool Importer::work() {
     return true;
   }
   if (in<Closed>()) return tidy_some();
-  return in<Receiving>() && audit_some();
+  return in<Receiving>() && (receiver_->protect_some() || audit_some());
 }
 
 // Building.
@@ -122,7 +133,7 @@ Status Importer::install(const wire::Map& map) {
   RETURN_IF_ERROR(explain(installed));
   if (receiver_->mapped()) destination_.wake(Duty::kWork);
   announce_if_built();
-  return ok();
+  return note_landed(map.stamp());
 }
 
 void Importer::announce_if_built() {
@@ -131,12 +142,17 @@ void Importer::announce_if_built() {
       receiver_->pins_shares())
     return;
   destination_.tell(protocol::Built{});
-  wire::Ready& ready = *destination_.send().mutable_ready();
+  *destination_.send().mutable_ready() = ready();
+}
+
+wire::Ready Importer::ready() const {
+  wire::Ready ready;
   for (const auto& vm : group_) {
     wire::Ready::Guest& guest = *ready.add_guests();
     guest.set_address(vm->output().address().pack());
     guest.set_pid(vm->pid());
   }
+  return ready;
 }
 
 // Filling.
@@ -147,12 +163,29 @@ Status Importer::land(const wire::Frames& frames, const Payload& payload) {
   RETURN_IF_ERROR(explain(filled.status()));
   if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
-  return ok();
+  return note_landed(frames.stamp());
 }
 
-void Importer::seal(GuestIndex guest) {
+Status Importer::forget(const wire::Stale& stale) {
+  RETURN_IF_ERROR(explain(receiver_->forget(stale)));
+  return note_landed(stale.stamp());
+}
+
+Status Importer::note_landed(uint32_t stamp) {
+  return stamps_.insert(stamp) ? ok() : protocol_error("too many stamps are missing");
+}
+
+void Importer::seal(GuestIndex guest, uint32_t loan) {
   receiver_->seal(guest);
-  audit_->begin(guest);
+  audit_->begin(guest, loan);
+}
+
+void Importer::unseal(GuestIndex guest) {
+  audit_->end(guest);  // First, since its sweeps make pages writable.
+  receiver_->unseal(guest);
+  digests_sent_.erase(raw(guest));
+  fetcher_.forget(guest);
+  group_[guest]->memory().drop_faults();
 }
 
 void Importer::finish(GuestIndex guest) {

@@ -8,6 +8,7 @@
 #include "migration/transfer/audit.h"
 #include "migration/transfer/fetcher.h"
 #include "migration/transfer/receiver.h"
+#include "migration/transfer/stamps.h"
 
 namespace caravan {
 
@@ -29,10 +30,20 @@ class Importer {
   // These two release the lock.
   Status install(const wire::Map& map);
   Status land(const wire::Frames& frames, const Payload& payload);
-  Status forget(const wire::Stale& stale) { return explain(receiver_->forget(stale)); }
-  // The guest is about to run, and after `finish` it is no longer this migration's.
-  void seal(GuestIndex guest);
+  Status forget(const wire::Stale& stale);
+  // The guest is about to run, or has been rolled back. After `finish` it is no longer this
+  // migration's.
+  void seal(GuestIndex guest, uint32_t loan);
+  void unseal(GuestIndex guest);
   void finish(GuestIndex guest);
+
+  void hear(const wire::Heartbeat& heartbeat);
+  // Says how far the copy had come when the last link was lost.
+  void describe(wire::Resumed& resumed) const;
+  // Since when the guest has waited for a page, if it does.
+  std::optional<Instant> waiting_since(GuestIndex guest) const {
+    return fetcher_.waiting_since(guest);
+  }
 
   void guest_signalled(GuestIndex guest);
   bool pack_fetch(Message& message);
@@ -59,9 +70,11 @@ class Importer {
     return protocol::is<protocol::destination_loan::Borrowed>(protocol_.loan(guest));
   }
   void describe_room(wire::Capacity& capacity) const;
+  Status note_landed(uint32_t stamp);
   bool build_some();
   void launch_next();
   void announce_if_built();
+  wire::Ready ready() const;
   void serve_faults(GuestIndex guest);
   bool audit_some();
   void report_if_audited(GuestIndex guest);
@@ -77,6 +90,7 @@ class Importer {
   Reservation reservation_{host_.store()};
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<Audit> audit_;
+  StampsLanded stamps_;
   Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
   RateMeter receive_rate_{300ms};

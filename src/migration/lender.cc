@@ -14,9 +14,14 @@ void Lender::prepare() {
   staging_.grow_to(checkpoint_pages_);
 }
 
-void Lender::lend(GuestIndex guest) {
-  audit_.begin(guest);
+void Lender::lend(GuestIndex guest, uint32_t loan) {
+  audit_.begin(guest, loan);
   hashes_[guest].emplace(group_[guest]->memory().pages());
+}
+
+void Lender::end_audit(GuestIndex guest) {
+  audit_.end(guest);
+  digests_[guest] = {};
 }
 
 Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {
@@ -48,9 +53,14 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
       (read.empty() ? found != Digest{} : read.back() >= group_[guest]->memory().pages())) {
     return protocol_error("checkpoint {} has a malformed read set", checkpoint.number());
   }
-  Staged staged{guest, checkpoint.number(), to_pages(checkpoint.written().pages()), bytes, read,
+  Staged staged{guest,
+                checkpoint.loan(),
+                checkpoint.number(),
+                to_pages(checkpoint.written().pages()),
+                bytes,
+                read,
                 found};
-  if (!lent(guest)) return staged;  // Its copy may be gone.
+  if (!wanted(staged)) return staged;  // Its copy may be gone.
   auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
   if (replacement.ok()) {
     staged.replacement = *std::move(replacement);
@@ -64,13 +74,13 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
   fill(checkpoints);
   for (const Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
+    if (!wanted(checkpoint)) continue;
     const bool damaged = checkpoint.replacement && checkpoint.held != checkpoint.found;
-    if (lent(guest) && damaged)
+    if (damaged)
       report(Mismatch::locate(guest, checkpoint.read, checkpoint.held, checkpoint.found));
-    if (lent(guest) && (damaged || !checkpoint.replacement))
-      source_.tell(protocol::Rejected{guest});
+    if (damaged || !checkpoint.replacement) source_.tell(protocol::Rejected{guest});
     on_offer_ = &checkpoint;
-    source_.tell(protocol::Checkpoint{guest, checkpoint.number});
+    source_.tell(protocol::Checkpoint{guest, checkpoint.loan, checkpoint.number});
     on_offer_ = nullptr;
     judge(guest);
   }
@@ -124,7 +134,7 @@ void Lender::fill(std::span<Staged> checkpoints) {
   });
   for (const Use& use : unknown) {
     use.checkpoint->held.add(use.page, use.hash);
-    (*hashes_[use.checkpoint->guest])[use.page] = use.hash;
+    if (wanted(*use.checkpoint)) (*hashes_[use.checkpoint->guest])[use.page] = use.hash;
   }
 }
 
@@ -137,9 +147,8 @@ std::optional<uint64_t> Lender::known_hash(GuestIndex guest, PageNumber page) co
 }
 
 Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
-  using namespace protocol::source_loan;
-  if (protocol::is<Home, Pausing>(protocol_.loan(guest)) || digests_[guest].match ||
-      std::cmp_not_equal(digests.blocks_size(), audit_.blocks(guest))) {
+  if (!audits(guest, digests.loan())) return ok();  // That is over.
+  if (digests_[guest].match || std::cmp_not_equal(digests.blocks_size(), audit_.blocks(guest))) {
     return protocol_error("digests that were not expected");
   }
   digests_[guest].theirs = digests;
@@ -148,7 +157,7 @@ Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
 }
 
 bool Lender::audit_some() {
-  if (protocol_.state().facts.trouble) return false;  // A guest may be running here again.
+  if (protocol_.state().facts.trouble) return false;
   const std::optional<GuestIndex> guest = audit_.sweep_some([](GuestIndex, uint32_t, uint32_t) {});
   if (!guest) return false;
   judge(*guest);

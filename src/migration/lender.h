@@ -33,7 +33,9 @@ class Lender {
   // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
-  void lend(GuestIndex guest);
+  void lend(GuestIndex guest, uint32_t loan);
+  // The guest is on its way home, so its audit is void.
+  void end_audit(GuestIndex guest);
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
   // releases the lock.
   Status receive(const wire::Checkpoints& checkpoints, const Payload& payload);
@@ -42,6 +44,9 @@ class Lender {
   // The destination's half of a guest's audit, and a slice of ours. The latter releases the lock.
   Status receive(GuestIndex guest, const wire::Digests& digests);
   bool audit_some();
+  bool audits(GuestIndex guest, uint32_t loan) const {
+    return loan != 0 && loan == audit_.loan(guest);
+  }
   bool audited(GuestIndex guest) const { return digests_[guest].match; }
 
   uint64_t checkpoint_bytes() const { return checkpoint_bytes_; }
@@ -52,13 +57,14 @@ class Lender {
  private:
   struct Staged {
     GuestIndex guest;
+    uint32_t loan;
     uint64_t number;
     std::vector<PageNumber> written;
     std::span<const std::byte> bytes;
     std::span<const uint32_t> read;
     Digest found;                                   // In the pages that were read, by the guest.
     Digest held;                                    // In the same pages, here.
-    std::unique_ptr<StagedCheckpoint> replacement;  // Null if it is not lent, or frames ran out.
+    std::unique_ptr<StagedCheckpoint> replacement;  // Null if unwanted, or frames ran out.
   };
 
   struct Digests {
@@ -66,8 +72,8 @@ class Lender {
     bool match = false;
   };
 
-  bool lent(GuestIndex guest) const {
-    return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
+  bool wanted(const Staged& checkpoint) const {
+    return checkpointing(protocol_.loan(checkpoint.guest)) == checkpoint.loan;
   }
   Result<Staged> stage(const wire::Checkpoints::Checkpoint& checkpoint,
                        std::span<const std::byte> bytes);

@@ -35,7 +35,8 @@ void Participant::consume(Lane lane, const Message& message) {
   give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
   constexpr size_t kMostQueued = 50'000;
-  if (control_.size() > kMostQueued) link_failed("it does not read what it is sent");
+  if (control_.size() > kMostQueued)
+    link_failed(protocol_error("it does not read what it is sent"));
 }
 
 Status Participant::receive(Lane lane, const Message& message) {
@@ -47,32 +48,40 @@ Status Participant::receive(Lane lane, const Message& message) {
 
   RETURN_IF_ERROR(handle(lane, message));
   ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(header, terms_.vms.size()));
-  // No lease is granted once a stream has been silent for the limit, however long the verdict on
-  // the link takes.
-  if (event && (!header.has_renew() || liveness_.all_streams_work(now()))) tell(*std::move(event));
+  if (event) tell(*std::move(event));
   return ok();
 }
 
-void Participant::tick(Duration longest_silence) {
+void Participant::tick() {
   check_liveness();
   wire::Heartbeat heartbeat;
-  liveness_.fill(heartbeat, longest_silence, now());
+  liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
-  tell(protocol::Tick{});
+  tell(protocol::Tick{lease()});
   on_tick(heartbeat);
   *send().mutable_heartbeat() = std::move(heartbeat);
 }
 
 void Participant::check_liveness() {
   if (link_up_ && liveness_.silent(now()))
-    link_failed(fmt::format("nothing was heard for {}", format_duration(kSilenceLimit)));
+    link_failed(
+        error(Code::kDeadlineExceeded, "nothing was heard for {}", format_duration(kSilenceLimit)));
 }
 
-void Participant::link_failed(const std::string& why) {
+void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
   const std::string& peer = sends_memory() ? terms_.destination : terms_.source;
-  tell(protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer, why))});
+  tell(protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer, message_of(why))),
+                          /*reset=*/why.code() != Code::kDeadlineExceeded});
   wake(Duty::kAttend);
+}
+
+void Participant::relinked() {
+  control_.clear();
+  bulk_.clear();
+  liveness_ = Liveness(now());
+  link_up_ = true;
+  on_new_link();
 }
 
 void Participant::tell(protocol::Event event) {

@@ -42,12 +42,13 @@ class Participant : public GuestObserver {
   void consume(Lane lane, const Message& message);
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
-  // Every kTickInterval, with how long the quietest incoming stream has brought nothing.
-  void tick(Duration longest_silence = {});
+  void tick();  // Every kTickInterval.
   // Before each tick until there is a link, since the peer cannot be heard without one.
   void await_link() { liveness_ = Liveness(now()); }
-  // Nothing more will be sent or received.
-  void link_failed(const std::string& why);
+  // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
+  void link_failed(const Status& why);
+  // There is a new link, and no call for the last is still under way.
+  void relinked();
   bool link_up() const { return link_up_; }
 
   virtual std::optional<protocol::Request> registry_request() const = 0;
@@ -71,6 +72,7 @@ class Participant : public GuestObserver {
   const protocol::Terms& terms() const { return terms_; }
   Instant now() const { return host_.environment().now(); }
   Duration round_trip() const { return liveness_.round_trip(); }
+  Duration lease() const { return lease_for(liveness_.slowest_round_trip()); }
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
@@ -84,13 +86,14 @@ class Participant : public GuestObserver {
   // What to send when no message is queued.
   virtual bool produce_more(Lane lane, Message& message) = 0;
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
+  virtual void on_new_link() {}
 
   // Steps a protocol, and wakes every duty if that has come to a new phase.
   template <typename Protocol>
   std::vector<protocol::Effect> advance(Protocol& protocol, const protocol::Event& event) {
     const auto phase = [&] {
       return std::tuple(protocol.state().copy.index(), protocol.state().commit.index(),
-                        protocol.finished());
+                        protocol.state().facts.link.index(), protocol.finished());
     };
     const auto before = phase();
     std::vector<protocol::Effect> effects = protocol.step(event, now());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/units.h"
+
 namespace caravan {
 namespace {
 
@@ -41,7 +43,7 @@ void name_suspects(Migration& status) {
 Report::Report(const Participant& source, const SourceProtocol& protocol, const Exporter& exporter,
                const Lender& lender, Migration start)
     : source_(source),
-      state_(protocol.state()),
+      protocol_(protocol),
       exporter_(exporter),
       lender_(lender),
       heard_(std::move(start)),
@@ -54,9 +56,9 @@ void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
-  for (const uint32_t guest : header.running().guests()) {
-    if (guest >= stalls_.size() || !lender_.can_lend()) continue;
-    stalls_.at(guest).longest = source_.now() - stalls_.at(guest).paused_at;
+  if (header.has_running() && header.running().guest() < stalls_.size() && lender_.can_lend()) {
+    Stall& stall = stalls_.at(header.running().guest());
+    stall.longest = std::max(stall.longest.value_or(0s), source_.now() - stall.paused_at);
   }
   if (!header.has_confirmed()) return;
   const wire::Confirmed& confirmed = header.confirmed();
@@ -108,29 +110,43 @@ Migration::State Report::phase() const {
   if (is<Aborting>(state_.commit) ||
       (in_doubt != nullptr && in_doubt->round.guests.size() + count<Gone>() == state_.loans.size()))
     return Migration::COMMITTING;
+  if (protocol_.suspended())
+    return in_doubt != nullptr ? Migration::COMMITTING : Migration::SUSPENDED;
   return phase_of_copy();
 }
 
 Migration::State Report::phase_of_copy() const {
   if (!is<source_copy::SendingMaps, source_copy::Copying>(state_.copy)) return Migration::ADMITTING;
-  if (count<Home, Pausing>() == 0 && exporter_.sender().frames_left() == 0)
+  if (count<Lent, Gone>() == state_.loans.size() && exporter_.sender().frames_left() == 0)
     return Migration::AUDITING;
-  return lender_.can_lend() && count<Lent, Parked>() > 0 ? Migration::LENT : Migration::COPYING;
+  return lender_.can_lend() && count<Lent>() > 0 ? Migration::LENT : Migration::COPYING;
 }
 
 std::string Report::reason() const {
   const Terms& terms = source_.terms();
   if (const auto* over = std::get_if<Over>(&state_.commit)) return over->end.reason;
-  if (is<Aborting>(state_.commit))
-    return fmt::format("in doubt until etcd answers, after: {}", state_.facts.trouble->reason);
+  const auto* const suspended = std::get_if<link::Suspended>(&state_.facts.link);
+  if (is<Aborting>(state_.commit)) {
+    return fmt::format("in doubt until etcd answers, after: {}",
+                       state_.facts.trouble   ? state_.facts.trouble->reason
+                       : suspended != nullptr ? suspended->cause.reason
+                                              : "the lease ran out");
+  }
   if (is<Unconfirmed, TakingBack>(state_.commit)) {
     return fmt::format(
         "{1} has not confirmed that it runs all of the VMs, so {0} keeps their copies, which may "
         "be the only ones, and takes back those that etcd does not list as arrived",
         terms.source, terms.destination);
   }
+  if (suspended != nullptr) {
+    return fmt::format("{}; it is dialled again for {} more", suspended->cause.reason,
+                       format_duration(std::chrono::ceil<std::chrono::seconds>(
+                           std::max<Duration>(suspended->give_up_at - source_.now(), 0s))));
+  }
   const auto* recording = std::get_if<Recording>(&state_.commit);
-  if (recording != nullptr && source_.now() - recording->since > kRegistryWait / 2)
+  const auto* copying = std::get_if<source_copy::Copying>(&state_.copy);
+  if ((recording != nullptr && source_.now() - recording->since > kRegistryWait / 2) ||
+      (copying != nullptr && copying->awaits_registry))
     return "waiting for etcd, without which no leave to commit is given";
   return "";
 }
@@ -145,7 +161,7 @@ Migration Report::status() const {
   status.set_reverse_wire_bytes(source_.bytes_received());
   status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
   status.set_checkpoints(lender_.checkpoints_applied());
-  if (lender_.can_lend()) status.set_vms_lent(count<Lent, Parked>());
+  if (lender_.can_lend()) status.set_vms_lent(count<Lent>());
   exporter_.describe(status);
   describe_guests(status);
   describe_stalls(status);
@@ -165,11 +181,13 @@ void Report::describe_guests(Migration& status) const {
     if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;
 
     Shown& shown = *status.add_guests();
-    shown.set_phase(at_end(loan)                     ? Shown::SETTLED
-                    : is<Home, Pausing>(loan)        ? Shown::COPYING
-                    : unconfirmed && has_leave(loan) ? Shown::KEPT
-                    : lender_.audited(guest)         ? Shown::VERIFIED
-                                                     : Shown::HANDED_OVER);
+    const auto* const lent = std::get_if<Lent>(&loan);
+    const bool over = at_end(state_.commit);
+    shown.set_phase(gone != nullptr || (over && at_end(loan)) ? Shown::SETTLED
+                    : lent == nullptr                         ? Shown::COPYING
+                    : unconfirmed && lent->has_leave          ? Shown::KEPT
+                    : lender_.audited(guest)                  ? Shown::VERIFIED
+                                                              : Shown::HANDED_OVER);
     shown.set_private_bytes(exporter_.private_pages(guest) * kPageBytes);
     shown.set_remaining_bytes(exporter_.pages_left(guest) * kPageBytes);
   }

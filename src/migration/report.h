@@ -16,6 +16,7 @@ class Report {
 
   // Takes the figures that only the destination has from any of its messages.
   void hear(const wire::Header& header);
+  void note(const wire::Capacity& capacity);
   void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
   // While the guests' tables still show which pages they share.
   void note_mismatches();
@@ -40,11 +41,11 @@ class Report {
   std::string reason() const;
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
-  void note(const wire::Capacity& capacity);
   void note(const wire::Tally& tally);
 
   const Participant& source_;
-  const protocol::SourceProtocol::State& state_;
+  const protocol::SourceProtocol& protocol_;
+  const protocol::SourceProtocol::State& state_ = protocol_.state();
   const Exporter& exporter_;
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.

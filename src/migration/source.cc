@@ -12,15 +12,22 @@ using namespace protocol;
 Terms terms_of(const Source::Order& order, const Group& group, Instant now) {
   Terms terms{.source = order.status.source(),
               .destination = order.status.destination(),
+              .peer_incarnation = order.destination_incarnation,
               .commit_each = order.options.commit_each(),
               .dry_run = order.options.dry_run(),
               .timeout = order.options.timeout_ms() * 1ms,
+              .resume_within = resume_within(order.options),
               .started_at = now};
   for (const auto& vm : group) terms.vms.push_back(vm->name());
   return terms;
 }
 
 }  // namespace
+
+Duration resume_within(const api::MigrationOptions& options) {
+  if (options.dry_run()) return 0s;
+  return options.has_resume_within_ms() ? options.resume_within_ms() * 1ms : kDefaultResumeWithin;
+}
 
 Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wake)
     : Participant(host, order.status.id(), terms_of(order, group, host.environment().now()),
@@ -53,7 +60,13 @@ Status Source::handle(Lane, const Message& message) {
   using namespace source_copy;
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
+  if (header.has_returned()) {
+    RETURN_IF_ERROR(group().check(header.returned().written()).status());
+    returned_ = header.returned().written();
+  }
   if (is<Freeing, Closing, Closed>(copy)) return ok();
+  if (protocol_.suspended() && header.has_resumed()) return on_resumed(header.resumed());
+  if (protocol_.suspended() && header.has_heartbeat()) return ok();
   report_.hear(header);
   if (header.has_heartbeat()) return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
 
@@ -66,7 +79,8 @@ Status Source::handle(Lane, const Message& message) {
   if (header.has_checkpoints()) return lender_.receive(header.checkpoints(), message.payload);
   if (header.has_digests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(header.digests().guest()));
-    if (exporter_.pages_left(guest) > 0) return protocol_error("digests that were not expected");
+    if (lender_.audits(guest, header.digests().loan()) && exporter_.pages_left(guest) > 0)
+      return protocol_error("digests that were not expected");
     return lender_.receive(guest, header.digests());
   }
   return reject_data(header);
@@ -83,9 +97,21 @@ Status Source::on_ready(const wire::Ready& ready) {
   if (ready.guests_size() != std::ssize(group())) return protocol_error("the wrong VMs are ready");
   there_ = ready;
   tell(Built{});
-  if (!lender_.can_lend()) tell(ShortOfFrames{});
   exporter_.harvest(lender_.can_lend());
   hand_over_due();
+  return ok();
+}
+
+Status Source::on_resumed(const wire::Resumed& resumed) {
+  using namespace source_copy;
+  exporter_.resume(resumed);
+  tell(Reconnected{});
+  if (resumed.has_accept() && is<Offering>(protocol_.state().copy)) {
+    report_.note(resumed.accept().capacity());
+    return on_accept(resumed.accept());
+  }
+  if (resumed.has_ready() && is<SendingMaps>(protocol_.state().copy))
+    return on_ready(resumed.ready());
   return ok();
 }
 
@@ -94,7 +120,8 @@ bool Source::produce_more(Lane lane, Message& message) {
   return exporter_.produce(lane, message);
 }
 
-void Source::on_tick(wire::Heartbeat&) {
+void Source::on_tick(wire::Heartbeat& heartbeat) {
+  exporter_.fill(heartbeat);
   exporter_.harvest(lender_.can_lend());
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
@@ -105,8 +132,10 @@ void Source::guest_signalled(Vm& vm) {
 }
 
 void Source::hand_over_due() {
-  if (!protocol_.state().facts.trouble && may_hand_over(protocol_.state().copy, now())) {
-    for (const GuestIndex guest : exporter_.take_due()) tell(Due{guest});
+  if (const Readiness ready = readiness_for_handover(protocol_, now()); ready != Readiness::kNone) {
+    const bool on_loan = lender_.can_lend();
+    for (const GuestIndex guest : exporter_.due())
+      tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
   }
   Guests paused;
   for (const auto& [guest, stop] : pausing_) {
@@ -114,7 +143,7 @@ void Source::hand_over_due() {
   }
   constexpr size_t kEnoughBytes = 1 << 20;  // A guest's state may be large.
   for (const GuestIndex guest : paused) {
-    tell(Paused{guest, lender_.can_lend()});
+    tell(Paused{guest});
     if (handover_.ByteSizeLong() > kEnoughBytes) send_handover();
   }
   send_handover();
@@ -132,9 +161,19 @@ void Source::send_handover() {
 // What the protocol orders.
 
 void Source::step(const Event& event) {
+  // Only the destination that has been here all along has a last word. Any other has said no
+  // Resumed.
+  if (const auto* abort = std::get_if<Abort>(&event); abort != nullptr && protocol_.suspended())
+    return step(GiveUp{abort->reason});
   if (is<GiveUp>(event)) report_.note_mismatches();
-  for (const Effect& effect : advance(protocol_, event))
-    std::visit([this](const auto& each) { carry_out(each); }, effect);
+  for (const Effect& effect : advance(protocol_, event)) {
+    std::visit(
+        [this](const auto& each) {
+          carry_out(each);
+          if constexpr (requires { each.guest; }) exporter_.follow(each.guest);
+        },
+        effect);
+  }
   // The wait for the destination's answer may be long, and no checkpoint comes without a link.
   const source_commit::State& commit = protocol_.state().commit;
   if (at_end(commit) || (is<source_commit::TakingBack>(commit) && !link_up_)) lender_.close();
@@ -155,13 +194,18 @@ void Source::carry_out(HandOver handover) {
   vm.metadata().standing = Standing::kLent;
   pausing_.erase(handover.guest);
   exporter_.hand_over(handover.guest);
-  lender_.lend(handover.guest);
+  lender_.lend(handover.guest, handover.loan);
 
   wire::Handover::Guest& handed = *handover_.add_guests();
   handed.set_guest(raw(handover.guest));
   handed.set_state(vm.execution().save_state());
-  vm.output().redirect(
-      Endpoint::unpack(there_.guests(static_cast<int>(raw(handover.guest))).address()));
+  handed.set_loan(handover.loan);
+  handed.set_on_loan(handover.on_loan);
+}
+
+void Source::carry_out(Redirect redirect) {
+  const uint64_t there = there_.guests(static_cast<int>(raw(redirect.guest))).address();
+  group()[redirect.guest]->output().redirect(Endpoint::unpack(there));
 }
 
 void Source::carry_out(NoteRound noted) {
@@ -172,10 +216,14 @@ void Source::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().comm
 
 void Source::carry_out(NoteEpoch noted) { group()[noted.guest]->metadata().epoch = noted.epoch; }
 
-void Source::carry_out(HoldClients hold) { group()[hold.guest]->output().redirect(std::nullopt); }
+void Source::carry_out(HoldClients hold) {
+  lender_.end_audit(hold.guest);
+  group()[hold.guest]->output().redirect(std::nullopt);
+}
 
 void Source::carry_out(Resume resume) {
   pausing_.erase(resume.guest);
+  lender_.end_audit(resume.guest);
   group()[resume.guest]->take_residence();
 }
 

@@ -11,6 +11,9 @@
 
 namespace caravan {
 
+// How long a migration with these options waits for a new link.
+Duration resume_within(const api::MigrationOptions& options);
+
 // The source's end of a migration. Its Exporter sends the guests' memory, and its Lender takes in
 // their checkpoints and judges the audit.
 class Source final : public Participant {
@@ -19,6 +22,7 @@ class Source final : public Participant {
     api::Migration status;  // With the id, the hosts and the VMs' names filled in.
     api::MigrationOptions options;
     uint64_t seed = 0;
+    uint64_t destination_incarnation = 0;
     bool recovered = false;  // To carry on for an agent that died, with the guests that it left.
   };
 
@@ -31,6 +35,7 @@ class Source final : public Participant {
   bool finished() const override { return protocol_.finished(); }
   bool sends_memory() const override { return true; }
 
+  bool wants_link() const { return protocol_.suspended() && !link_up(); }
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }
@@ -56,12 +61,15 @@ class Source final : public Participant {
 
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
+  Status on_resumed(const wire::Resumed& resumed);
   void hand_over_due();
   void send_handover();
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Pause pause);
   void carry_out(protocol::HandOver handover);
+  void carry_out(protocol::Redirect redirect);
+  void carry_out(protocol::Resend resend) { exporter_.take_back(resend.guest, returned_); }
   void carry_out(protocol::ApplyCheckpoint) { lender_.apply_staged(); }
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::NoteCommit noted);
@@ -80,6 +88,7 @@ class Source final : public Participant {
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;  // Guests that pause together go in one message.
   wire::Ready there_;        // The guests' processes on the destination.
+  wire::Pages returned_;     // Those of the last Returned.
 };
 
 }  // namespace caravan

@@ -48,7 +48,7 @@ void Account::apply_to(api::Migration& status) const {
 Account account_of(const Decision& whole, std::span<const Decision> rounds) {
   Account account;
   // A migration that commits in rounds is itself aborted at its end, however they fared.
-  bool over = whole.outcome.has_value();
+  const bool over = whole.outcome.has_value();
   if (whole.outcome == Outcome::kCommit) add_commit(account, whole);
   for (const Decision& round : rounds) {
     // The source opens a round only when it has had the word for the one before.
@@ -56,7 +56,6 @@ Account account_of(const Decision& whole, std::span<const Decision> rounds) {
     account.unanswered_commit.reset();
     if (round.outcome == Outcome::kCommit) add_commit(account, round);
     if (!round.outcome) account.undecided_round = round.record.status().id();
-    over = over || round.outcome == Outcome::kAbort;
   }
 
   if (!account.unconfirmed.empty()) {

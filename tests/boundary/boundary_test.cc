@@ -96,7 +96,7 @@ class BoundaryTest : public testing::Test, public Environment {
       if (const std::optional<Request> request = end->registry_request())
         end->tell(std::visit([](const auto& each) { return answer(each); }, *request));
     }
-    if (source->finished()) destination->link_failed("the source hung up");
+    if (source->finished()) destination->link_failed(error(Code::kUnavailable, "it hung up"));
   }
 
   void run_guests(Hypervisor& host) {
@@ -125,9 +125,13 @@ class BoundaryTest : public testing::Test, public Environment {
     receiver.consume(lane, message);
   }
 
-  static Event answer(const Record&) { return Recorded{}; }
-  static Event answer(const Decide& decide) { return Decided{decide.proposal}; }
-  static Event answer(const Confirm& confirm) { return Arrived{confirm.alive}; }
+  static Event answer(const Record& record) { return Recorded{record.round.number}; }
+  static Event answer(const Decide& decide) {
+    return Decided{decide.round.number, decide.proposal};
+  }
+  static Event answer(const Confirm& confirm) {
+    return Arrived{confirm.round.number, confirm.alive};
+  }
   static Event answer(const auto&) { return Reachable{}; }
 
   bool run_until(const std::function<bool()>& done) {

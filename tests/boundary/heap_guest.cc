@@ -214,6 +214,10 @@ void HeapGuest::unprotect(std::span<const PageNumber> pages) {
   }
 }
 
+void HeapGuest::protect(PageNumber first, uint32_t count) {
+  for (uint32_t i = 0; i < count; ++i) at(PageNumber{raw(first) + i}).writable = false;
+}
+
 FrameId HeapGuest::frame_held(PageNumber page) const {
   return at(page).own ? kZeroFrame : at(page).frame;
 }

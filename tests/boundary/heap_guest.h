@@ -73,7 +73,7 @@ class HeapGuest final : public GuestInstance,
   std::string save_state() const override;
   Status load_state(std::string_view state) override;
   uint64_t steps() const override { return steps_; }
-  void set_lease(Instant until) override { lease_end_ = until; }
+  void set_lease(Instant until, Instant) override { lease_end_ = until; }
   void set_expiry(Instant at) override { exit_at_ = at; }
   void set_dirty_limit(uint64_t limit) override { dirty_limit_ = limit; }
   uint64_t dirty_limit() const override { return dirty_limit_; }
@@ -96,6 +96,7 @@ class HeapGuest final : public GuestInstance,
   void drop_faults() override { fault_.reset(); }
   Grant allow_write(PageNumber page, Access access, Reservation& reservation) override;
   void unprotect(std::span<const PageNumber> pages) override;
+  void protect(PageNumber first, uint32_t count) override;
 
   uint32_t pages_held() const override { return held_; }
   FrameId frame_held(PageNumber page) const override;

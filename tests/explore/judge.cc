@@ -16,10 +16,17 @@ using Standing = Copy::Standing;
 template <typename T>
 void walk(const T& value, const auto& number, const auto& deadline) {
   const auto into = [&](const auto& part) { walk(part, number, deadline); };
-  if constexpr (In<T, std::string, destination_copy::Receiving>) {
-    // No rule reads a reason, and renewals have a budget in place of their timer.
-  } else if constexpr (In<T, Renew, Grant>) {
-    deadline(value.asked_at + kLease);
+  if constexpr (In<T, std::string, Duration, destination_copy::Receiving>) {
+    // No rule reads a reason, and the exploration asks for leases in place of that timer.
+  } else if constexpr (std::same_as<T, Renew>) {
+    deadline(value.asked_at + value.length);
+  } else if constexpr (std::same_as<T, source_copy::Copying>) {
+    number(value.granting);
+    number(value.awaits_registry);
+  } else if constexpr (std::same_as<T, source_commit::Recording>) {
+    into(value.progress);
+    into(value.round);
+    deadline(value.since + kRegistryWait);
   } else if constexpr (std::same_as<T, Instant>) {
     deadline(value);
   } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
@@ -110,7 +117,7 @@ const char* World::unsafe() const {
     if (there.standing == Standing::kResident && !arrived(guest))
       return "P3: the destination keeps a guest that etcd does not list";
     if (here.standing != Standing::kNone && !arrived(guest) &&
-        here.version < acknowledged_[raw(guest)])
+        here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
     if (end != nullptr &&
         arrived(guest) != is<source_loan::Gone>(source_.parties.front().protocol.loan(guest)))

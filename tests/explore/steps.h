@@ -13,18 +13,25 @@ struct Cases : Lambdas... {
 template <typename... Lambdas>
 Cases(Lambdas...) -> Cases<Lambdas...>;
 
+// Null if it names no guest.
+template <typename E>
+auto* guest_in(E& event) {
+  using Pointer = std::conditional_t<std::is_const_v<E>, const GuestIndex*, GuestIndex*>;
+  return std::visit(
+      [](auto& each) -> Pointer {
+        if constexpr (requires { each.guest; }) return &each.guest;
+        return nullptr;
+      },
+      event);
+}
+
 template <typename P>
 void World::step(Host<P>& host, size_t party, const Event& event) {
   const Guests members = host.parties[party].members;
   for (const Effect& effect : host.parties[party].protocol.step(event, now_)) {
-    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients>(effect)) continue;
-    const GuestIndex guest = std::visit(
-        [&](const auto& each) {
-          if constexpr (requires { each.guest; }) return members[raw(each.guest)];
-          return GuestIndex{0};
-        },
-        effect);
-    carry_out(host, effect, guest);
+    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect>(effect)) continue;
+    const GuestIndex* const guest = guest_in(effect);
+    carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});
     if (crash_after_ && --*crash_after_ == 0) return crash_agent(host);
   }
 }

@@ -16,6 +16,7 @@ class World::Explorer {
     agents(&World::destination_);
     source();
     destination();
+    reconnect();
     etcd();
     for (const Instant deadline : world_.deadlines())
       may_fail("all stands still for a while", [&](World& next) { next.now_ = deadline + 1ns; });
@@ -26,6 +27,7 @@ class World::Explorer {
 
   static void tidy(World& world) {
     world.crash_after_.reset();
+    world.arriving_.reset();
     if (!world.destination_.linked) world.link_.forward.clear();
     if (!world.source_.linked) world.link_.back = world.link_.bulk_back = {};
   }
@@ -56,21 +58,23 @@ class World::Explorer {
     fault_(next, name);
   }
 
-  static Event pop(std::vector<Event>& events, size_t index = 0) {
-    Event event = events[index];
-    events.erase(events.begin() + static_cast<ptrdiff_t>(index));
-    return event;
+  template <typename T>
+  static T pop(std::vector<T>& queue, size_t index = 0) {
+    T item = queue[index];
+    queue.erase(queue.begin() + static_cast<ptrdiff_t>(index));
+    return item;
+  }
+
+  template <typename P>
+  static void receive(World& world, Host<P>& host, const Message& message) {
+    world.arriving_ = message.version;
+    world.step(host, 0, message.event);
   }
 
   // To the party that has the guest, under the number that it has there.
   template <typename P>
   static void tell(World& world, Host<P>& host, Event event) {
-    GuestIndex* const guest = std::visit(
-        [](auto& each) -> GuestIndex* {
-          if constexpr (requires { each.guest; }) return &each.guest;
-          return nullptr;
-        },
-        event);
+    GuestIndex* const guest = guest_in(event);
     for (size_t party = 0; party < host.parties.size(); ++party) {
       const Guests& members = host.parties[party].members;
       const auto found = std::ranges::find(members, *guest);
@@ -96,9 +100,9 @@ class World::Explorer {
       const bool sound = world_.source_.linked && world_.destination_.linked &&
                          !world_.source_.parties.front().protocol.finished();
       sound ? may_fail("the link breaks", lose_link) : may("the link is closed", lose_link);
-      if (!host.parties.front().protocol.state().facts.trouble)
-        may_fail("it gives up", [=](World& next) { next.step(next.*side, 0, GiveUp{}); });
     }
+    if (!host.parties.empty() && !host.parties.front().protocol.state().facts.trouble)
+      may_fail("it gives up", [=](World& next) { next.step(next.*side, 0, GiveUp{}); });
     if (host.life == Life::kUp)
       may_fail("an agent dies", [=](World& next) { next.crash_agent(next.*side); });
     if (host.life == Life::kDead) return;
@@ -116,13 +120,15 @@ class World::Explorer {
     if (!now.call) {
       const std::optional<Request> request = now.protocol.registry_request();
       if (!request) return;
-      const uint32_t round = now.recovered_round.value_or(std::visit(
-          Cases{[](Probe) { return 0U; }, [](const auto& r) { return r.round.number; }}, *request));
+      const uint32_t round = now.recovered_round.value_or(
+          std::visit(Cases{[](Probe) { return 0U; }, [](CheckPeer) { return 0U; },
+                           [](const auto& r) { return r.round.number; }},
+                     *request));
       // What changes nothing in etcd is answered at once, since an answer may wait for any time.
-      if (!is<Probe, Record, ReadArrivals>(*request))
+      if (!is<Probe, CheckPeer, Record, ReadArrivals>(*request))
         return may("a request leaves", [&](World& next) {
           party(next).call = {*request, round};
-          next.may_split_ |= is<Confirm>(*request) && !now.protocol.state().facts.peer_present;
+          next.may_split_ |= is<Confirm>(*request) && !now.protocol.state().facts.peer_present();
         });
       may("etcd is read", [&](World& next) {
         next.step(next.*side, index, next.serve({*request, round}, now.members));
@@ -148,32 +154,50 @@ class World::Explorer {
     const Host<SourceProtocol>& host = world_.source_;
     if (host.life == Host<SourceProtocol>::Life::kAgentDown)
       may("the source restarts", [](World& next) { next.restart_source(); });
-    for (size_t i = 0; i < host.local.size(); ++i) {
+    for (size_t i = 0; i < host.local.size(); ++i)
       may("a guest pauses",
           [=](World& next) { tell(next, next.source_, pop(next.source_.local, i)); });
-      may_fail("a guest pauses, with no loan", [=](World& next) {
-        tell(next, next.source_, Paused{std::get<Paused>(pop(next.source_.local, i)).guest, false});
-      });
-    }
     if (!host.linked) return;
+    source_policy(host.parties.front().protocol);
+    for (std::vector<Message> Link::*lane : {&Link::back, &Link::bulk_back}) {
+      if (!(world_.link_.*lane).empty()) source_receives(lane);
+    }
+  }
 
-    const SourceProtocol& protocol = host.parties.front().protocol;
+  void source_policy(const SourceProtocol& protocol) {
+    const auto tell_source = [](Event event) {
+      return [=](World& next) { next.step(next.source_, 0, event); };
+    };
+    bool ready = readiness_for_handover(protocol, world_.now_) != Readiness::kNone;
     for (const GuestIndex guest : world_.terms_->all_guests()) {
-      if (!is<source_loan::Home>(protocol.loan(guest)) || protocol.state().facts.trouble) continue;
-      may("a guest is due", [=](World& next) { next.step(next.source_, 0, Due{guest}); });
-      break;  // They are alike.
+      if (is<source_loan::Lent>(protocol.loan(guest)))
+        may_fail("a guest is wanted back", tell_source(Wanted{guest}));
+      // They are alike, so the first that is at home goes first.
+      if (!is<source_loan::Home>(protocol.loan(guest)) || !std::exchange(ready, false)) continue;
+      may("a guest is due", tell_source(Due{guest}));
+      may_fail("a guest is due, without a loan", tell_source(Due{guest, false}));
     }
-    for (std::vector<Event> Link::*lane : {&Link::back, &Link::bulk_back}) {
-      if ((world_.link_.*lane).empty()) continue;
-      may("the source receives",
-          [=](World& next) { next.step(next.source_, 0, pop(next.link_.*lane)); });
-      if (const auto* checkpoint = std::get_if<Checkpoint>(&(world_.link_.*lane).front())) {
-        may_fail("a checkpoint finds no frames", [=](World& next) {
-          pop(next.link_.*lane);
-          next.step(next.source_, 0, Rejected{checkpoint->guest});
-        });
+  }
+
+  void source_receives(std::vector<Message> Link::*lane) {
+    const Message& message = (world_.link_.*lane).front();
+    may("the source receives", [&](World& next) {
+      pop(next.link_.*lane);
+      if (const auto* audited = std::get_if<Audited>(&message.event)) {
+        const auto* lent = std::get_if<source_loan::Lent>(
+            &next.source_.parties.front().protocol.loan(audited->guest));
+        if (lent == nullptr || lent->loan != message.loan) return;
       }
-    }
+      receive(next, next.source_, message);
+    });
+    const auto* const checkpoint = std::get_if<Checkpoint>(&message.event);
+    if (checkpoint == nullptr || checkpointing(world_.source_.parties.front().protocol.loan(
+                                     checkpoint->guest)) != checkpoint->loan)
+      return;
+    may_fail("a checkpoint finds no frames", [&](World& next) {
+      pop(next.link_.*lane);
+      next.step(next.source_, 0, Rejected{checkpoint->guest});
+    });
   }
 
   void destination() {
@@ -181,19 +205,43 @@ class World::Explorer {
     if (host.life == Host<DestinationProtocol>::Life::kAgentDown)
       may("the destination restarts", [](World& next) { next.restart_destination(); });
     for (size_t i = 0; i < host.local.size(); ++i) {
-      may("a guest on the destination reports", [=](World& next) {
-        const Event event = pop(next.destination_.local, i);
-        if (is<Audited>(event)) send_bulk(next, event);
-        if (const auto* paused = std::get_if<Paused>(&event))
-          next.destination_.copies[raw(paused->guest)].running = false;
-        tell(next, next.destination_, event);
-      });
-    }
-    if (host.linked && !world_.link_.forward.empty()) {
-      may("the destination receives",
-          [](World& next) { next.step(next.destination_, 0, pop(next.link_.forward)); });
+      may("a guest on the destination reports",
+          [=](World& next) { report(next, pop(next.destination_.local, i)); });
     }
     for (const GuestIndex guest : world_.terms_->all_guests()) guest_on_destination(guest);
+    if (!host.linked) return;
+    if (!world_.link_.forward.empty()) {
+      may("the destination receives",
+          [](World& next) { receive(next, next.destination_, pop(next.link_.forward)); });
+    }
+    if (needs_lease(host.parties.front().protocol)) {
+      may("the destination asks for a lease", [](World& next) {
+        next.send(&Link::back, {Renew{next.now_, kShortestLease}});
+      });
+    }
+  }
+
+  bool needs_lease(const DestinationProtocol& protocol) const {
+    const auto of_lease = [](const Message& message) { return is<Renew, Grant>(message.event); };
+    return is<destination_copy::Receiving>(protocol.state().copy) && world_.source_.linked &&
+           is<source_copy::Copying>(world_.source_.parties.front().protocol.state().copy) &&
+           protocol.state().facts.lease_end < world_.now_ + kShortestLease &&
+           std::ranges::none_of(world_.link_.back, of_lease) &&
+           std::ranges::none_of(world_.link_.forward, of_lease);
+  }
+
+  static void report(World& world, const Event& event) {
+    const GuestIndex guest = *guest_in(event);
+    Copy& copy = world.destination_.copies[raw(guest)];
+    if (const auto* due = std::get_if<Checkpoint>(&event))
+      return world.take_checkpoint(guest, due->last);
+    if (is<Audited>(event)) {
+      if (!is<destination_loan::Borrowed>(world.destination_.parties.front().protocol.loan(guest)))
+        return;
+      world.send(&Link::bulk_back, {.event = event, .loan = copy.memory.loan});
+    }
+    if (is<Paused>(event)) copy.running = false;
+    tell(world, world.destination_, event);
   }
 
   void guest_on_destination(GuestIndex guest) {
@@ -207,14 +255,32 @@ class World::Explorer {
     if (!world_.executes(copy) || world_.budget_.writes == 0) return;
     World next = world_;
     --next.budget_.writes;
-    const Checkpoint checkpoint{guest, ++next.destination_.copies[raw(guest)].version};
-    send_bulk(next, checkpoint);
-    tell(next, next.destination_, checkpoint);
+    Copy::Memory& memory = next.destination_.copies[raw(guest)].memory;
+    ++memory.version;
+    memory.differs = true;
+    memory.reply_awaits = memory.checkpoints + 1;
+    next.take_checkpoint(guest, /*last=*/false);
     fault_(next, "a client writes");  // Like a fault, it need not ever happen.
   }
 
-  static void send_bulk(World& world, const Event& event) {
-    if (world.destination_.linked && world.source_.linked) world.link_.bulk_back.push_back(event);
+  // The destination may not have noticed that the last link is lost.
+  void reconnect() {
+    const auto& sources = world_.source_.parties;
+    if (world_.source_.linked || sources.empty() || !sources.front().protocol.suspended() ||
+        world_.destination_.life != Host<DestinationProtocol>::Life::kUp)
+      return;
+    may("the source dials again", [&](World& next) {
+      if (next.destination_.linked) {
+        next.destination_.linked = false;
+        next.step(next.destination_, 0, LinkLost{});
+      }
+      if (next.destination_.parties.empty() ||
+          !next.destination_.parties.front().protocol.suspended())
+        return next.step(next.source_, 0, GiveUp{});
+      next.link_ = {.back = {{Reconnected{}}}};
+      next.source_.linked = next.destination_.linked = true;
+      next.step(next.destination_, 0, Reconnected{});
+    });
   }
 
   void etcd() {

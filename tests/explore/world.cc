@@ -14,7 +14,8 @@ using Standing = Copy::Standing;
 
 const Terms& terms_for(size_t guests, bool commit_each) {
   static std::map<std::pair<size_t, bool>, Terms> all;
-  const Terms fresh{"h1", "h2", std::vector<std::string>(guests, "vm"), commit_each};
+  Terms fresh{"h1", "h2", std::vector<std::string>(guests, "vm"), commit_each};
+  fresh.resume_within = kDefaultResumeWithin;
   return all.try_emplace({guests, commit_each}, fresh).first->second;
 }
 
@@ -41,81 +42,136 @@ World::World(uint32_t guests, bool commit_each, Budget budget)
   source_.parties.push_back({SourceProtocol(*terms_), all});
   destination_.copies.assign(guests, {Standing::kArriving, false, Instant{}});
   destination_.parties.push_back({DestinationProtocol(*terms_), all});
-  etcd_.rounds.resize(guests + 1);
+  etcd_.rounds.resize(1);
   for (const Event& event : {Event(Offered{}), Event(Admitted{}), Event(Built{})}) {
     step(source_, 0, event);
     step(destination_, 0, event);
   }
 }
 
+void World::send(std::vector<Message> Link::*lane, Message message) {
+  if (source_.linked && destination_.linked) (link_.*lane).push_back(std::move(message));
+}
+
 void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestIndex guest) {
   Copy& copy = host.copies[raw(guest)];
-  const auto send = [&](Event event) {
-    if (host.linked && destination_.linked) link_.forward.push_back(std::move(event));
-  };
-  std::visit(Cases{
-                 [&](const Send& sent) { send(as_event(sent.message)); },
-                 [&](Pause) { host.local.emplace_back(Paused{guest}); },
-                 [&](HandOver) {
-                   copy.standing = Standing::kLent;
-                   copy.running = false;
-                   send(HandedOver{
-                       guest, is<source_loan::Lent>(host.parties.front().protocol.loan(guest))});
-                 },
-                 [&](ApplyCheckpoint) {
-                   send(Applied{guest, ++copy.version});
-                 },
-                 [&](NoteRound noted) { copy.round = noted.round; },
-                 [&](Resume) {
-                   copy = {Standing::kResident, true, kNever, 0, copy.version};
-                 },
-                 [&](Retire) {
-                   if (!arrived(guest)) violation_ = "the source frees a copy unconfirmed";
-                   copy = {};
-                 },
-                 [&](Destroy) { violation_ = "the source ends a guest that nobody deleted"; },
-                 [](const auto&) {},
-             },
-             effect);
+  Copy::Memory& memory = copy.memory;
+  std::visit(
+      Cases{
+          [&](const Send& sent) { send(&Link::forward, {as_event(sent.message)}); },
+          [&](Pause) { host.local.emplace_back(Paused{guest}); },
+          [&](HandOver handover) {
+            copy.standing = Standing::kLent;
+            copy.running = false;
+            memory.loan = handover.loan;
+            send(&Link::forward, {HandedOver{guest, handover.loan, handover.on_loan},
+                                  memory.differs ? std::optional(memory.version) : std::nullopt});
+          },
+          [&](ApplyCheckpoint) {
+            memory.version = *arriving_;
+            const uint64_t number = std::visit(
+                [](const auto& loan) -> uint64_t {
+                  if constexpr (requires { loan.checkpoint; })
+                    return *std::optional<uint64_t>(loan.checkpoint);
+                  return 0;
+                },
+                host.parties.front().protocol.loan(guest));
+            send(&Link::forward, {Applied{guest, number}});
+          },
+          [&](Resend) { memory.differs |= arriving_.has_value(); },
+          [&](NoteRound noted) { copy.round = noted.round; },
+          [&](Resume) {
+            copy = {Standing::kResident, true, kNever, 0, memory};
+            std::erase_if(host.local,
+                          [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
+          },
+          [&](Retire) {
+            if (!arrived(guest)) violation_ = "the source frees a copy unconfirmed";
+            copy = {};
+          },
+          [&](Destroy) { violation_ = "the source ends a guest that nobody deleted"; },
+          [](const auto&) {},
+      },
+      effect);
 }
 
 void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest) {
   Copy& copy = host.copies[raw(guest)];
+  Copy::Memory& memory = copy.memory;
+  const auto report = [&](const Event& event) {
+    std::erase_if(host.local, [&](const Event& earlier) {
+      return earlier.index() == event.index() && *guest_in(earlier) == guest;
+    });
+    host.local.push_back(event);
+  };
   std::visit(
       Cases{
           [&](const Send& sent) {
-            if (is<Renew>(sent.message) && budget_.renewals == 0) return;
-            if (is<Renew>(sent.message)) --budget_.renewals;
-            if (host.linked && source_.linked) link_.back.push_back(as_event(sent.message));
+            Message message{as_event(sent.message)};
+            if (const auto* returned = std::get_if<Returned>(&sent.message)) {
+              if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
+            }
+            // The exploration asks for leases itself, when one would make a difference.
+            if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
           },
-          [&](Borrow) {
+          [&](Borrow borrow) {
+            memory = {.version = arriving_.value_or(memory.version), .loan = borrow.loan};
+            const Copy& lent = source_.copies[raw(guest)];
+            if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
+                lent.memory.version != memory.version && !copy.killed)
+              violation_ = "P1: a guest is handed over with other memory than the source's";
             copy.running = !copy.killed;
-            host.local.emplace_back(Audited{guest});
+            report(Audited{guest});
           },
           [&](SetLease lease) { copy.lease_end = lease.until; },
-          [&](ReleaseOutput output) { acknowledged_[raw(guest)] = output.checkpoint; },
+          [&](ReleaseOutput output) {
+            if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
+            acknowledged_[raw(guest)] = memory.version;
+            memory.reply_awaits = 0;
+            memory.differs = false;
+          },
+          [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
+          [&](RepeatCheckpoints) { report(Checkpoint{guest}); },
+          [&](Pause) { report(Paused{guest}); },
+          [&](RollBack) {
+            if (copy.running) violation_ = "a guest is rolled back while it executes";
+            memory.reply_awaits = 0;
+            std::erase_if(host.local, [&](const Event& event) {
+              return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
+            });
+          },
           [&](NoteRound noted) {
             copy.round = noted.round;
             if (!copy.killed) copy.standing = Standing::kInDoubt;
           },
-          [&](Ping) { host.local.push_back(copy.killed ? Event(Died{guest}) : Answered{guest}); },
+          [&](Ping) { report(copy.killed ? Event(Died{guest}) : Answered{guest}); },
           [&](Resume) {
             if (copy.killed) return;
-            copy = {Standing::kResident, true, kNever, 0, copy.version};
-            acknowledged_[raw(guest)] = copy.version;
+            copy = {Standing::kResident, true, kNever, 0, {memory.version}};
+            acknowledged_[raw(guest)] = memory.version;
           },
           [&](Destroy) {
-            const Keys& keys = etcd_.rounds[copy.round];
+            const Keys keys = copy.round < etcd_.rounds.size() ? etcd_.rounds[copy.round] : Keys{};
             const bool may_win = !keys.outcome || (*keys.outcome == Outcome::kCommit &&
                                                    (!keys.arrivals || arrived(guest)));
             if (copy.standing == Standing::kInDoubt && may_win)
               violation_ = "the destination gives up a copy that may be the only one";
             copy.standing = Standing::kNone;  // It may execute until it says that it has stopped.
-            host.local.emplace_back(Paused{guest});
+            report(Paused{guest});
           },
           [](const auto&) {},
       },
       effect);
+}
+
+void World::take_checkpoint(GuestIndex guest, bool last) {
+  Copy& copy = destination_.copies[raw(guest)];
+  if (copy.killed || destination_.parties.empty() || destination_.parties.front().recovered_round)
+    return;
+  if (last) copy.running = false;
+  const Checkpoint checkpoint{guest, copy.memory.loan, ++copy.memory.checkpoints, last};
+  send(&Link::bulk_back, {checkpoint, copy.memory.version});
+  step(destination_, 0, checkpoint);
 }
 
 void World::restart_source() {
@@ -145,6 +201,7 @@ void World::restart_destination() {
 
 // A party numbers its members from 0, and etcd knows them by their place in the whole group.
 Event World::serve(const Call& call, const Guests& members) {
+  if (call.round >= etcd_.rounds.size()) etcd_.rounds.resize(call.round + 1);
   Keys& keys = etcd_.rounds[call.round];
   const auto listed = [&] {
     Guests guests;
@@ -153,36 +210,41 @@ Event World::serve(const Call& call, const Guests& members) {
     }
     return guests;
   };
-  return std::visit(Cases{
-                        [](Probe) -> Event { return Reachable{}; },
-                        [](const Record&) -> Event { return Recorded{}; },
-                        [&](const Decide& decide) -> Event {
-                          keys.outcome = keys.outcome.value_or(decide.proposal);
-                          return Decided{*keys.outcome};
-                        },
-                        [&](const Confirm& confirm) -> Event {
-                          if (!keys.arrivals) {
-                            keys.arrivals.emplace();
-                            for (const GuestIndex guest : confirm.alive)
-                              keys.arrivals->push_back(members[raw(guest)]);
-                          }
-                          return Arrived{listed()};
-                        },
-                        [&](const ReadArrivals&) -> Event {
-                          return keys.arrivals ? Event(Arrived{listed()}) : Reachable{};
-                        },
-                        [&](const TakeBack& take_back) -> Event {
-                          if (keys.outcome != Outcome::kCommit)
-                            violation_ = "a take-back without a commit";
-                          keys.arrivals = keys.arrivals.value_or(Guests{});
-                          keys.taken_back = true;
-                          TakenBack back{listed()};
-                          for (const GuestIndex guest : take_back.round.guests)
-                            back.epochs[guest] = Epoch{3};
-                          return back;
-                        },
-                    },
-                    call.request);
+  return std::visit(
+      Cases{
+          [](Probe) -> Event { return Reachable{}; },
+          [](CheckPeer) -> Event { return Tick{}; },  // Nothing may be known of the peer.
+          [](const Record& record) -> Event { return Recorded{record.round.number}; },
+          [&](const Abandon& abandon) -> Event {
+            if (keys.outcome == Outcome::kCommit) violation_ = "an abandoned round has committed";
+            keys.outcome = Outcome::kAbort;
+            return Decided{abandon.round.number, Outcome::kAbort};
+          },
+          [&](const Decide& decide) -> Event {
+            keys.outcome = keys.outcome.value_or(decide.proposal);
+            return Decided{decide.round.number, *keys.outcome};
+          },
+          [&](const Confirm& confirm) -> Event {
+            if (!keys.arrivals) {
+              keys.arrivals.emplace();
+              for (const GuestIndex guest : confirm.alive)
+                keys.arrivals->push_back(members[raw(guest)]);
+            }
+            return Arrived{confirm.round.number, listed()};
+          },
+          [&](const ReadArrivals& read) -> Event {
+            return keys.arrivals ? Event(Arrived{read.round.number, listed()}) : Reachable{};
+          },
+          [&](const TakeBack& take_back) -> Event {
+            if (keys.outcome != Outcome::kCommit) violation_ = "a take-back without a commit";
+            keys.arrivals = keys.arrivals.value_or(Guests{});
+            keys.taken_back = true;
+            TakenBack back{take_back.round.number, listed()};
+            for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};
+            return back;
+          },
+      },
+      call.request);
 }
 
 }  // namespace caravan::explore

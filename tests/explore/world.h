@@ -20,11 +20,20 @@ using namespace protocol;
 struct Copy {
   enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt };
 
+  // Memory is one page, and each write gives it a higher version.
+  struct Memory {
+    uint64_t version = 0;
+    bool differs = false;  // As far as this end knows, the other may have another version.
+    uint64_t checkpoints = 0;
+    uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
+    uint32_t loan = 0;
+  };
+
   Standing standing = Standing::kNone;
   bool running = false;  // Whether anything but its lease would let it execute.
   Instant lease_end = kNever;
   uint32_t round = 0;
-  uint64_t version = 0;  // Of its memory. Checkpoint n carries version n.
+  Memory memory;
   bool killed = false;
 };
 
@@ -65,16 +74,21 @@ struct Etcd {
   std::vector<Call> orphans;  // Of agents that have died. They may still take effect.
 };
 
+struct Message {
+  Event event;
+  std::optional<uint64_t> version;  // Of the page, if that goes with it.
+  uint32_t loan = 0;                // Of an audit.
+};
+
 // Each is in order, and nothing is ordered between them.
 struct Link {
-  std::vector<Event> forward;
-  std::vector<Event> back;
-  std::vector<Event> bulk_back;
+  std::vector<Message> forward;
+  std::vector<Message> back;
+  std::vector<Message> bulk_back;
 };
 
 struct Budget {
   int faults;
-  int renewals = 2;
   int writes = 1;
 };
 
@@ -108,6 +122,8 @@ class World {
   void carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest);
   template <typename P>
   void crash_agent(Host<P>& host);
+  void send(std::vector<Message> Link::*lane, Message message);
+  void take_checkpoint(GuestIndex guest, bool last);
   void restart_source();
   void restart_destination();
   Event serve(const Call& call, const Guests& members);
@@ -128,6 +144,7 @@ class World {
   // Data comes before P8: a destination that has lost its source confirms whichever guests it has.
   bool may_split_ = false;
 
+  std::optional<uint64_t> arriving_;  // The version in the message that is being received.
   // The agent dies once it has carried out this many more effects.
   std::optional<size_t> crash_after_;
 };

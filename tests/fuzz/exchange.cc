@@ -69,16 +69,18 @@ void Exchange::pass(Duration time) {
 
 protocol::Event Exchange::answer(const protocol::Decide& decide) {
   return protocol::Decided{
+      decide.round.number,
       outcomes_.try_emplace(decide.round.number, decide.proposal).first->second};
 }
 
 protocol::Event Exchange::answer(const protocol::Confirm& confirm) {
   return protocol::Arrived{
+      confirm.round.number,
       arrivals_.try_emplace(confirm.round.number, confirm.alive).first->second};
 }
 
 protocol::Event Exchange::answer(const protocol::TakeBack& take_back) {
-  protocol::TakenBack back{arrivals_[take_back.round.number]};
+  protocol::TakenBack back{take_back.round.number, arrivals_[take_back.round.number]};
   for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};
   return back;
 }
@@ -97,8 +99,8 @@ void Exchange::round() {
 
 void Exchange::end() {
   hosts_.world.in_gap = nullptr;
-  source_->link_failed("cut");
-  destination_->link_failed("cut");
+  source_->link_failed(error(Code::kUnavailable, "cut"));
+  destination_->link_failed(error(Code::kUnavailable, "cut"));
   for (int request = 0; request < 4; ++request) pass(kLeaseWait);
   while (source_->work() || destination_->work()) continue;
   CHECK(source_->finished() && destination_->finished());

@@ -50,7 +50,9 @@ class Exchange {
 
  private:
   Group make_group();
-  protocol::Event answer(const protocol::Record&) { return protocol::Recorded{}; }
+  protocol::Event answer(const protocol::Record& record) {
+    return protocol::Recorded{record.round.number};
+  }
   protocol::Event answer(const protocol::Decide& decide);
   protocol::Event answer(const protocol::Confirm& confirm);
   protocol::Event answer(const protocol::TakeBack& take_back);

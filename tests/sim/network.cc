@@ -27,7 +27,7 @@ Time stretched(Time time, Time now, double factor) {
   return time > now ? now + std::chrono::duration_cast<Duration>((time - now) * factor) : time;
 }
 
-Status silence() { return error(Code::kUnavailable, "nothing moved for too long"); }
+Status silence() { return error(Code::kDeadlineExceeded, "nothing moved for too long"); }
 Status closed() { return error(Code::kUnavailable, "the connection was closed"); }
 
 // The network owns its circuits, so that the oracle can look at those that have ended.
@@ -45,7 +45,6 @@ Circuit::Circuit(Scheduler& scheduler, const std::list<Tap*>& taps, const wire::
       destination_(*this, std::move(destination)) {
   const auto add = [&](End& from, End& to, Lane lane) {
     pipes_.push_back({from, to, lane, WaitList(scheduler)});
-    pipes_.back().heard_at = scheduler.now();
   };
   add(source_, destination_, Lane::kControl);
   add(destination_, source_, Lane::kControl);
@@ -99,14 +98,6 @@ void Circuit::End::start(Ports given) {
 
 void Circuit::End::wake(Lane lane) {
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
-}
-
-Duration Circuit::End::longest_silence() {
-  Duration longest{};
-  for (const Pipe& pipe : circuit.pipes_) {
-    if (&pipe.to == this) longest = std::max(longest, circuit.scheduler_.now() - pipe.heard_at);
-  }
-  return longest;
 }
 
 void Circuit::End::close() {
@@ -202,7 +193,6 @@ Status Circuit::receive(Pipe& pipe) {
     RETURN_IF_ERROR(wait_for_message(pipe));
     const std::unique_ptr<Message> message = std::move(pipe.queue.front().message);
     pipe.queue.pop_front();
-    pipe.heard_at = scheduler_.now();
     pipe.changed.wake_all();
     if (!message) return closed();
     if (message->header.kind_case() == wire::Header::KIND_NOT_SET) continue;
@@ -244,8 +234,9 @@ Crossing Circuit::crossing(const Pipe& pipe, const Message& message) const {
 }
 
 Circuit* Network::circuit_of(const std::string& migration) {
-  const auto found = std::ranges::find(circuits_, migration, &Circuit::migration);
-  return found == circuits_.end() ? nullptr : &*found;
+  const auto newest =
+      std::ranges::find(circuits_.rbegin(), circuits_.rend(), migration, &Circuit::migration);
+  return newest == circuits_.rend() ? nullptr : &*newest;
 }
 
 void Network::set_rate(Wire& wire, double bits_per_s) {

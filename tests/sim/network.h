@@ -89,7 +89,6 @@ class Circuit {
     WaitList changed;
     std::deque<InFlight> queue;
     int cuts = 0;
-    Time heard_at{};
   };
 
   struct End final : Carrier {
@@ -97,7 +96,6 @@ class Circuit {
     void start(Ports given) override;
     void wake(Lane lane) override;
     void set_bandwidth(uint64_t bits_per_s) override { circuit.bandwidth_bits_per_s_ = bits_per_s; }
-    Duration longest_silence() override;
     void close() override;
 
     Circuit& circuit;

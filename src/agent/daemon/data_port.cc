@@ -37,10 +37,12 @@ Result<std::shared_ptr<Link>> DataPort::link_for(const wire::Hello& hello) {
   constexpr size_t kMostInAll = 512;
   const MutexLock lock(mutex_);
   std::erase_if(links_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration()}];
+  std::weak_ptr<Link>& known = links_[{hello.source(), hello.migration(), hello.attempt()}];
   std::shared_ptr<Link> link = known.lock();
   if (!link) {
-    const auto same_source = [&](const auto& entry) { return entry.first.first == hello.source(); };
+    const auto same_source = [&](const auto& entry) {
+      return std::get<0>(entry.first) == hello.source();
+    };
     if (std::ranges::count_if(links_, same_source) > kMostPerSource) {
       return error(Code::kResourceExhausted, "{} has {} migrations to this host, which is the most",
                    hello.source(), kMostPerSource);

@@ -27,8 +27,9 @@ class DataPort {
   Migrations& migrations_;
   const TlsContext tls_;
   Mutex mutex_;
-  // By source and id, so that no host can put a stream into another's migration.
-  std::map<std::pair<std::string, std::string>, std::weak_ptr<Link>> links_ GUARDED_BY(mutex_);
+  // By source, id and attempt, so that no host can put a stream into another's migration.
+  std::map<std::tuple<std::string, std::string, uint32_t>, std::weak_ptr<Link>> links_
+      GUARDED_BY(mutex_);
   std::map<std::string, std::weak_ptr<Allowance>> allowances_ GUARDED_BY(mutex_);  // By source.
 };
 

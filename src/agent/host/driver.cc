@@ -10,6 +10,7 @@ namespace caravan {
 namespace {
 
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kRelinkInterval = 50ms;
 
 }  // namespace
 
@@ -32,13 +33,12 @@ Participant::Wake Driver::wake() {
 
 void Driver::start(std::function<void()> on_tick) {
   threads_.emplace_back(host_.platform, "tick", [this, on_tick = std::move(on_tick)] {
-    for (std::shared_ptr<Carrier> link; ending_->wait(kTickInterval);) {
-      const Duration silence = link ? link->longest_silence() : Duration();
+    while (ending_->wait(kTickInterval)) {
       Locked locked(host_.lock);
       if (!link_) participant_->await_link();
-      participant_->tick(silence);
+      participant_->tick();
       on_tick();
-      link = link_;
+      const std::shared_ptr<Carrier> link = link_;
       const bool failed = link && !participant_->link_up();
       locked.unlock();
       // The peer must not be left to find out for itself, even if etcd keeps this end waiting.
@@ -59,30 +59,70 @@ void Driver::work() {
   }
 }
 
-void Driver::plug_in(std::shared_ptr<Carrier> link, const std::function<void()>& on_message) {
-  Locked plugging(host_.lock);
+void Driver::plug_in(std::shared_ptr<Carrier> link, std::function<void()> on_message) {
+  on_message_ = std::move(on_message);
+  Locked locked(host_.lock);
   link_ = link;
+  locked.unlock();
+  connect_ports(*link);
+}
+
+void Driver::relink_with(std::function<std::shared_ptr<Carrier>()> next) {
+  threads_.emplace_back(host_.platform, "relink", [this, next = std::move(next)] {
+    while (relink_wanted_->wait(kRelinkInterval)) {
+      if (const std::shared_ptr<Carrier> link = next()) relink(link);
+    }
+  });
+}
+
+// Once the last link is closed nothing more comes by it, so what has landed by then is final.
+void Driver::relink(const std::shared_ptr<Carrier>& link) {
+  close_link();
+  Locked locked(host_.lock);
+  participant_->link_failed(error(Code::kDeadlineExceeded, "it was given up"));
+  earlier_traffic_ = traffic().value_or(earlier_traffic_);
+  link_ = link;
+  participant_->relinked();
+  locked.unlock();
+  connect_ports(*link);
+}
+
+void Driver::close_link() {
+  Locked locked(host_.lock);
+  const std::shared_ptr<Carrier> link = link_;
+  locked.unlock();
+  if (link) link->close();
+}
+
+void Driver::connect_ports(Carrier& link) {
+  Locked asking(host_.lock);
   const bool sends_memory = participant_->sends_memory();
-  plugging.unlock();
-  link->start({
+  asking.unlock();
+  link.start({
       .produce =
-          [this, on_message, sends_memory](Lane lane, Message& message) {
+          [this, sends_memory](Lane lane, Message& message) {
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && sends_memory);
-            on_message();
+            on_message_();
             return participant_->produce(lane, message);
           },
       .consume =
-          [this, on_message, sends_memory](Lane lane, const Message& message) {
+          [this, sends_memory](Lane lane, const Message& message) {
             const Locked locked(host_.lock, /*background=*/lane == Lane::kBulk && !sends_memory);
             participant_->consume(lane, message);
-            on_message();
+            on_message_();
           },
       .failed =
           [this](const Status& why) {
             const Locked locked(host_.lock);
-            participant_->link_failed(message_of(why));
+            participant_->link_failed(why);
           },
   });
+}
+
+std::optional<Carrier::Traffic> Driver::traffic() const {
+  const std::optional<Carrier::Traffic> now = link_ ? link_->traffic() : std::nullopt;
+  if (!now) return std::nullopt;
+  return {{earlier_traffic_.sent + now->sent, earlier_traffic_.received + now->received}};
 }
 
 void Driver::run_to_end(const records::Migration& record, const std::function<void()>& attend) {
@@ -96,13 +136,11 @@ void Driver::run_to_end(const records::Migration& record, const std::function<vo
     ask_registry(record);
     if (!last) attention_wanted_->wait(kRetryInterval);
   }
-  Locked locked(host_.lock);
-  const std::shared_ptr<Carrier> link = link_;
-  locked.unlock();
-  if (link) link->close();
   ending_->close();
   work_wanted_->close();
+  relink_wanted_->close();
   threads_.clear();
+  close_link();
 }
 
 void Driver::ask_registry(const records::Migration& record) {
@@ -112,6 +150,8 @@ void Driver::ask_registry(const records::Migration& record) {
   const protocol::Terms& terms = participant_->terms();  // They never change.
   locked.unlock();
   if (const auto* opening = std::get_if<protocol::Record>(&*request))
+    rounds_opened_ = opening->round.number;
+  if (const auto* opening = std::get_if<protocol::Abandon>(&*request))
     rounds_opened_ = opening->round.number;
   Result<protocol::Event> event = answer(*request, host_, record, terms, patient_);
   if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));

@@ -24,10 +24,14 @@ class Driver {
   // Starts the clock and the workers. `on_tick` is called with the lock, after the participant's
   // tick.
   void start(std::function<void()> on_tick = [] {});
-  // Connects the participant to the link. `on_message` is called with the lock, between any two
-  // messages.
+  // Connects the participant to its first link. `on_message` is called with the lock, between any
+  // two messages.
   void plug_in(
-      std::shared_ptr<Carrier> link, const std::function<void()>& on_message = [] {});
+      std::shared_ptr<Carrier> link, std::function<void()> on_message = [] {});
+  // From then on `next` is called now and then, and soon after `hasten_relink`, without the lock.
+  // Any link that it gives takes the place of the last.
+  void relink_with(std::function<std::shared_ptr<Carrier>()> next);
+  void hasten_relink() { relink_wanted_->signal(); }
   // Puts the participant's requests to etcd until it has finished, and before each calls `attend`
   // without the lock. When this returns, no thread is left in the participant.
   void run_to_end(
@@ -38,21 +42,26 @@ class Driver {
   // The source stops waiting for the destination to answer for its arrivals. Thread-safe.
   void lose_patience() { patient_ = false; }
 
-  std::optional<Carrier::Traffic> traffic() const REQUIRES(host_lock) {
-    return link_ ? link_->traffic() : std::nullopt;
-  }
+  // Over all of its links.
+  std::optional<Carrier::Traffic> traffic() const REQUIRES(host_lock);
 
   // Calls `attempt` until etcd gives an answer of any kind.
   Status insist(const std::function<Status()>& attempt) const;
 
  private:
   void work();
+  void connect_ports(Carrier& link);
+  void relink(const std::shared_ptr<Carrier>& link);
+  void close_link();
   void ask_registry(const records::Migration& record);
 
   Host& host_;
   const std::string id_;
   Participant* participant_ PT_GUARDED_BY(host_lock) = nullptr;
   std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);  // Null until it is plugged in.
+  Carrier::Traffic earlier_traffic_ GUARDED_BY(host_lock){};
+  std::function<void()> on_message_;
+  const std::unique_ptr<Platform::Wakeup> relink_wanted_ = host_.platform.make_wakeup();
   const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();
   const std::shared_ptr<Platform::Wakeup> attention_wanted_ = host_.platform.make_wakeup();
   const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();

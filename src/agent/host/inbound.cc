@@ -7,20 +7,53 @@
 #include "base/json/json.h"
 
 namespace caravan {
+namespace {
+
+constexpr Duration kLongestWait = 365 * 24h;
+
+}  // namespace
 
 Inbound::Inbound(Host& host, std::string id, std::string source)
     : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
 
-void Inbound::run(std::shared_ptr<Carrier> link) {
-  Destination::Ticket ticket = fetch_ticket();
+void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
+  const bool known = hello.attempt() == 0;
+  if (known) {
+    const MutexLock lock(mutex_);
+    attempt_ = 0;
+  }
+  Destination::Ticket ticket =
+      known ? fetch_ticket() : Destination::Ticket{id_, source_, host_.name()};
+  ticket.source_incarnation = hello.source_incarnation();
+  // Only a migration that the registry has is worth waiting for.
+  if (record_)
+    ticket.resume_within = std::min<uint64_t>(hello.resume_within_ms(), kLongestWait / 1ms) * 1ms;
   spdlog::info("migration={} source={} is offered {} VMs", id_, source_, ticket.guests.size());
   {
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
+    if (!known) {
+      destination_->tell(protocol::GiveUp{
+          fmt::format("{} has given the migration up, or its agent has restarted", host_.name())});
+    }
   }
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   driver_.plug_in(std::move(link));
+  driver_.relink_with([this] {
+    const MutexLock lock(mutex_);
+    return std::exchange(next_link_, nullptr);
+  });
   finish();
+}
+
+bool Inbound::relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link) {
+  const MutexLock lock(mutex_);
+  if (hello.migration() != id_ || hello.source() != source_ || !attempt_) return false;
+  if (hello.attempt() <= *attempt_) return true;  // It was overtaken.
+  attempt_ = hello.attempt();
+  next_link_ = link;
+  driver_.hasten_relink();
+  return true;
 }
 
 void Inbound::recover(const Group& adopted) {
@@ -79,6 +112,11 @@ Destination::Ticket Inbound::fetch_ticket() {
 
 void Inbound::finish() {
   driver_.run_to_end(record_.value_or(records::Migration()));
+  {
+    const MutexLock lock(mutex_);
+    attempt_.reset();
+    next_link_.reset();
+  }
   Locked locked(host_.lock);
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
@@ -96,6 +134,7 @@ void Inbound::finish() {
 api::Migration::State Inbound::state() const {
   if (destination_->finished())
     return destination_->committed() ? api::Migration::COMMITTED : api::Migration::ABORTED;
+  if (destination_->suspended() && !destination_->in_doubt()) return api::Migration::SUSPENDED;
   return destination_->in_doubt() ? api::Migration::COMMITTING : api::Migration::COPYING;
 }
 

@@ -17,10 +17,12 @@ class Inbound {
   const std::string& id() const { return id_; }
 
   // Each of these takes the migration to its end, in the calling thread.
-  void run(std::shared_ptr<Carrier> link);
+  void run(const wire::Hello& hello, std::shared_ptr<Carrier> link);
   // With the guests that an earlier agent left, which may be none.
   void recover(const Group& adopted);
 
+  // Takes a new link, if it is for this migration and that is still under way. Thread-safe.
+  bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
   std::optional<api::Migration> status() const;
 
@@ -50,6 +52,8 @@ class Inbound {
 
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::optional<api::Migration> status_ GUARDED_BY(mutex_);
+  std::optional<uint32_t> attempt_ GUARDED_BY(mutex_);  // The newest, while it takes links.
+  std::shared_ptr<Carrier> next_link_ GUARDED_BY(mutex_);
 };
 
 }  // namespace caravan

@@ -15,8 +15,9 @@ Status check_options(const api::MigrationOptions& options) {
   if (options.bandwidth_bits_per_s() > 0 && options.bandwidth_bits_per_s() < kLeastBandwidth) {
     return invalid("the bandwidth must be at least 1mbit");
   }
-  if (options.max_stall_us() > uint64_t{1h / 1us} || options.timeout_ms() > uint64_t{kYear / 1ms}) {
-    return invalid("the stall can be at most an hour, and the timeout at most a year");
+  if (options.max_stall_us() > uint64_t{1h / 1us} ||
+      std::max(options.timeout_ms(), options.resume_within_ms()) > uint64_t{kYear / 1ms}) {
+    return invalid("the stall can be at most an hour, and the other times at most a year");
   }
   return ok();
 }
@@ -56,8 +57,10 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
     return invalid("{} has VMs to move, so name a destination", host_.name());
   for (const auto& vm : group) status.add_vms(vm->name());
   const auto outbound = std::make_shared<Outbound>(
-      host_, Source::Order{status, request.options(), host_.platform.fresh_seed()}, group,
-      request.drain());
+      host_,
+      Source::Order{status, request.options(), host_.platform.fresh_seed(),
+                    destination.record.incarnation()},
+      group, request.drain());
   launch(outbound, [outbound, destination] { outbound->run(destination); });
   return outbound->status();
 }
@@ -185,8 +188,14 @@ void Migrations::cancel_all(const std::string& reason) {
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
+  if (hello.attempt() > 0) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& inbound : inbound_) {
+      if (inbound->relink(hello, link)) return;
+    }
+  }
   const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
-  launch(inbound, [inbound, link = std::move(link)] { inbound->run(link); });
+  launch(inbound, [inbound, hello, link = std::move(link)] { inbound->run(hello, link); });
 }
 
 }  // namespace caravan

@@ -47,9 +47,10 @@ void Outbound::run(const HostEntry& destination) {
   if (const auto link = connect(destination); !link.ok()) {
     const Locked locked(host_.lock);
     source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
-    source_->link_failed(message_of(link.status()));
+    source_->link_failed(link.status());
   } else {
     driver_.plug_in(*link, [this]() REQUIRES(host_lock) { pass_fault_point(); });
+    driver_.relink_with([this, destination] { return dial_again(destination); });
   }
   finish();
 }
@@ -83,10 +84,25 @@ Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination)
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
   if (!options_.dry_run()) RETURN_IF_ERROR(host_.registry.open_migration(host_.self, record_));
+  return dial(destination);
+}
 
+std::shared_ptr<Carrier> Outbound::dial_again(const HostEntry& destination) {
+  {
+    const Locked locked(host_.lock);
+    if (!source_->wants_link()) return nullptr;
+  }
+  return dial(destination).value_or(nullptr);
+}
+
+Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
+  const std::string& name = destination.record.name();
+  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
   wire::Hello hello;
+  hello.set_attempt(attempts_++);
+  hello.set_resume_within_ms(resume_within(options_) / 1ms);
+  hello.set_source_incarnation(host_.self.number);
   hello.set_migration(id_);
   hello.set_source(host_.name());
   hello.set_compress(!options_.no_compression());

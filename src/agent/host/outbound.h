@@ -42,6 +42,8 @@ class Outbound {
   };
 
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
+  Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
+  std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
   void defer_to_destination();
   void finish();
   void await_account(const api::Migration& own_ending);
@@ -65,6 +67,7 @@ class Outbound {
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;
+  uint32_t attempts_ = 0;       // Only one thread dials at a time.
   uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
 
   mutable Mutex mutex_;  // Taken after the host's lock.

@@ -26,7 +26,29 @@ class Answerer {
     return unless_refused(record.round.number == 0
                               ? host_.registry.probe(host_.self, id_of(record.round))
                               : host_.registry.open_migration(host_.self, record_of(record.round)),
-                          Recorded{});
+                          Recorded{record.round.number});
+  }
+
+  // Rounds are found by counting, so even this one needs a record.
+  Result<Event> operator()(const Abandon& abandon) const {
+    const Status recorded = host_.registry.open_migration(host_.self, record_of(abandon.round));
+    if (!recorded.ok()) return unless_refused(recorded, Reachable{});
+    return (*this)(Decide{abandon.round, Outcome::kAbort});
+  }
+
+  Result<Event> operator()(CheckPeer check) const {
+    const std::string& peer = host_.name() == terms_.source ? terms_.destination : terms_.source;
+    ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(whole_.status().id()));
+    if (!entry.open && !entry.record.status().reason().empty())
+      return GiveUp{entry.record.status().reason()};
+    ASSIGN_OR_RETURN(const HostEntry host, host_.registry.host(peer));
+    if (host.record.incarnation() > terms_.peer_incarnation)
+      return GiveUp{fmt::format("the agent on {} restarted", peer)};
+    if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer)};
+    ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer));
+    if (check.reset && !alive)
+      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer)};
+    return Reachable{};
   }
 
   Result<Event> operator()(const Decide& decide) const {
@@ -39,7 +61,7 @@ class Answerer {
                  outcome == Outcome::kCommit ? "commit" : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
     if (committing && outcome == Outcome::kCommit) fault_point("won");
-    return Decided{outcome};
+    return Decided{decide.round.number, outcome};
   }
 
   Result<Event> operator()(const Confirm& confirm) const {
@@ -48,13 +70,14 @@ class Answerer {
                      host_.registry.confirm_arrivals(host_.self, record_of(confirm.round),
                                                      names_of(confirm.alive)));
     fault_point("confirmed");
-    return Arrived{among(confirm.round, arrivals.listed), among(confirm.round, arrivals.deleted)};
+    return Arrived{confirm.round.number, among(confirm.round, arrivals.listed),
+                   among(confirm.round, arrivals.deleted)};
   }
 
   Result<Event> operator()(const ReadArrivals& read) const {
     ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(read.round)));
     if (!entry.arrivals || !at_risk(read.round, *entry.arrivals).empty()) return Reachable{};
-    return Arrived{among(read.round, entry.arrivals->vms())};
+    return Arrived{read.round.number, among(read.round, entry.arrivals->vms())};
   }
 
   Result<Event> operator()(const TakeBack& take_back) const {
@@ -63,7 +86,8 @@ class Answerer {
                      host_.registry.reclaim(host_.self, id_of(round), names_of(round.guests)));
     ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(round)));
     if (!entry.arrivals) return error(Code::kDataLoss, "etcd has forgotten {}", id_of(round));
-    TakenBack back{.arrived = among(round, entry.arrivals->vms()),
+    TakenBack back{.round = round.number,
+                   .arrived = among(round, entry.arrivals->vms()),
                    .at_risk = at_risk(round, *entry.arrivals)};
     // Guests that are to run here again must not wait for the destination.
     const bool may_wait = patient_ && returned.empty() && !entry.arrivals->answered();

@@ -61,8 +61,9 @@ void SimulatedExecution::set_cpu(const CpuState& cpu) {
   control_.steps = cpu.steps;
 }
 
-void SimulatedExecution::set_lease(Instant until) {
-  if (control_.lease_end.exchange(until) <= environment_.now()) ring();
+void SimulatedExecution::set_lease(Instant until, Instant turn_away_at) {
+  const bool sooner = turn_away_at < control_.turn_away_at.exchange(turn_away_at);
+  if (control_.lease_end.exchange(until) <= environment_.now() || sooner) ring();
 }
 
 void SimulatedExecution::set_dirty_limit(uint64_t limit) {

@@ -39,7 +39,7 @@ class SimulatedExecution final : public Execution {
   Status load_state(std::string_view state) override;
   uint64_t steps() const override { return control_.steps; }
 
-  void set_lease(Instant until) override;
+  void set_lease(Instant until, Instant turn_away_at) override;
   void set_expiry(Instant at) override { control_.exit_at = at; }
   void set_dirty_limit(uint64_t limit) override;
   uint64_t dirty_limit() const override { return control_.dirty_limit; }

@@ -166,4 +166,9 @@ void SimulatedMemory::unprotect(std::span<const PageNumber> pages) {
   });
 }
 
+void SimulatedMemory::protect(PageNumber first, uint32_t count) {
+  const FramesLocked locked(store_);
+  for (uint32_t i = 0; i < count; ++i) space_.write_protect(PageNumber{raw(first) + i});
+}
+
 }  // namespace caravan

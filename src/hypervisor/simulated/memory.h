@@ -35,6 +35,7 @@ class SimulatedMemory final : public GuestMemory {
   void drop_faults() override;
   Grant allow_write(PageNumber page, Access access, Reservation& reservation) override;
   void unprotect(std::span<const PageNumber> pages) override;
+  void protect(PageNumber first, uint32_t count) override;
 
  private:
   // Calls `change` with frames_lock for each page, until that returns false.

@@ -20,14 +20,20 @@ Duration probe_time(Duration round_trip) { return kProbeTime + kRampRoundTrips *
 
 void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   if (!loaded_since_) loaded_since_ = now;
-  early_bytes_per_s_ =
-      static_cast<double>(bytes) / to_seconds(now - *loaded_since_ + kTickInterval + round_trip);
+  early_bytes_per_s_ = static_cast<double>(bytes - std::min(bytes, bytes_on_earlier_links_)) /
+                       to_seconds(now - *loaded_since_ + kTickInterval + round_trip);
   // At first the figures are from before the load, and then TCP has to gather speed.
   if (now - *loaded_since_ < 2 * round_trip) return;
   bytes_delivered_ = std::max(bytes, bytes_delivered_);
   delivery_.sample(bytes_delivered_, now);
   if (now - *loaded_since_ > kRampTime + kRampRoundTrips * round_trip)
     bytes_per_s_ = delivery_.per_second();
+}
+
+void LinkGauge::start_again() {
+  loaded_since_.reset();
+  bytes_on_earlier_links_ = bytes_delivered_;
+  delivery_ = RateMeter(kDeliveryWindow);
 }
 
 void LinkGauge::hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests, Instant now) {

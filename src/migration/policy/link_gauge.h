@@ -31,6 +31,8 @@ class LinkGauge {
   // The destination has had this much in all. Only a link that has work to do says how fast it is,
   // so call this only while it has.
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
+  // There is a new link. Until that has been measured, it is taken to be like the last.
+  void start_again();
   // With each heartbeat: all that has come back so far, and how many lent guests the destination is
   // slowing.
   void hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests_slowed, Instant now);
@@ -50,6 +52,7 @@ class LinkGauge {
   const uint64_t bandwidth_bits_per_s_;
   std::optional<Instant> loaded_since_;
   uint64_t bytes_delivered_ = 0;
+  uint64_t bytes_on_earlier_links_ = 0;
   RateMeter delivery_{kDeliveryWindow};
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;

@@ -72,16 +72,24 @@ double work_at_stake(const Situation& now, const Guests& wave) {
   return (1 - now.link.return_pages_per_s / writes) * left_s / (to_seconds(now.watched) + left_s);
 }
 
+Duration rest_after(uint32_t loans) {
+  return kFirstRest * (1 << std::min(loans - 1, kMostRestDoublings));
+}
+
 Planner::Planner(Mode mode, bool commit_each, Duration max_stall)
     : automatic_(mode == Options::AUTO),
       commit_each_(commit_each),
       mode_(automatic_ ? Options::PRECOPY : mode),
       max_stall_(max_stall) {}
 
-void Planner::review(const Situation& now) {
+void Planner::forget_those_who_left(const Situation& now) {
   const auto has_left = [&](GuestIndex guest) { return now.guests[guest].place != Place::kHome; };
   std::erase_if(wave_, has_left);
   std::erase_if(ready_, has_left);
+}
+
+void Planner::review(const Situation& now) {
+  forget_those_who_left(now);
   choose_mode(now);
   // What made it the last wave may have been a hiccup.
   if (last_wave_ && !lendable(now, wave_).empty()) dissolve_wave();
@@ -125,7 +133,8 @@ void Planner::form_wave(const Situation& now) {
   wave_ = candidates.empty() ? all : Guests{most_pressing(now, candidates)};
 }
 
-Guests Planner::take_due(const Situation& now) {
+Guests Planner::due(const Situation& now) {
+  forget_those_who_left(now);
   const bool at_once = mode_ == Options::POSTCOPY;
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
   if (!at_once && now.shares_left > 0) return {};
@@ -141,10 +150,10 @@ Guests Planner::take_due(const Situation& now) {
   // A guest is better off at home than waiting its turn for the link.
   Guests due;
   double ahead = backlog_of(now, now.at(Place::kAway));
-  for (; !ready_.empty() && (at_once || !now.can_lend || ahead <= negligible_pages(now));
-       ready_.pop_front()) {
-    ahead += now.guests[ready_.front()].backlog;
-    due.push_back(ready_.front());
+  for (const GuestIndex guest : ready_) {
+    if (!at_once && now.can_lend && ahead > negligible_pages(now)) break;
+    ahead += now.guests[guest].backlog;
+    due.push_back(guest);
   }
   return due;
 }

@@ -20,6 +20,10 @@ Guests lendable(const Situation& now, const Guests& guests);
 // last page has come, they would all write only what the way back carries.
 double work_at_stake(const Situation& now, const Guests& wave);
 
+// How long a guest stays at home after this many loans that have ended, so that one which keeps
+// coming back still gets its work done.
+Duration rest_after(uint32_t loans);
+
 // Decides which guests are copied next, when they are handed over, and when they are slowed.
 // Nothing here can break a promise. It only decides how long a migration takes, and how much the
 // guests notice.
@@ -42,8 +46,8 @@ class Planner {
 
   // Call after each harvest.
   void review(const Situation& now);
-  // The guests to hand over now. They must have left home by the next call.
-  Guests take_due(const Situation& now);
+  // The guests to hand over now. It names them until they have left home.
+  Guests due(const Situation& now);
   // For the next bulk message, which has room for this many pages.
   PageSources next_pages(const Situation& now, size_t room);
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
@@ -57,6 +61,7 @@ class Planner {
   Duration time_left(const Situation& now) const;
 
  private:
+  void forget_those_who_left(const Situation& now);
   void choose_mode(const Situation& now);
   void form_wave(const Situation& now);
   void dissolve_wave();

@@ -15,7 +15,7 @@ Planner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_
 // What a tick does.
 Guests plan(Planner& planner, Situation& now) {
   planner.review(now);
-  Guests due = planner.take_due(now);
+  Guests due = planner.due(now);
   for (const GuestIndex guest : due) now.guests[guest].place = kAway;
   return due;
 }

@@ -21,7 +21,8 @@ enum class Place {
   kHome,
   kLeaving,  // It is pausing for its handover.
   kAway,
-  kSettled,  // The migration is done with it.
+  kReturning,  // Its loan has ended, and it is not yet fit for another.
+  kSettled,    // The migration is done with it.
 };
 
 struct GuestFigures {

@@ -167,4 +167,8 @@ inline constexpr uint64_t kLeastHeadroomFrames = 64;
 inline constexpr Duration kRoomInterval = 500ms;
 inline constexpr int kWarningsToBelieve = 4;
 
+// A guest that comes back from a loan rests for this long, and twice as long each further time.
+inline constexpr Duration kFirstRest = 100ms;
+inline constexpr uint32_t kMostRestDoublings = 5;
+
 }  // namespace caravan::policy

@@ -22,10 +22,12 @@ Ended end(Ended ending, const Progress& progress, Turn& turn) {
   return ending;
 }
 
-// Whoever made etcd say `abort` has had trouble, so if this end has had none, it was the other.
 Ended abort(const Progress& progress, Turn& turn) {
-  const GiveUp trouble = turn.facts.trouble.value_or(GiveUp{"the source aborted first"});
-  return end({trouble.verdict, trouble.reason}, progress, turn);
+  if (const auto& trouble = turn.facts.trouble)
+    return end({trouble->verdict, trouble->reason}, progress, turn);
+  const auto* const suspended = std::get_if<link::Suspended>(&turn.facts.link);
+  const std::string cause = suspended != nullptr ? suspended->cause.reason : "the lease ran out";
+  return end({Verdict::kAborted, cause + ", just as the VMs were to commit"}, progress, turn);
 }
 
 // Between two rounds: whether that was the last.
@@ -53,6 +55,17 @@ void settle(const Arrived& arrived, Round& round, Progress& progress, Turn& turn
     turn.raise(contains(arrived.deleted, guest) ? Event(Deleted{guest}) : Event(Moved{guest}));
     return true;
   });
+}
+
+std::optional<uint32_t> number_of(const auto& state) {
+  if constexpr (requires { state.round; }) return state.round.number;
+  return std::nullopt;
+}
+
+// An answer may come after its round has been settled in some other way.
+bool is_stale(const auto& state, const auto& event) {
+  if constexpr (requires { uint32_t{event.round}; }) return number_of(state) != event.round;
+  return false;
 }
 
 void note_commit(const Round& round, Turn& turn) {
@@ -83,11 +96,40 @@ Next on(Open state, Audited audited, Turn& turn) {
   return between_rounds(state.progress, turn);
 }
 
-template <In<Recording, InDoubt> S>
+template <In<Recording, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack> S>
 Next on(const S& state, const Audited& audited, Turn&) {
   S next = state;
   insert(next.progress.audited, audited.guest);
   return next;
+}
+
+template <In<Open, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack> S>
+Next on(const S& state, const LoanEnded& ended, Turn&) {
+  S next = state;
+  std::erase(next.progress.audited, ended.guest);
+  return next;
+}
+
+// The whole group's round has no record of its own, and can be tried again.
+State abandon(Progress progress, const Round& round, Turn& turn) {
+  if (round.number == 0) return between_rounds(progress, turn);
+  progress.rounds = round.number;
+  return Abandoning{progress, round};
+}
+
+Next on(Recording state, LoanEnded ended, Turn& turn) {
+  std::erase(state.progress.audited, ended.guest);
+  if (!contains(state.round.guests, ended.guest)) return state;
+  return abandon(state.progress, state.round, turn);
+}
+
+Next on(const Abandoning& state, Decided, Turn& turn) {
+  return between_rounds(state.progress, turn);
+}
+
+Next on(const Recording& state, Tick, Turn& turn) {
+  if (turn.now - state.since > kRegistryWait) turn.raise(RegistryAway{});
+  return kStay;
 }
 
 Next on(Recording state, Recorded, Turn& turn) {
@@ -96,15 +138,35 @@ Next on(Recording state, Recorded, Turn& turn) {
   return InDoubt{state.progress, state.round};
 }
 
+// It may have been lost with the last link, or its answer may have.
+Next on(const GaveLeave auto& state, const Reconnected&, Turn& turn) {
+  turn.send(Leave{state.round});
+  return kStay;
+}
+
+Next on(const InDoubt& state, Declined, Turn& turn) {
+  for (const GuestIndex guest : state.round.guests) turn.raise(Unenrolled{guest});
+  return abandon(state.progress, state.round, turn);
+}
+
 // Aborting.
 
-Next on(const In<Open, Recording> auto& state, const GiveUp&, Turn& turn) {
+Next on(const In<Open, Recording, Abandoning> auto& state, const GiveUp&, Turn& turn) {
   return Over{abort(state.progress, turn)};
 }
 
 Next on(const InDoubt& state, const GiveUp&, Turn&) {
   return Aborting{state.progress, state.round};
 }
+
+// The guests have stopped for want of a lease, and only etcd can let them run anywhere.
+Next on(const InDoubt& state, Tick, Turn& turn) {
+  if (turn.now < turn.facts.lease_end) return kStay;
+  return Aborting{state.progress, state.round};
+}
+
+// An `abort` may be on its way to etcd, so it is too late to go on.
+Next on(const Aborting& state, Declined, Turn& turn) { return Over{abort(state.progress, turn)}; }
 
 // The destination never had the leave, or has seen `abort` in etcd.
 Next on(const In<InDoubt, Aborting> auto& state, const Abort&, Turn& turn) {
@@ -130,12 +192,7 @@ Next on(const GaveLeave auto& state, const Arrived& arrived, Turn& turn) {
 }
 
 Next on(const GaveLeave auto& state, const Confirmed& confirmed, Turn& turn) {
-  return on(state, Arrived{confirmed.guests}, turn);
-}
-
-Next on(const In<Open, Recording> auto&, const Confirmed&, Turn& turn) {
-  turn.protocol_error("a commit without leave");
-  return kStay;
+  return on(state, Arrived{confirmed.round, confirmed.guests}, turn);
 }
 
 Next on(const Unconfirmed& state, Tick, Turn& turn) {
@@ -145,7 +202,7 @@ Next on(const Unconfirmed& state, Tick, Turn& turn) {
 
 Next on(TakingBack state, const TakenBack& back, Turn& turn) {
   for (const GuestIndex guest : back.at_risk) turn.order(Quarantine{guest});
-  settle({back.arrived}, state.round, state.progress, turn);
+  settle({back.round, back.arrived}, state.round, state.progress, turn);
   if (state.round.guests.empty()) return between_rounds(state.progress, turn);
   for (const GuestIndex guest : state.round.guests) {
     if (back.epochs.contains(guest)) {
@@ -164,11 +221,14 @@ Next on(TakingBack state, const TakenBack& back, Turn& turn) {
 }  // namespace
 
 Next react(const State& state, const Event& event, Turn& turn) {
-  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+  return std::visit(
+      [&](const auto& s, const auto& e) { return is_stale(s, e) ? kStay : on(s, e, turn); }, state,
+      event);
 }
 
 std::optional<Request> request(const State& state) {
   if (const auto* s = std::get_if<Recording>(&state)) return Record{s->round};
+  if (const auto* s = std::get_if<Abandoning>(&state)) return Abandon{s->round};
   if (const auto* s = std::get_if<Aborting>(&state)) return Decide{s->round, Outcome::kAbort};
   if (const auto* s = std::get_if<Unconfirmed>(&state)) return ReadArrivals{s->round};
   if (const auto* s = std::get_if<TakingBack>(&state)) return TakeBack{s->round};
@@ -194,27 +254,53 @@ Next on(const S& state, const Audited& audited, Turn&) {
   return next;
 }
 
+template <In<Open, Proposing, Pinging, Confirming> S>
+Next on(const S& state, const LoanEnded& ended, Turn&) {
+  S next = state;
+  std::erase(next.progress.audited, ended.guest);
+  return next;
+}
+
+// A leave may have crossed a Returned, or be said again on a new link.
 Next on(Open state, const Leave& leave, Turn& turn) {
   const auto& [number, guests] = leave.round;
+  const std::optional<Confirmed>& last = state.progress.last_confirmed;
+  if (last && last->round == number) {
+    turn.send(*last);
+    return kStay;
+  }
   const bool in_turn =
-      number == 0 ? guests.size() == turn.terms.vms.size() : number == state.progress.rounds + 1;
+      number == 0 ? guests.size() == turn.terms.vms.size() : number > state.progress.rounds;
   if (!in_turn || guests.empty() || !std::ranges::includes(state.progress.audited, guests)) {
-    turn.protocol_error("leave to commit came out of turn, or before the audit");
+    turn.send(Declined{number});
     return kStay;
   }
   enrol(leave.round, state.progress, turn);
   return Proposing{state.progress, leave.round, Outcome::kCommit};
 }
 
-Next on(const HasLeave auto&, const Leave&, Turn& turn) {
-  turn.protocol_error("leave to commit came in the middle of a round");
+// The source may have read the end of this round in etcd, and gone on to the next.
+template <HasLeave S>
+Next on(const S& state, const Leave& leave, Turn&) {
+  S next = state;
+  if (leave.round.number != state.round.number) next.progress.next_leave = leave;
+  return next;
+}
+
+// The source may reach etcd sooner, and has guests to take home meanwhile.
+void tell_of_trouble(Turn& turn) {
+  if (turn.facts.trouble) turn.send(Failing{turn.facts.trouble->reason});
+}
+
+Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
+  tell_of_trouble(turn);
   return kStay;
 }
 
 // The copies here may be the only ones. So no trouble makes this end propose `abort`, except the
 // death of one of them while the source, which has them all, is known to be there.
 Next on(Proposing state, Died died, Turn& turn) {
-  if (contains(state.round.guests, died.guest) && turn.facts.peer_present)
+  if (contains(state.round.guests, died.guest) && turn.facts.peer_present())
     state.proposal = Outcome::kAbort;
   return state;
 }
@@ -234,7 +320,7 @@ Next on(const Proposing& state, Decided decided, Turn& turn) {
 // A group that lacks a guest goes back whole, unless the source may not be there to take it.
 Confirming confirm(const Progress& progress, const Round& round, const Guests& alive,
                    const Turn& turn) {
-  const bool goes_back = round.number == 0 && alive != round.guests && turn.facts.peer_present;
+  const bool goes_back = round.number == 0 && alive != round.guests && turn.facts.peer_present();
   return {progress, round, goes_back ? Guests{} : alive};
 }
 
@@ -262,14 +348,21 @@ Next on(Confirming state, Died died, Turn& turn) {
   return confirm(state.progress, state.round, state.alive, turn);
 }
 
+Next on(const Confirming& state, Reconnected, Turn& turn) {
+  tell_of_trouble(turn);
+  return confirm(state.progress, state.round, state.alive, turn);
+}
+
 Next on(Confirming state, const Arrived& arrived, Turn& turn) {
-  turn.send(Confirmed{arrived.guests});
+  state.progress.last_confirmed = {arrived.round, arrived.guests};
+  turn.send(*state.progress.last_confirmed);
   settle(arrived, state.round, state.progress, turn);
   if (!state.round.guests.empty() && !turn.facts.trouble) {
     turn.give_up("{} did not confirm in time that it runs VM {}", turn.terms.destination,
                  turn.terms.name(state.round.guests.front()));
   }
   if (const std::optional<Ended> ending = end_if_due(state.progress, turn)) return Over{*ending};
+  if (const auto leave = std::exchange(state.progress.next_leave, {})) turn.raise(*leave);
   return Open{state.progress};
 }
 
@@ -280,13 +373,15 @@ template <HasLeave S>
 Next on(const S& state, const Abort& last_word, Turn& turn) {
   if (last_word.guests_moved <= state.progress.guests_moved)
     return Over{abort(state.progress, turn)};
-  return on(state, Decided{Outcome::kCommit}, turn);
+  return on(state, Decided{state.round.number, Outcome::kCommit}, turn);
 }
 
 }  // namespace
 
 Next react(const State& state, const Event& event, Turn& turn) {
-  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+  return std::visit(
+      [&](const auto& s, const auto& e) { return is_stale(s, e) ? kStay : on(s, e, turn); }, state,
+      event);
 }
 
 std::optional<Request> request(const State& state) {

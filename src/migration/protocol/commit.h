@@ -22,17 +22,23 @@ struct Progress {
   uint32_t rounds = 0;
   uint32_t guests_moved = 0;
   Guests audited;  // Those that are in no round yet.
+  // The destination's: in case it is asked again, and what came before it was ready.
+  std::optional<Confirmed> last_confirmed;
+  std::optional<Leave> next_leave;
 };
 
-//     ┌────────────────────────┬───────────┬────────────┐  all of the round has arrived
-//     ▼                        │           │            │
+//     ┌───────────────────────┬───────────┬────────────┬──────────────┐  the round has arrived
+//     ▼                       │           │            │              │
 //   Open ─▶ Recording ─▶ InDoubt ─▶ Aborting ─▶ Unconfirmed ─▶ TakingBack
-//     └─────────┴───────────┴───────────┴─▶ Over ◀─────────────────┘
+//     ▲         ▼             │
+//     └─── Abandoning ◀───────┘                  Any state leads to Over.
 namespace source_commit {
 
 struct Open { Progress progress; };
 // Doubt lasts for as long as etcd is away, so leave is given only when etcd has just answered.
 struct Recording { Progress progress; Round round; Instant since; };
+// One of its guests has come home before the destination took the leave.
+struct Abandoning { Progress progress; Round round; };
 struct InDoubt { Progress progress; Round round; };
 struct Aborting { Progress progress; Round round; };  // In doubt, and proposing `abort`.
 // The commit has won. From here on the round has only the guests that are still kept.
@@ -40,7 +46,8 @@ struct Unconfirmed { Progress progress; Round round; Instant take_back_at; };
 struct TakingBack { Progress progress; Round round; };
 struct Over { Ended end; };
 
-using State = std::variant<Open, Recording, InDoubt, Aborting, Unconfirmed, TakingBack, Over>;
+using State =
+    std::variant<Open, Recording, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack, Over>;
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state);
 inline bool at_end(const State& state) { return is<Over>(state); }

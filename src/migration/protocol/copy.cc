@@ -1,7 +1,6 @@
 #include "migration/protocol/copy.h"
 
 #include "base/units.h"
-#include "migration/protocol/timing.h"
 
 namespace caravan::protocol {
 namespace source_copy {
@@ -23,19 +22,24 @@ Next on(Offering, Admitted, Turn& turn) {
 
 Next on(SendingMaps, Built, Turn&) { return Copying{}; }
 
-Next on(const In<SendingMaps, Copying> auto&, const Renew& renew, Turn& turn) {
-  turn.send(Grant{renew.asked_at});
-  return kStay;
+Next on(Copying state, Renew renew, Turn& turn) {
+  turn.send(Grant{renew.asked_at + granted(renew)});
+  state.granting = true;
+  return state;
 }
 
-Next on(Copying state, const In<ShortOfFrames, Rejected> auto&, Turn&) {
-  state.short_of_frames = true;
+Next on(Copying state, const LinkLost&, Turn&) {
+  state.granting = false;
+  return state;
+}
+
+Next on(Copying state, const In<RegistryAway, ProbeWanted> auto&, Turn&) {
+  state.awaits_registry = true;
   return state;
 }
 
 Next on(Copying state, Reachable, Turn& turn) {
-  state.registry_seen_at = turn.now;
-  return state;
+  return Copying{.granting = state.granting, .registry_seen_at = turn.now};
 }
 
 Next on(const Active auto&, const Tick&, Turn& turn) {
@@ -47,7 +51,7 @@ Next on(const Active auto&, const Tick&, Turn& turn) {
 
 Next on(const Active auto&, const Ended& end, Turn& turn) {
   if (end.verdict == Verdict::kCommitted) return Freeing{turn.now + kFreeingWait};
-  if (!turn.facts.peer_present) return Closed{};
+  if (!turn.facts.peer_present()) return Closed{};
   return Closing{turn.now + kSilenceLimit};
 }
 
@@ -68,15 +72,8 @@ Next react(const State& state, const Event& event, Turn& turn) {
 
 std::optional<Request> request(const State& state) {
   const auto* const copying = std::get_if<Copying>(&state);
-  if (copying != nullptr && copying->short_of_frames) return Probe{};
+  if (copying != nullptr && copying->awaits_registry) return Probe{};
   return std::nullopt;
-}
-
-bool may_hand_over(const State& state, Instant now) {
-  const auto* const copying = std::get_if<Copying>(&state);
-  if (copying == nullptr) return false;
-  return !copying->short_of_frames ||
-         (copying->registry_seen_at && now - *copying->registry_seen_at < kRegistryWait / 4);
 }
 
 }  // namespace source_copy
@@ -109,17 +106,12 @@ Next on(const Building& state, Tick, Turn& turn) {
   return kStay;
 }
 
-Receiving renew(Turn& turn) {
-  turn.send(Renew{turn.now});
-  return {turn.now + kRenewalInterval};
-}
+Next on(const Building&, Built, Turn&) { return Receiving{}; }
 
-// The grant then comes before the first handover does.
-Next on(const Building&, Built, Turn& turn) { return renew(turn); }
-
-Next on(Receiving state, Tick, Turn& turn) {
-  if (!turn.facts.peer_present || turn.now < state.renew_at) return kStay;
-  return renew(turn);
+Next on(Receiving state, Tick tick, Turn& turn) {
+  if (!turn.facts.peer_present() || turn.now < state.renew_at) return kStay;
+  turn.send(Renew{turn.now, tick.lease});
+  return Receiving{turn.now + kRenewalInterval};
 }
 
 Next on(const auto&, const Ended&, Turn&) { return Closed{}; }

@@ -3,9 +3,16 @@
 // The copy: the conversation between the two ends, from the offer to the last word. Its state says
 // which pages may flow. It also carries the lease, which lasts as long as the conversation does.
 
+#include <algorithm>
+
+#include "migration/protocol/timing.h"
 #include "migration/protocol/turn.h"
 
 namespace caravan::protocol {
+
+inline Duration granted(const Renew& renew) {
+  return std::clamp(renew.length, Duration::zero(), kLongestLease);
+}
 
 // clang-format off
 
@@ -19,8 +26,9 @@ struct Offering {};
 struct Probing {};  // A dry run measures the link.
 struct SendingMaps {};
 struct Copying {    // Handovers, the audit and the rounds included.
-  bool short_of_frames = false;
-  std::optional<Instant> registry_seen_at;  // Looked for only while it is short of frames.
+  bool granting = false;         // A lease has been granted over this link.
+  bool awaits_registry = false;  // Until that has answered, there is no point in a handover.
+  std::optional<Instant> registry_seen_at;
 };
 struct Freeing { Instant until; };
 struct Closing { Instant until; };  // The peer's last word says that it is clean.
@@ -30,8 +38,6 @@ using State = std::variant<Surveying, Offering, Probing, SendingMaps, Copying, F
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state);
 inline bool at_end(const State& state) { return is<Closed>(state); }
-// Without a loan a guest stands still until the commit, so it waits at home while etcd is away.
-bool may_hand_over(const State& state, Instant now);
 
 }  // namespace source_copy
 

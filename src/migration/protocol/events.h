@@ -27,84 +27,120 @@ enum class Verdict { kAborted, kRefused, kFits, kCommitted };
 
 // clang-format off
 
-// Messages from one end to the other. They arrive in order, or the link is lost.
-struct Renew { Instant asked_at; };  // Asks for a lease. Only the destination reads this clock.
-struct Grant { Instant asked_at; };
-struct Returned { GuestIndex guest; std::string reason; };  // It will not run there again.
+// Messages from one end to the other. They arrive in order, until the link is lost. A guest's loans
+// are numbered from 1, so that nothing from an earlier one counts.
+struct Renew { Instant asked_at; Duration length; };  // Only the destination reads this clock.
+struct Grant { Instant until; };
+struct Running { GuestIndex guest; };
+// A gentle recall lets the guest's last checkpoint come back first.
+struct Recall { GuestIndex guest; uint32_t loan; bool gently = false; };
+struct Returned { GuestIndex guest; uint32_t loan; };  // It executes there no more.
 struct Leave { Round round; };            // The source gives up its right to abort these alone.
-struct Confirmed { Guests guests; };      // The round has committed, and these of it run.
-// No further commit can win. It says how many guests have moved, since the last of them may be news.
+struct Declined { uint32_t round; };      // The destination has not taken that leave.
+struct Confirmed { uint32_t round; Guests guests; };  // The commit has won, and these run.
+struct Failing { std::string reason; };   // It will abort, once the round is settled.
+// No further commit can win. It says how many guests have moved, since the last may be news.
 struct Abort { std::string reason; uint32_t guests_moved = 0; };
-using PeerMessage = std::variant<Renew, Grant, Returned, Leave, Confirmed, Abort>;
+using PeerMessage = std::variant<
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Confirmed, Failing, Abort>;
 
-// Requests to the registry, each with its answer. A request stands until it is answered.
-struct Probe {};                           struct Reachable {};
-struct Record { Round round; };            struct Recorded {};
-struct Decide { Round round; Outcome proposal; };
-                                           struct Decided { Outcome outcome; };
-struct Confirm { Round round; Guests alive; };
-struct ReadArrivals { Round round; };      struct Arrived { Guests guests; Guests deleted; };
-struct TakeBack { Round round; };          struct TakenBack { Guests arrived;
-                                                              std::map<GuestIndex, Epoch> epochs;
-                                                              Guests at_risk; };  // Of `arrived`.
-using Request = std::variant<Probe, Record, Decide, Confirm, ReadArrivals, TakeBack>;
+// Requests to the registry. A request stands until it is answered.
+struct Probe {};                                   // Answered by Reachable.
+struct CheckPeer { bool reset; };                  // By GiveUp if it is known to be gone.
+struct Record { Round round; };                    // By Recorded.
+struct Abandon { Round round; };                   // Records it as aborted. By Decided.
+struct Decide { Round round; Outcome proposal; };  // By Decided.
+struct Confirm { Round round; Guests alive; };     // By Arrived.
+struct ReadArrivals { Round round; };              // By Arrived, once there are any.
+struct TakeBack { Round round; };                  // By TakenBack.
+using Request =
+    std::variant<Probe, CheckPeer, Record, Abandon, Decide, Confirm, ReadArrivals, TakeBack>;
+
+struct Reachable {};
+struct Recorded { uint32_t round; };
+struct Decided { uint32_t round; Outcome outcome; };
+struct Arrived { uint32_t round; Guests guests; Guests deleted; };
+// Those that are at risk have arrived, but the destination has not answered for them.
+struct TakenBack { uint32_t round; Guests arrived; std::map<GuestIndex, Epoch> epochs; Guests at_risk; };
 
 // What happens on this host.
-struct Tick {};
+struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
-struct LinkLost { std::string reason; };
+struct LinkLost { std::string reason; bool reset = false; };  // Or else it fell silent.
+struct Reconnected {};                     // To the same peer, with what it had.
+struct ProbeWanted {};                     // A guest is due that would have no loan.
 struct Offered {};                         // The offer has been sent, or has come.
 struct Admitted {};
 struct Built {};                           // The destination has every page table and process.
-struct ShortOfFrames {};                   // The source cannot stage checkpoints.
 struct Freed {};                           // The frames of the guests that have moved.
 struct Booted { GuestIndex guest; };       // An arriving guest has a process.
-struct Due { GuestIndex guest; };          // The policy wants it handed over.
-struct Paused { GuestIndex guest; bool on_loan = true; };      // It executes no more.
-struct HandedOver { GuestIndex guest; bool on_loan = true; };  // The source's Paused, on arrival.
-struct Checkpoint { GuestIndex guest; uint64_t number; };      // Taken, or staged on the source.
-struct Applied { GuestIndex guest; uint64_t number; };         // The source's receipt for it.
+struct Due { GuestIndex guest; bool on_loan = true; };  // The policy wants it handed over.
+struct Wanted { GuestIndex guest; };       // The policy wants it back.
+struct Paused { GuestIndex guest; };       // It executes no more.
+struct HandedOver { GuestIndex guest; uint32_t loan; bool on_loan = true; };
+// Taken on the destination, or staged on the source. Applied is the source's receipt for it.
+struct Checkpoint { GuestIndex guest; uint32_t loan; uint64_t number; bool last = false; };
+struct Applied { GuestIndex guest; uint64_t number; };
 struct Rejected { GuestIndex guest; };     // The source cannot apply its checkpoint.
+struct Overdue { GuestIndex guest; };      // It has waited a whole lease for a page or a receipt.
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
 struct Answered { GuestIndex guest; };     // It has shown life since it was pinged.
 struct Died { GuestIndex guest; };
 
 // What one machine tells the others.
 struct Enrolled { GuestIndex guest; };     // It has leave to commit.
+struct Unenrolled { GuestIndex guest; };   // That leave is void.
+struct LoanEnded { GuestIndex guest; };    // Its audit is void.
+struct RegistryAway {};
 struct Moved { GuestIndex guest; };        // It is the destination's for good.
 struct Deleted { GuestIndex guest; };      // An operator deleted it on the way.
 struct Ended { Verdict verdict; std::string reason; };  // No more guests will move.
 
 using Event = std::variant<
-    Renew, Grant, Returned, Leave, Confirmed, Abort,
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Confirmed, Failing, Abort,
     Reachable, Recorded, Decided, Arrived, TakenBack,
-    Tick, GiveUp, LinkLost, Offered, Admitted, Built, ShortOfFrames, Freed,
-    Booted, Due, Paused, HandedOver, Checkpoint, Applied, Rejected, Audited, Answered, Died,
-    Enrolled, Moved, Deleted, Ended>;
+    Tick, GiveUp, LinkLost, Reconnected, ProbeWanted, Offered, Admitted, Built, Freed,
+    Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited,
+    Answered, Died,
+    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Ended>;
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
 // guest before anything is done that depends on it.
 struct Send { PeerMessage message; };
 struct Pause { GuestIndex guest; };        // Answered by Paused.
-struct HandOver { GuestIndex guest; };     // Note that it is lent, send its state and its clients.
-struct Borrow { GuestIndex guest; bool on_loan; };  // Hold its output, and let its lease start it.
-struct SetLease { GuestIndex guest; Instant until; };
-struct SetExpiry { GuestIndex guest; Instant at; };  // It ends itself then, should its agent die.
-struct ApplyCheckpoint { GuestIndex guest; };        // The one that is staged; send the receipt.
-struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };
+struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can execute no more.
+struct Resume { GuestIndex guest; };       // It is a resident of this host, free of any loan.
 struct NoteRound { GuestIndex guest; uint32_t round; };
 struct NoteCommit { GuestIndex guest; };
-struct NoteEpoch { GuestIndex guest; Epoch epoch; };
-struct Ping { GuestIndex guest; };         // Answered by Answered.
+
+// The source's.
+struct HandOver { GuestIndex guest; uint32_t loan; bool on_loan; };  // Note that, and send its state.
+struct Redirect { GuestIndex guest; };     // Send its clients to the destination.
 struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
-struct Resume { GuestIndex guest; };       // It is a resident of this host, free of any loan.
+struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
+struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
+struct NoteEpoch { GuestIndex guest; Epoch epoch; };
 struct Quarantine { GuestIndex guest; };   // This copy may be the only one, so Retire spares it.
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
-struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can execute no more.
+
+// The destination's.
+struct Borrow { GuestIndex guest; uint32_t loan; bool on_loan; };  // Hold its output, and start it.
+// It executes until the first instant, and turns its clients away from the second.
+struct SetLease { GuestIndex guest; Instant until; Instant turn_away_at; };
+struct SetExpiry { GuestIndex guest; Instant at; };  // It ends itself then, should its agent die.
+struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };  // Up to that one.
+struct TakeLastCheckpoint { GuestIndex guest; };     // And leave it paused.
+struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that has had no receipt.
+// Discard the output that is held, send its clients home, and list the pages that the source may
+// lack, for each Returned to carry.
+struct RollBack { GuestIndex guest; };
+struct Ping { GuestIndex guest; };         // Answered by Answered.
 
 using Effect = std::variant<
-    Send, Pause, HandOver, Borrow, SetLease, SetExpiry, ApplyCheckpoint, ReleaseOutput,
-    NoteRound, NoteCommit, NoteEpoch, Ping, HoldClients, Resume, Quarantine, Retire, Destroy>;
+    Send, Pause, Destroy, Resume, NoteRound, NoteCommit,
+    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Quarantine, Retire,
+    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack,
+    Ping>;
 
 // clang-format on
 

@@ -6,147 +6,172 @@
 #include "migration/protocol/timing.h"
 
 namespace caravan::protocol {
+namespace {
+
+void give_up_on_frozen(GuestIndex guest, const std::string& host, Turn& turn) {
+  turn.give_up("VM {} has not stopped on {} after {}; see whether its process is frozen",
+               turn.terms.name(guest), host, format_duration(kStuckLimit));
+}
+
+}  // namespace
+
 namespace source_loan {
 namespace {
 
 using Next = std::optional<State>;
 
-template <typename S>
-concept Away = In<S, Lent, Parked>;
-
 Next on(const auto&, const auto&, GuestIndex, Turn&) { return kStay; }
 
 // The way out.
 
-Next on(Home, Due, GuestIndex guest, Turn& turn) {
+Next on(Home state, Due due, GuestIndex guest, Turn& turn) {
   turn.order(Pause{guest});
-  return Pausing{turn.now + kStuckLimit};
+  return Pausing{state.loans + 1, due.on_loan, turn.now + kStuckLimit};
 }
 
 Next on(Pausing state, Tick, GuestIndex guest, Turn& turn) {
-  if (turn.now <= state.stuck_at) return kStay;
-  turn.give_up("VM {} has not stopped on {} after {}; see whether its process is frozen",
-               turn.terms.name(guest), turn.terms.source, format_duration(kStuckLimit));
+  if (turn.now > state.stuck_at) give_up_on_frozen(guest, turn.terms.source, turn);
   return kStay;
 }
 
-// The destination starts it under the lease that it has, which was granted before now.
-Next on(Pausing, Paused paused, GuestIndex guest, Turn& turn) {
-  turn.order(HandOver{guest});
-  if (paused.on_loan) return Lent{turn.now + kLeaseWait};
-  return Parked{.lease_over_at = turn.now + kLeaseWait, .give_up_at = turn.now + kRegistryWait};
+Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
+  turn.order(HandOver{guest, state.loan, state.on_loan});
+  Lent lent{state.loan};
+  if (!state.on_loan) lent.standing_until = turn.now + kRegistryWait;
+  return lent;
+}
+
+// Until then they wait here. There they could wait for a handover that has been lost.
+Next on(const Lent&, Running, GuestIndex guest, Turn& turn) {
+  turn.order(Redirect{guest});
+  return kStay;
+}
+
+Next on(Pausing state, const In<Wanted, LinkLost, Ended> auto&, GuestIndex guest, Turn& turn) {
+  turn.order(Resume{guest});
+  return Home{state.loan - 1};
 }
 
 // One that was handed over is whole without its process here, and is better off where it is.
-Next on(const In<Home, Pausing> auto&, const Died&, GuestIndex guest, Turn& turn) {
+Next on(const In<Home, Pausing, Reconciling> auto&, const Died&, GuestIndex guest, Turn& turn) {
   turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.source);
   return kStay;
 }
 
-// While it is away.
+// While it is away. A checkpoint has all that was written since the last receipt that reached the
+// destination, so those that were lost with a link leave no gap.
 
-template <Away S>
-Next on(const S& state, const Renew&, GuestIndex, Turn& turn) {
-  S renewed = state;
-  renewed.lease_over_at = turn.now + kLeaseWait;
-  return renewed;
-}
-
-Next on(Lent state, Checkpoint checkpoint, GuestIndex guest, Turn& turn) {
-  if (checkpoint.number != state.checkpoints + 1) {
-    turn.protocol_error("a checkpoint is out of turn");
+template <In<Lent, Recalling> S>
+Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& turn) {
+  if (checkpointing(state) != checkpoint.loan || checkpoint.number <= state.checkpoint)
     return kStay;
-  }
   turn.order(ApplyCheckpoint{guest});
-  state.checkpoints = checkpoint.number;
+  S next = state;
+  next.checkpoint = checkpoint.number;
+  return next;
+}
+
+Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
+  turn.order(Redirect{guest});  // Its digests may have overtaken the Running.
+  state.has_leave = true;
+  if (state.standing_until) state.standing_until = turn.now + kRegistryWait;
   return state;
 }
 
-Next on(const In<Home, Pausing> auto&, const Checkpoint&, GuestIndex, Turn& turn) {
-  turn.protocol_error("a checkpoint came before its handover");
-  return kStay;
-}
-
-// No later checkpoint is applied either, so the copy here stays the last that any client saw.
-Next on(Lent state, Rejected, GuestIndex, Turn& turn) {
-  return Parked{state.lease_over_at, state.has_leave, turn.now + kRegistryWait};
-}
-
-// With leave it waits for the destination's way to etcd, of which ours says nothing.
-Next on(Parked state, Reachable, GuestIndex, Turn& turn) {
-  if (!state.has_leave) state.give_up_at = turn.now + kRegistryWait;
-  return state;
-}
-
-Next on(Parked state, Tick, GuestIndex, Turn& turn) {
-  if (turn.now <= state.give_up_at || turn.facts.trouble) return kStay;
-  turn.give_up(
-      "{} has no frames to spare for a loan, and its VMs stood still for {} while etcd did not "
-      "answer both hosts",
-      turn.terms.source, format_duration(kRegistryWait));
-  return kStay;
-}
-
-template <Away S>
-Next on(const S& state, const Enrolled&, GuestIndex, Turn&) {
-  S enrolled = state;
-  enrolled.has_leave = true;
-  return enrolled;
-}
-
-// The ways on.
-
-Next on(const Away auto&, const Moved&, GuestIndex guest, Turn& turn) {
+Next on(const Lent&, Moved, GuestIndex guest, Turn& turn) {
   turn.order(Retire{guest});
   return Gone{.moved = true};
 }
 
-Next on(const Away auto&, const Deleted&, GuestIndex guest, Turn& turn) {
+Next on(const Lent&, Deleted, GuestIndex guest, Turn& turn) {
   turn.order(Destroy{guest});
   return Gone{.moved = false};
 }
 
-// The ways home. A guest with leave takes them only when the commit has ended.
+// The way home. A guest with leave takes it only when that leave is void.
 
-Stayed resume(GuestIndex guest, Turn& turn) {
-  turn.order(Resume{guest});
-  return {};
-}
-
-State recall(Instant lease_over_at, GuestIndex guest, Turn& turn) {
-  if (turn.now >= lease_over_at) return resume(guest, turn);
+// Grants that are sent after the Recall come after it, and so are not for this loan.
+State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
+  turn.send(Recall{guest, state.loan, gently});
+  turn.raise(LoanEnded{guest});
+  if (turn.now >= turn.facts.lease_end) {
+    turn.order(Resume{guest});
+    return Reconciling{state.loan};
+  }
   turn.order(HoldClients{guest});
-  return Recalling{lease_over_at};
+  return Recalling{state.loan, turn.facts.lease_end,
+                   gently ? std::optional(state.checkpoint) : std::nullopt};
 }
 
-Next on(const In<Home, Pausing> auto&, const Ended&, GuestIndex guest, Turn& turn) {
-  return resume(guest, turn);
-}
-
-Next on(const Away auto& state, const Ended&, GuestIndex guest, Turn& turn) {
-  return recall(state.lease_over_at, guest, turn);
-}
-
-Next on(const Away auto& state, const LinkLost&, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest, Turn& turn) {
   if (state.has_leave) return kStay;
-  return recall(state.lease_over_at, guest, turn);
+  return recall(state, /*gently=*/!state.standing_until, guest, turn);
 }
 
-template <Away S>
-Next on(const S& state, const Returned&, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave) return resume(guest, turn);
-  S returned = state;
-  returned.lease_over_at = turn.now;
-  return returned;
+Next on(const Lent& state, const LinkLost&, GuestIndex guest, Turn& turn) {
+  if (state.has_leave) return kStay;
+  return recall(state, /*gently=*/false, guest, turn);
 }
 
-Next on(const In<Pausing, Recalling> auto&, const Returned&, GuestIndex guest, Turn& turn) {
-  return resume(guest, turn);
+Next on(const Lent& state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Turn& turn) {
+  return recall(state, /*gently=*/false, guest, turn);
 }
 
-Next on(Recalling state, Tick, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
+  if (!state.has_leave && turn.now >= turn.facts.lease_end)
+    return recall(state, /*gently=*/false, guest, turn);
+  if (state.has_leave && state.standing_until && turn.now > *state.standing_until &&
+      !turn.facts.trouble) {
+    turn.give_up("VM {} has no loan, and stood still for {} while {} did not reach etcd",
+                 turn.terms.name(guest), format_duration(kRegistryWait), turn.terms.destination);
+  }
+  return kStay;
+}
+
+// No later checkpoint is applied either, so the copy here stays the last that any client saw.
+Next on(Lent state, Rejected, GuestIndex guest, Turn& turn) {
+  if (!state.has_leave) return recall(state, /*gently=*/false, guest, turn);
+  state.standing_until = turn.now + kRegistryWait;
+  return state;
+}
+
+Next on(Recalling state, const In<Rejected, Ended> auto&, GuestIndex guest, Turn& turn) {
+  if (state.checkpoint) turn.send(Recall{guest, state.loan});
+  state.checkpoint.reset();
+  return state;
+}
+
+Next on(const Recalling& state, Tick, GuestIndex guest, Turn& turn) {
   if (turn.now < state.lease_over_at) return kStay;
-  return resume(guest, turn);
+  turn.order(Resume{guest});
+  return Reconciling{state.loan};
+}
+
+Next on(const In<Recalling, Reconciling> auto& state, const Reconnected&, GuestIndex guest,
+        Turn& turn) {
+  turn.send(Recall{guest, state.loan});
+  return kStay;
+}
+
+Next on(const Lent& state, Returned returned, GuestIndex guest, Turn& turn) {
+  if (returned.loan != state.loan || state.has_leave) return kStay;
+  turn.raise(LoanEnded{guest});
+  turn.order(Resume{guest});
+  turn.order(Resend{guest});
+  return Home{state.loan};
+}
+
+template <In<Recalling, Reconciling> S>
+Next on(const S& state, const Returned& returned, GuestIndex guest, Turn& turn) {
+  if (returned.loan != state.loan) return kStay;
+  if (std::same_as<S, Recalling>) turn.order(Resume{guest});
+  turn.order(Resend{guest});
+  return Home{state.loan};
+}
+
+Next on(const In<Home, Reconciling> auto&, const Ended&, GuestIndex guest, Turn& turn) {
+  turn.order(Resume{guest});  // It may have been throttled.
+  return kStay;
 }
 
 }  // namespace
@@ -156,9 +181,10 @@ Next react(const State& state, GuestIndex guest, const Event& event, Turn& turn)
                     event);
 }
 
-bool has_leave(const State& state) {
-  if (const auto* lent = std::get_if<Lent>(&state)) return lent->has_leave;
-  return is<Parked>(state) && std::get<Parked>(state).has_leave;
+std::optional<uint32_t> checkpointing(const State& state) {
+  if (const auto* s = std::get_if<Lent>(&state); s != nullptr && !s->standing_until) return s->loan;
+  if (const auto* s = std::get_if<Recalling>(&state); s != nullptr && s->checkpoint) return s->loan;
+  return std::nullopt;
 }
 
 }  // namespace source_loan
@@ -168,61 +194,69 @@ namespace {
 
 using Next = std::optional<State>;
 
+template <typename S>
+concept Present = In<S, Arriving, Borrowed, Returning, Revoking>;
+
+bool has_leave(const Borrowed& state) { return state.has_leave; }
+bool has_leave(const auto&) { return false; }
+uint32_t last_loan(Arriving state) { return state.loans; }
+uint32_t last_loan(const auto& state) { return state.loan; }
+
+Borrowed with_lease(Borrowed state, GuestIndex guest, Turn& turn) {
+  state.revoke_at = std::max(state.revoke_at, turn.facts.lease_end + kLapseGrace);
+  turn.order(SetLease{guest, state.on_loan ? turn.facts.lease_end : Instant{}, state.revoke_at});
+  return state;
+}
+
+void put_off_expiry(GuestIndex guest, Turn& turn) {
+  turn.order(SetExpiry{guest, turn.now + turn.terms.resume_within + kOrphanLimit});
+}
+
 Next on(const auto&, const auto&, GuestIndex, Turn&) { return kStay; }
 
 // The way in.
 
 Next on(Awaited, Admitted, GuestIndex guest, Turn& turn) {
-  turn.order(SetExpiry{guest, turn.now + kOrphanLimit});
+  put_off_expiry(guest, turn);
   return Arriving{};
 }
 
-// A lease counts from when it was asked for, because its grant may have been long on the way.
-Instant lease_end(Grant grant, const Turn& turn) {
-  return std::min(grant.asked_at, turn.now) + kLease;
+Next on(Arriving, HandedOver handed, GuestIndex guest, Turn& turn) {
+  turn.order(Borrow{guest, handed.loan, handed.on_loan});
+  turn.send(Running{guest});
+  return with_lease({handed.loan, handed.on_loan, false, turn.now + kLapseGrace}, guest, turn);
 }
 
-Next on(Arriving, Grant grant, GuestIndex, Turn& turn) { return Arriving{lease_end(grant, turn)}; }
-
-Next on(Arriving state, HandedOver handed, GuestIndex guest, Turn& turn) {
-  turn.order(Borrow{guest, handed.on_loan});
-  if (handed.on_loan) turn.order(SetLease{guest, state.lease_end});
-  return Borrowed{.on_loan = handed.on_loan};
-}
-
-Next on(const In<Borrowed, Resident> auto&, const HandedOver&, GuestIndex, Turn& turn) {
+Next on(const In<Borrowed, Returning, Revoking, Resident> auto&, const HandedOver&, GuestIndex,
+        Turn& turn) {
   turn.protocol_error("a VM was handed over twice");
   return kStay;
 }
 
 // While it is here.
 
-Next on(Borrowed state, Grant grant, GuestIndex guest, Turn& turn) {
-  if (state.on_loan) turn.order(SetLease{guest, lease_end(grant, turn)});
-  return kStay;
+Next on(const Borrowed& state, Grant, GuestIndex guest, Turn& turn) {
+  return with_lease(state, guest, turn);
 }
 
 Next on(Borrowed state, Checkpoint checkpoint, GuestIndex, Turn&) {
-  state.checkpoints_taken = checkpoint.number;
+  state.checkpoints.taken = checkpoint.number;
   return state;
 }
 
-Next on(Borrowed state, Applied applied, GuestIndex guest, Turn& turn) {
-  if (applied.number != state.checkpoints_applied + 1 || applied.number > state.checkpoints_taken) {
+bool release(Checkpoints& checkpoints, Applied applied, Turn& turn) {
+  if (applied.number <= checkpoints.applied || applied.number > checkpoints.taken) {
     turn.protocol_error("a checkpoint was acknowledged out of turn");
-    return kStay;
+    return false;
   }
-  turn.order(ReleaseOutput{guest, applied.number});
-  state.checkpoints_applied = applied.number;
-  return state;
+  turn.order(ReleaseOutput{applied.guest, applied.number});
+  checkpoints.applied = applied.number;
+  return true;
 }
 
-bool has_leave(Arriving) { return false; }
-bool has_leave(const Borrowed& state) { return state.has_leave; }
-
-Next on(const In<Arriving, Borrowed> auto& state, const Tick&, GuestIndex guest, Turn& turn) {
-  if (!has_leave(state)) turn.order(SetExpiry{guest, turn.now + kOrphanLimit});
-  return kStay;
+Next on(Borrowed state, Applied applied, GuestIndex, Turn& turn) {
+  release(state.checkpoints, applied, turn);
+  return state;
 }
 
 Next on(Borrowed state, Enrolled, GuestIndex guest, Turn& turn) {
@@ -231,46 +265,120 @@ Next on(Borrowed state, Enrolled, GuestIndex guest, Turn& turn) {
   return state;
 }
 
-// With leave it is not for this end to abort alone, and the source may reach etcd sooner.
-Next on(const In<Arriving, Borrowed> auto& state, const Died&, GuestIndex guest, Turn& turn) {
-  const std::string reason = fmt::format("the process of VM {} died on {}", turn.terms.name(guest),
-                                         turn.terms.destination);
-  if (has_leave(state)) turn.send(Returned{guest, reason});
-  turn.raise(GiveUp{reason});
+// Only a guest with leave is still borrowed by then.
+Next on(const Borrowed& state, Reconnected, GuestIndex guest, Turn& turn) {
+  if (state.on_loan) turn.order(RepeatCheckpoints{guest});
   return kStay;
 }
 
-// The ways on. A guest with leave may have no other copy, so it stays until the commit has ended.
+Next on(const Present auto&, const Died&, GuestIndex guest, Turn& turn) {
+  turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.destination);
+  return kStay;
+}
 
-Next on(Borrowed, Moved, GuestIndex guest, Turn& turn) {
+// The way back. A guest with leave may have no other copy, so it stays until the commit has ended.
+
+Revoking revoke(uint32_t loan, GuestIndex guest, Turn& turn) {
+  turn.order(Pause{guest});
+  turn.raise(LoanEnded{guest});
+  return {loan, turn.now + kStuckLimit};
+}
+
+Arriving give_back(uint32_t loan, GuestIndex guest, Turn& turn) {
+  turn.order(RollBack{guest});
+  turn.send(Returned{guest, loan});
+  return {loan};
+}
+
+Next on(const In<Borrowed, Returning> auto& state, const In<Overdue, LinkLost> auto&,
+        GuestIndex guest, Turn& turn) {
+  if (has_leave(state)) return kStay;
+  return revoke(state.loan, guest, turn);
+}
+
+Next on(Arriving, Tick, GuestIndex guest, Turn& turn) {
+  put_off_expiry(guest, turn);
+  return kStay;
+}
+
+Next on(const Borrowed& state, Tick, GuestIndex guest, Turn& turn) {
+  if (state.has_leave) return kStay;
+  put_off_expiry(guest, turn);
+  if (turn.now < state.revoke_at) return kStay;
+  return revoke(state.loan, guest, turn);
+}
+
+Next on(const Returning& state, Tick, GuestIndex guest, Turn& turn) {
+  if (turn.now < state.revoke_at) return kStay;
+  return revoke(state.loan, guest, turn);
+}
+
+Next on(Revoking state, Tick, GuestIndex guest, Turn& turn) {
+  if (turn.now > state.stuck_at) give_up_on_frozen(guest, turn.terms.destination, turn);
+  return kStay;
+}
+
+Next on(const Borrowed& state, Recall recall, GuestIndex guest, Turn& turn) {
+  if (state.has_leave) return kStay;
+  if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, turn);
+  turn.order(TakeLastCheckpoint{guest});
+  turn.raise(LoanEnded{guest});
+  return Returning{state.loan, state.revoke_at, state.checkpoints, false};
+}
+
+Next on(const Returning& state, Recall, GuestIndex guest, Turn& turn) {
+  return revoke(state.loan, guest, turn);
+}
+
+Next on(Returning state, Checkpoint checkpoint, GuestIndex, Turn&) {
+  state.checkpoints.taken = checkpoint.number;
+  state.last_taken = checkpoint.last;
+  return state;
+}
+
+Next on(Returning state, Applied applied, GuestIndex guest, Turn& turn) {
+  if (release(state.checkpoints, applied, turn) && state.last_taken &&
+      applied.number == state.checkpoints.taken)
+    return give_back(state.loan, guest, turn);
+  return state;
+}
+
+Next on(Revoking state, Paused, GuestIndex guest, Turn& turn) {
+  return give_back(state.loan, guest, turn);
+}
+
+// Its handover, or the first Returned, was lost with a link.
+Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest, Turn& turn) {
+  turn.send(Returned{guest, recall.loan});
+  return kStay;
+}
+
+// The ways out.
+
+Next on(const Borrowed&, Moved, GuestIndex guest, Turn& turn) {
   turn.order(Resume{guest});
   return Resident{};
 }
 
-Next on(Borrowed, Deleted, GuestIndex guest, Turn& turn) {
+Next on(const Borrowed&, Deleted, GuestIndex guest, Turn& turn) {
   turn.order(Destroy{guest});
   return Dropped{};
 }
 
-Stopping stop(const std::string& reason, GuestIndex guest, Turn& turn) {
+template <Present S, In<GiveUp, Ended> E>
+Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
+  if (std::same_as<E, GiveUp> && has_leave(state)) return kStay;
   turn.order(Destroy{guest});
-  return {reason};
-}
-
-Next on(const In<Arriving, Borrowed> auto& state, const GiveUp& give_up, GuestIndex guest,
-        Turn& turn) {
-  if (has_leave(state)) return kStay;
-  return stop(give_up.reason, guest, turn);
-}
-
-Next on(const In<Arriving, Borrowed> auto&, const Ended& end, GuestIndex guest, Turn& turn) {
-  return stop(end.reason, guest, turn);
+  turn.raise(LoanEnded{guest});
+  return Stopping{last_loan(state)};
 }
 
 Next on(Awaited, const Ended&, GuestIndex, Turn&) { return Dropped{}; }
 
-Next on(const Stopping& state, Paused, GuestIndex guest, Turn& turn) {
-  turn.send(Returned{guest, state.reason});
+Next on(Stopping, Recall recall, GuestIndex, Turn&) { return Stopping{recall.loan}; }
+
+Next on(Stopping state, Paused, GuestIndex guest, Turn& turn) {
+  if (state.loan > 0) turn.send(Returned{guest, state.loan});
   return Dropped{};
 }
 

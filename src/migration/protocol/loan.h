@@ -6,6 +6,10 @@
 // The guest executes on the destination only under a lease, and its output leaves only once the
 // source has the checkpoint that it depends on. It executes on the source again only when the
 // destination has returned it, or the last lease that was granted is surely over.
+//
+// Until the guest has leave to commit, either end may end its loan at any time, and the migration
+// goes on. The destination then says which pages the source may not have seen it write. Those are
+// sent again, and the guest can be lent anew.
 
 #include "migration/protocol/turn.h"
 
@@ -13,45 +17,60 @@ namespace caravan::protocol {
 
 // clang-format off
 
-//   Home ─▶ Pausing ─▶ Lent ─▶ Parked ─▶ Gone, from either of the last two
-//    └─────────┼────────┴────────┴─▶ Recalling
-//              └─▶ Stayed ◀─────────────┘
+//   Home ─▶ Pausing ─▶ Lent ─▶ Gone
+//    ▲ ▲───────┘        ▼
+//    └─ Reconciling ◀─ Recalling
 namespace source_loan {
 
-struct Home {};
-struct Pausing { Instant stuck_at; };
-struct Lent { Instant lease_over_at; bool has_leave = false; uint64_t checkpoints = 0; };
-// Its checkpoints cannot be applied, for want of frames, so it stands still there until the commit.
-struct Parked { Instant lease_over_at; bool has_leave = false; Instant give_up_at; };
-struct Recalling { Instant lease_over_at; };
-struct Stayed {};
+struct Home { uint32_t loans = 0; };
+struct Pausing { uint32_t loan; bool on_loan; Instant stuck_at; };
+struct Lent {
+  uint32_t loan = 0;
+  bool has_leave = false;
+  uint64_t checkpoint = 0;  // The last that was applied.
+  // Without a loan, or once a checkpoint could not be applied, it stands still until the commit.
+  std::optional<Instant> standing_until;
+};
+struct Recalling { uint32_t loan; Instant lease_over_at; std::optional<uint64_t> checkpoint; };
+// It runs here, and the destination has yet to say what it wrote there.
+struct Reconciling { uint32_t loan; };
 struct Gone { bool moved; };  // Or else deleted.
 
-using State = std::variant<Home, Pausing, Lent, Parked, Recalling, Stayed, Gone>;
+using State = std::variant<Home, Pausing, Lent, Recalling, Reconciling, Gone>;
 std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
-inline bool at_end(const State& state) { return is<Stayed, Gone>(state); }
-bool has_leave(const State& state);
+inline bool at_end(const State& state) { return is<Home, Reconciling, Gone>(state); }
+// The loan whose checkpoints are applied just now, if any.
+std::optional<uint32_t> checkpointing(const State& state);
 
 }  // namespace source_loan
 
-//   Awaited ─▶ Arriving ─▶ Borrowed ─▶ Resident
-//      │          └───────────┴─▶ Stopping ─▶ Dropped
-//      └─────────────────────────────────────────▲
+//                ┌─────────── Revoking ◀─┐
+//                ▼               ▲       │
+//   Awaited ─▶ Arriving ─▶ Borrowed ─▶ Returning
+//      │                         └─▶ Resident
+//      └─▶ Dropped ◀─ Stopping ◀─ any other state
 namespace destination_loan {
 
+struct Checkpoints { uint64_t taken = 0; uint64_t applied = 0; };
+
 struct Awaited {};  // It has no copy here yet.
-struct Arriving { Instant lease_end; };
+struct Arriving { uint32_t loans = 0; };
 struct Borrowed {
+  uint32_t loan = 0;
   bool on_loan = false;  // If not, it stands still until the commit.
   bool has_leave = false;
-  uint64_t checkpoints_taken = 0;
-  uint64_t checkpoints_applied = 0;
+  Instant revoke_at;  // Unless it has leave.
+  Checkpoints checkpoints;
 };
+// It has been recalled gently, and waits for its last checkpoint's receipt.
+struct Returning { uint32_t loan; Instant revoke_at; Checkpoints checkpoints; bool last_taken; };
+struct Revoking { uint32_t loan; Instant stuck_at; };  // It is being paused, to be rolled back.
 struct Resident {};
-struct Stopping { std::string reason; };  // It has been ended, but may still be executing.
+struct Stopping { uint32_t loan; };  // It has been ended, but may still be executing.
 struct Dropped {};
 
-using State = std::variant<Awaited, Arriving, Borrowed, Resident, Stopping, Dropped>;
+using State =
+    std::variant<Awaited, Arriving, Borrowed, Returning, Revoking, Resident, Stopping, Dropped>;
 std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
 inline bool at_end(const State& state) { return is<Resident, Dropped>(state); }
 

@@ -14,13 +14,14 @@ std::optional<GuestIndex> guest_named_by(const Event& event) {
       event);
 }
 
-// A lost link, a guest that is returned and the peer's last word are each a reason to give up.
-std::optional<GiveUp> trouble_in(const Event& event) {
-  if (const auto* give_up = std::get_if<GiveUp>(&event)) return *give_up;
-  if (const auto* lost = std::get_if<LinkLost>(&event)) return GiveUp{lost->reason};
-  if (const auto* returned = std::get_if<Returned>(&event)) return GiveUp{returned->reason};
-  if (const auto* last_word = std::get_if<Abort>(&event)) return GiveUp{last_word->reason};
-  return std::nullopt;
+void note(const Event& event, Facts& facts, Instant now) {
+  if (const auto* renew = std::get_if<Renew>(&event))
+    facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
+  if (const auto* grant = std::get_if<Grant>(&event))
+    facts.lease_end = std::min(grant->until, now + kLongestLease);
+  if (facts.trouble) return;
+  if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
+  if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};
 }
 
 template <typename State>
@@ -28,8 +29,8 @@ void advance(State& state, std::optional<State> next) {
   if (next) state = *std::move(next);
 }
 
-Facts after_restart(const std::string& host) {
-  return {.peer_present = false, .trouble = GiveUp{fmt::format("the agent on {} restarted", host)}};
+Facts after_restart(const std::string& host, Instant lease_end) {
+  return {link::Over{}, GiveUp{fmt::format("the agent on {} restarted", host)}, lease_end};
 }
 
 }  // namespace
@@ -44,12 +45,8 @@ std::vector<Effect> Protocol<Copy, Loan, Commit>::step(const Event& event, Insta
 
 template <typename Copy, typename Loan, typename Commit>
 void Protocol<Copy, Loan, Commit>::dispatch(const Event& event, Turn& turn) {
-  if (is<LinkLost, Abort>(event)) state_.facts.peer_present = false;
-  if (const std::optional<GiveUp> trouble = trouble_in(event)) {
-    if (!state_.facts.trouble) state_.facts.trouble = trouble;
-    if (!is<GiveUp>(event)) turn.raise(*trouble);
-  }
-
+  note(event, state_.facts, turn.now);
+  advance(state_.facts.link, react(state_.facts.link, event, turn));
   const auto tell_loan = [&](GuestIndex guest) {
     Loan& loan = state_.loans.at(raw(guest));
     advance(loan, react(loan, guest, event, turn));
@@ -67,13 +64,23 @@ template class Protocol<source_copy::State, source_loan::State, source_commit::S
 template class Protocol<destination_copy::State, destination_loan::State,
                         destination_commit::State>;
 
+Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
+  const auto& [copy, loans, commit, facts] = source.state();
+  const auto* const copying = std::get_if<source_copy::Copying>(&copy);
+  if (copying == nullptr || !copying->granting || copying->awaits_registry || facts.trouble ||
+      facts.lease_end - now < kShortestLease)
+    return Readiness::kNone;
+  const bool just_seen =
+      copying->registry_seen_at && now - *copying->registry_seen_at < kRegistryWait / 4;
+  return just_seen ? Readiness::kForAny : Readiness::kForLoans;
+}
+
 SourceProtocol recover_source(const Terms& terms, const Guests& lent, Instant now) {
   std::vector<source_loan::State> loans(terms.vms.size());
-  for (const GuestIndex guest : lent)
-    loans.at(raw(guest)) = source_loan::Lent{now + kLeaseWait, /*has_leave=*/true};
+  for (const GuestIndex guest : lent) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
   return {terms,
           {source_copy::Closed{}, loans, source_commit::Aborting{.round = {.guests = lent}},
-           after_restart(terms.source)}};
+           after_restart(terms.source, now + kLeaseWait)}};
 }
 
 DestinationProtocol recover_destination(const Terms& terms) {
@@ -82,7 +89,7 @@ DestinationProtocol recover_destination(const Terms& terms) {
                                              .proposal = Outcome::kCommit};
   return {terms,
           {destination_copy::Closed{}, std::vector(terms.vms.size(), loan), commit,
-           after_restart(terms.destination)}};
+           after_restart(terms.destination, {})}};
 }
 
 }  // namespace caravan::protocol

@@ -5,11 +5,12 @@
 
 #include "migration/protocol/commit.h"
 #include "migration/protocol/copy.h"
+#include "migration/protocol/link.h"
 #include "migration/protocol/loan.h"
 
 namespace caravan::protocol {
 
-// One end of a migration: a copy, a loan for each guest, and a commit.
+// One end of a migration: a link, a copy, a loan for each guest, and a commit.
 //
 // It is a plain value that does no I/O and reads no clock. Events go in through `step`, and the
 // effects that come out are for the caller to carry out. The agent, the simulator and the
@@ -34,13 +35,20 @@ class Protocol {
 
   // What it wants of the registry. Ask until there is an answer, one request at a time.
   std::optional<Request> registry_request() const {
+    if (at_end(state_.commit)) return std::nullopt;
     if (std::optional<Request> wanted = request(state_.commit)) return wanted;
+    if (std::optional<Request> wanted = request(state_.facts.link)) return wanted;
     return request(state_.copy);
   }
 
   bool finished() const {
     return at_end(state_.copy) && at_end(state_.commit) &&
            std::ranges::all_of(state_.loans, [](const Loan& loan) { return at_end(loan); });
+  }
+
+  // It would go on if it had a new link.
+  bool suspended() const {
+    return is<link::Suspended>(state_.facts.link) && !at_end(state_.commit);
   }
 
   const Terms& terms() const { return *terms_; }
@@ -57,6 +65,11 @@ class Protocol {
 using SourceProtocol = Protocol<source_copy::State, source_loan::State, source_commit::State>;
 using DestinationProtocol =
     Protocol<destination_copy::State, destination_loan::State, destination_commit::State>;
+
+// Whether a guest that is handed over now would find a lease, and a way to commit. One without a
+// loan stands still until then, so etcd must have answered just now.
+enum class Readiness { kNone, kForLoans, kForAny };
+Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 
 // These carry on for an agent that died, from what was noted beside its guests. Each takes up one
 // round, and has no link. The source cannot tell whether it gave leave, so it proposes `abort`.

@@ -80,6 +80,8 @@ std::string describe(const T& value) {
     return "";
   } else if constexpr (std::same_as<T, Instant>) {
     return value == kNever ? "never" : fmt::format("{}ms", value.time_since_epoch() / 1ms);
+  } else if constexpr (std::same_as<T, Duration>) {
+    return fmt::format("{}ms", value / 1ms);
   } else if constexpr (std::same_as<T, bool>) {
     return value ? "yes" : "no";
   } else if constexpr (std::same_as<T, Outcome>) {
@@ -109,7 +111,7 @@ inline constexpr GuestIndex kA{0};
 inline constexpr GuestIndex kB{1};
 constexpr Instant at(Duration time) { return Instant{time}; }
 
-inline const Facts kAlone{.peer_present = false, .trouble = GiveUp{}};
+inline const Facts kAlone{.link = link::Over{}, .trouble = GiveUp{}};
 inline const Facts kTroubled{.trouble = GiveUp{}};
 
 template <typename State>

@@ -2,6 +2,8 @@
 
 // The clocks that the promises rest on.
 
+#include <algorithm>
+
 #include "base/clock.h"
 
 namespace caravan {
@@ -12,28 +14,39 @@ inline constexpr Duration kTickInterval = 10ms;
 // A peer, or any one stream from it, that says nothing for this long is given up.
 inline constexpr Duration kSilenceLimit = 3s;
 
-// A sound stream may bring nothing for this long, between two empty messages.
-inline constexpr Duration kIdleStream = 1s;
+// A lent guest may execute for the length of a lease after the destination asked for a renewal that
+// was granted. The shortest outlasts the time for which a busy machine has been seen to hold a
+// process up, and a long or slow path gets more.
+inline constexpr Duration kShortestLease = 400ms;
+inline constexpr Duration kLongestLease = 1500ms;
+inline constexpr Duration kRenewalInterval = 25ms;
 
-// A lent guest may execute for this long after the destination asked for a renewal that was
-// granted.
-inline constexpr Duration kLease = 1500ms;
-inline constexpr Duration kRenewalInterval = 50ms;
+constexpr Duration lease_for(Duration slowest_round_trip) {
+  return std::min(kShortestLease + 2 * slowest_round_trip, kLongestLease);
+}
 
-// The source waits this long after granting that request before it runs the guest itself. The slack
-// covers clocks that run at different rates, and a batch of steps that was under way.
-inline constexpr Duration kLeaseWait = kLease + 200ms;
+// The source waits this much longer than a lease that it has granted before it runs the guest
+// itself. That covers clocks that run at different rates, and a batch of steps that was under way.
+inline constexpr Duration kLeaseSlack = 100ms;
+inline constexpr Duration kLeaseWait = kLongestLease + kLeaseSlack;
 
-// If only one stream falls silent, renewals go on until that is noticed.
-static_assert(kSilenceLimit + kLeaseWait < 5s, "P4: a guest runs on the source again within 5 s");
-static_assert(kIdleStream <= kLeaseWait, "P4 again, if a cut hides that from the source");
+// The destination gives a loan up this long after its lease. By then the source has too, so the
+// clients that it sends home are not sent back.
+inline constexpr Duration kLapseGrace = 2 * kLeaseSlack;
+
+static_assert(kShortestLease + kLapseGrace < 1s, "P4: on a short path it answers within 1 s");
+// A guest whose page or receipt does not come is returned after a lease too.
+static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any");
+
+// How long a migration waits for a new link, unless the operator says otherwise.
+inline constexpr Duration kDefaultResumeWithin = 30s;
 
 // After a commit, the destination has this long to confirm it, before the source takes the guests
 // back. A sound one needs milliseconds.
 inline constexpr Duration kConfirmationWait = 1500ms;
 static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
 
-// Guests that cannot run on loan wait for etcd for this long, and then go home.
+// Guests wait on the destination for etcd for this long, and then go home.
 inline constexpr Duration kRegistryWait = 2s;
 
 // After a commit the source frees frames for this long before it reports the end, so that the
@@ -44,7 +57,7 @@ inline constexpr Duration kFreeingWait = 20ms;
 // this long is frozen, and the others should not stay on loan for it.
 inline constexpr Duration kStuckLimit = 10s;
 
-// An arriving guest whose agent has died exits after this long, which sends its clients home.
+// An arriving guest whose agent has died exits this long after its migration would have ended.
 inline constexpr Duration kOrphanLimit = 3500ms;
 static_assert(kSilenceLimit < kOrphanLimit, "an agent that stood still finds its link lost first");
 

@@ -16,9 +16,11 @@ struct Terms {
   std::string source;
   std::string destination;
   std::vector<std::string> vms;
+  uint64_t peer_incarnation = 0;
   bool commit_each = false;
   bool dry_run = false;
   Duration timeout{};  // Zero is never.
+  Duration resume_within{};
   Instant started_at{};
 
   const std::string& name(GuestIndex guest) const { return vms.at(raw(guest)); }
@@ -29,11 +31,30 @@ struct Terms {
   }
 };
 
-// What has happened once and stays so. Every machine may read these.
+// The link: a migration outlives its connections.
+//
+//   Up ◀─▶ Suspended
+//    └────────┴─▶ Over
+namespace link {
+
+// clang-format off
+struct Up {};
+struct Suspended { Instant give_up_at; LinkLost cause; };
+struct Over {};  // The peer has said its last word, or there is to be no new link.
+using State = std::variant<Up, Suspended, Over>;
+// clang-format on
+
+}  // namespace link
+
+// What every machine may read.
 struct Facts {
-  bool peer_present = true;  // The link is up, and the peer has not said its last word.
-  std::optional<GiveUp>
-      trouble;  // The first reason to give up, which may have to wait for a round.
+  link::State link;
+  // The first reason to give up, which may have to wait for a round.
+  std::optional<GiveUp> trouble;
+  // On the destination, the end of the newest lease. On the source, when that is surely over.
+  Instant lease_end{};
+
+  bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };
 
 // One event's way through the machines: what a rule may read, and where its output goes.

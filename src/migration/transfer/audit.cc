@@ -14,20 +14,35 @@ Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed)
 
 void Audit::prepare(GuestIndex guest) {
   host_.environment().yield();
+  clear(guest);
+}
+
+void Audit::clear(GuestIndex guest) {
   Guest& state = guests_[guest];
   const MutexLock lock(state.mutex);
   state.captured = Bitmap(group_[guest]->memory().pages());
-  state.blocks.resize(blocks(guest));
+  state.blocks.assign(blocks(guest), {});
+  state.next_page = state.loan = 0;
+  state.complete = false;
 }
 
-void Audit::begin(GuestIndex guest) {
+void Audit::begin(GuestIndex guest, uint32_t loan) {
+  guests_[guest].loan = loan;
   to_sweep_.push_back(guest);
   ++begun_;
+}
+
+void Audit::end(GuestIndex guest) {
+  if (loan(guest) == 0) return;
+  clear(guest);
+  to_sweep_.remove(guest);
+  --begun_;
 }
 
 wire::Digests Audit::digests(GuestIndex guest) const {
   wire::Digests digests;
   digests.set_guest(raw(guest));
+  digests.set_loan(loan(guest));
   const Guest& state = guests_[guest];
   const MutexLock lock(state.mutex);
   for (const Digest& block : state.blocks) *digests.add_blocks() = to_wire(block);
@@ -50,7 +65,7 @@ std::optional<Mismatch> Audit::compare(GuestIndex guest, const wire::Digests& th
 
 void Audit::capture(GuestIndex guest, std::span<const PageNumber> pages) {
   Guest& state = guests_[guest];
-  if (state.complete) return;
+  if (state.complete || state.loan == 0) return;
   const MutexLock lock(state.mutex);
   std::vector<PageNumber> fresh;
   for (const PageNumber page : pages) {
@@ -83,8 +98,7 @@ std::optional<GuestIndex> Audit::sweep_some(Swept swept) {
       Step step{Pins(store_)};
       claim(*guest, step);
       if (step.end_page == step.first_page) return;
-      capture(*guest, step);
-      swept(*guest, step.first_page, step.end_page);
+      capture(*guest, step, swept);
     }
   });
   --sweeping_;
@@ -95,6 +109,8 @@ void Audit::claim(GuestIndex guest, Step& step) {
   const GuestMemory& memory = group_[guest]->memory();
   Guest& state = guests_[guest];
   const MutexLock lock(state.mutex);
+  step.loan = state.loan;
+  if (step.loan == 0) return;
   step.first_page = state.next_page;
   std::array<FrameId, kEntriesPerHold> buffer{};
   const std::span frames = std::span(buffer).first(memory.count_present(
@@ -119,7 +135,7 @@ void Audit::claim(GuestIndex guest, Step& step) {
 }
 
 // A page that changes meanwhile has been captured first, so what is found in it here is ignored.
-void Audit::capture(GuestIndex guest, const Step& step) {
+void Audit::capture(GuestIndex guest, const Step& step, Swept swept) {
   const std::unique_ptr<PageReader> reader = group_[guest]->memory().read(step.private_pages);
   std::vector<uint64_t> shared_hashes(step.shared_pages.size());
   std::vector<uint64_t> private_hashes(step.private_pages.size());
@@ -131,14 +147,17 @@ void Audit::capture(GuestIndex guest, const Step& step) {
 
   Guest& state = guests_[guest];
   const MutexLock lock(state.mutex);
+  if (state.loan != step.loan) return;
   for (size_t i = 0; i < private_hashes.size(); ++i)
     state.record(step.private_pages[i], private_hashes[i]);
+  for (size_t i = 0; i < shared_hashes.size(); ++i)
+    state.record(step.shared_pages[i], shared_hashes[i]);
+  swept(guest, step.first_page, step.end_page);
   if (shared_hashes.empty()) return;
   const FramesLocked locked(store_);
   for (size_t i = 0; i < shared_hashes.size(); ++i) {
     const FrameIdentity identity = store_.identity(step.shared_frames[i]);
     remembered_[identity.frame] = {shared_hashes[i], identity.generation + 1UL};
-    state.record(step.shared_pages[i], shared_hashes[i]);
   }
 }
 

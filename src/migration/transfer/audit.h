@@ -39,7 +39,11 @@ class Audit {
   // Makes the guest's tables while it still runs, and not when it has stopped. It yields.
   void prepare(GuestIndex guest);
   // The guest's memory is as it should be compared, apart from pages that are absent.
-  void begin(GuestIndex guest);
+  void begin(GuestIndex guest, uint32_t loan);
+  // Forgets all of the guest's audit, sweeps that are under way included.
+  void end(GuestIndex guest);
+  // The loan that is being audited, or 0.
+  uint32_t loan(GuestIndex guest) const { return guests_[guest].loan; }
   // The pages must be present. Capturing one again does nothing.
   void capture(GuestIndex guest, std::span<const PageNumber> pages);
 
@@ -75,6 +79,7 @@ class Audit {
     // These change only with the mutex.
     std::atomic<uint32_t> next_page = 0;
     std::atomic<bool> complete = false;
+    std::atomic<uint32_t> loan = 0;
   };
 
   struct Remembered {
@@ -85,16 +90,18 @@ class Audit {
   // A part of a sweep, and those of its pages that have to be hashed.
   struct Step {
     Pins shared_frames;
+    uint32_t loan = 0;
     uint32_t first_page = 0;
     uint32_t end_page = 0;
     std::vector<PageNumber> shared_pages;
     std::vector<PageNumber> private_pages;
   };
 
+  void clear(GuestIndex guest);
   std::optional<GuestIndex> next_guest();
   // These are thread-safe. The first takes the next pages that are present, which may be none.
   void claim(GuestIndex guest, Step& step);
-  void capture(GuestIndex guest, const Step& step);
+  void capture(GuestIndex guest, const Step& step, Swept swept);
 
   Hypervisor& host_;
   FrameStore& store_ = host_.store();

@@ -36,6 +36,12 @@ void Fetcher::forget(GuestIndex guest) {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.guest == guest; });
 }
 
+std::optional<Instant> Fetcher::waiting_since(GuestIndex guest) const {
+  const auto first = std::ranges::find(waiters_, guest, &Waiter::guest);
+  if (first == waiters_.end()) return std::nullopt;
+  return first->since;
+}
+
 void Fetcher::tally(wire::Tally& tally) const {
   tally.set_faults(faults_);
   tally.set_fault_requests(requests_);

@@ -22,6 +22,7 @@ class Fetcher {
   // The guest waits for nothing any more.
   void forget(GuestIndex guest);
 
+  std::optional<Instant> waiting_since(GuestIndex guest) const;
   void tally(wire::Tally& tally) const;
 
  private:

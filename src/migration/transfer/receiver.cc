@@ -257,13 +257,36 @@ Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Pa
 void Receiver::seal(GuestIndex guest) {
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
+  while (state.unprotected_below > 0) protect_slice(guest);
   state.sealed = true;
+}
+
+void Receiver::unseal(GuestIndex guest) {
+  Guest& state = state_of(guest);
+  const MutexLock lock(state.mutex);
+  state.sealed = false;
+  state.unprotected_below = group_[guest]->memory().pages();
+}
+
+bool Receiver::protect_some() {
+  const auto next = std::ranges::find_if(guests_, &Guest::unprotected_below);
+  if (next == guests_.end()) return false;
+  protect_slice(static_cast<GuestIndex>(next - guests_.begin()));
+  return true;
+}
+
+void Receiver::protect_slice(GuestIndex guest) {
+  uint32_t& below = state_of(guest).unprotected_below;
+  const uint32_t count = std::min(below, kSliceEntries);
+  below -= count;
+  group_[guest]->memory().protect(PageNumber{below}, count);
 }
 
 void Receiver::finish(GuestIndex guest) {
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
   state.finished = true;
+  state.unprotected_below = 0;
 }
 
 void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page) {

@@ -52,6 +52,10 @@ class Receiver {
 
   // The guest is about to run: from now on, its pages that are present are final.
   void seal(GuestIndex guest);
+  // It has been rolled back. The pages that it could write must be protected again before its next
+  // loan, a slice at a time if there is time for that.
+  void unseal(GuestIndex guest);
+  bool protect_some();
   // The guest has committed or is gone: once this returns, nothing more is done to it.
   void finish(GuestIndex guest);
   // Makes those of these pages that arrived as private writable, to save the guest a fault.
@@ -76,6 +80,7 @@ class Receiver {
     Bitmap mapped_slices GUARDED_BY(mutex);
     bool sealed GUARDED_BY(mutex) = false;
     bool finished GUARDED_BY(mutex) = false;
+    uint32_t unprotected_below = 0;  // It needs the host's lock.
   };
 
   // A run of private pages, and its part of a payload.
@@ -88,6 +93,7 @@ class Receiver {
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
   Result<std::vector<FrameId>> decode(const wire::Map& map) const;
+  void protect_slice(GuestIndex guest);
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);
   // The frame that its bytes belong in, or the zero frame if they are old news.

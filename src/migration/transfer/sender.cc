@@ -13,7 +13,8 @@ Sender::Sender(Hypervisor& host, const Group& group, bool sharing)
       group_(group),
       sharing_(sharing),
       shares_(host.store()),
-      backlogs_(group.size()) {}
+      backlogs_(group.size()),
+      distrusted_(group.size()) {}
 
 bool Sender::survey_some() {
   if (surveyed() || std::exchange(surveying_, true)) return false;
@@ -75,6 +76,7 @@ void Sender::describe(wire::Offer& offer) const {
     guest.set_pages(vm->memory().pages());
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
+    guest.set_address(vm->output().address().pack());
   }
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
@@ -117,12 +119,18 @@ bool Sender::pack_map(Message& message) {
   if (maps_.empty()) return false;
   const std::string encoded = std::move(maps_.front());
   maps_.pop_front();
+  const uint32_t stamp = stamps_.stamp({.map = encoded});
   host_.environment().unlocked(
       [&] { CHECK(message.header.mutable_map()->ParseFromString(encoded)); });
+  message.header.mutable_map()->set_stamp(stamp);
   return true;
 }
 
 uint32_t Sender::harvest(GuestIndex guest, wire::Stale& stale) {
+  for (const PageNumber page : std::exchange(distrusted_[guest], {})) {
+    backlogs_[guest].add_unwritten(page);
+    add_page(*stale.mutable_pages(), guest, page);
+  }
   uint32_t fresh = 0;
   group_[guest]->memory().harvest([&](PageNumber page) {
     if (!backlogs_[guest].add_written(page)) return;
@@ -131,6 +139,20 @@ uint32_t Sender::harvest(GuestIndex guest, wire::Stale& stale) {
   });
   counts_.pages_dirtied += fresh;
   return fresh;
+}
+
+void Sender::distrust(const wire::Pages& pages) {
+  for (const uint32_t page : pages.pages())
+    distrusted_[GuestIndex{pages.guest()}].push_back(PageNumber{page});
+}
+
+void Sender::resume(const wire::Resumed& resumed) {
+  for (Sent& lost : stamps_.take_lost(resumed)) {
+    if (!lost.map.empty()) maps_.push_back(std::move(lost.map));
+    for (const uint32_t share : lost.shares) unsent_shares_.insert(share);
+    counts_.shares_sent -= lost.shares.size();
+    for (const wire::Pages& pages : lost.pages) distrust(pages);
+  }
 }
 
 std::optional<ShareId> Sender::share_at(GuestIndex guest, PageNumber page) const {
@@ -173,12 +195,14 @@ void Sender::Batch::add_pages(GuestIndex guest, int heat) {
   }
 }
 
-void Sender::Batch::add_page(GuestIndex guest, PageNumber page) {
-  if (sender_.backlogs_[guest].erase(page)) return add_private(guest, page);
+void Sender::Batch::add_private_at(GuestIndex guest, PageNumber page) {
+  if (sender_.backlogs_[guest].erase(page)) add_private(guest, page);
+}
+
+void Sender::Batch::add_share_at(GuestIndex guest, PageNumber page) {
   const FramesLocked locked(sender_.store_);
-  if (const std::optional<ShareId> share = sender_.share_at(guest, page)) {
-    if (sender_.unsent_shares_.erase(raw(*share))) add_share(*share);
-  }
+  const std::optional<ShareId> share = sender_.share_at(guest, page);
+  if (share && sender_.unsent_shares_.erase(raw(*share))) add_share(*share);
 }
 
 void Sender::Batch::add_share(ShareId share) {
@@ -198,7 +222,8 @@ void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
 
 bool Sender::Batch::pack(Message& message) {
   if (shares_.size() + pages_ == 0) return false;
-  frames_.set_stamp(++sender_.stamp_);
+  frames_.set_stamp(
+      sender_.stamps_.stamp({.shares = frames_.shares(), .pages = frames_.private_pages()}));
   const wire::Frames& frames = *message.header.mutable_frames() = std::move(frames_);
 
   Environment& environment = sender_.host_.environment();

@@ -9,6 +9,7 @@
 #include "migration/transfer/group.h"
 #include "migration/transfer/message.h"
 #include "migration/transfer/share_map.h"
+#include "migration/transfer/stamps.h"
 
 namespace caravan {
 
@@ -26,8 +27,9 @@ class Sender {
     bool full() const { return shares_.size() + pages_ >= capacity_; }
     void add_shares();
     void add_pages(GuestIndex guest, int heat);
-    // Whatever this page needs, unless that has been sent already.
-    void add_page(GuestIndex guest, PageNumber page);
+    // Each adds the page, unless that has been sent already or is of the other kind.
+    void add_private_at(GuestIndex guest, PageNumber page);
+    void add_share_at(GuestIndex guest, PageNumber page);
 
     // Copies them, with the lock released. False if there are none.
     bool pack(Message& message);
@@ -64,7 +66,14 @@ class Sender {
   // Moves a guest's dirty log into its backlog, and lists the pages that the destination must
   // forget. Returns how many those are. Send the list, stamped, before any Handover.
   uint32_t harvest(GuestIndex guest, wire::Stale& stale);
-  void stamp(wire::Stale& stale) { stale.set_stamp(++stamp_); }
+  void stamp(wire::Stale& stale) { stale.set_stamp(stamps_.stamp({.pages = stale.pages()})); }
+
+  // There is no telling what the destination has in these pages. The next harvest lists them.
+  void distrust(const wire::Pages& pages);
+  // What was lost with the last link counts as unsent again.
+  void resume(const wire::Resumed& resumed);
+  uint32_t stamps_settled() const { return stamps_.settled(); }
+  void settle_up_to(uint32_t stamp) { stamps_.settle_up_to(stamp); }
 
   const Backlog& backlog(GuestIndex guest) const { return backlogs_[guest]; }
   void seek(GuestIndex guest, PageNumber page);
@@ -75,6 +84,12 @@ class Sender {
   const Counts& counts() const { return counts_; }
 
  private:
+  struct Sent {
+    std::string map;
+    google::protobuf::RepeatedField<uint32_t> shares;
+    google::protobuf::RepeatedPtrField<wire::Pages> pages;
+  };
+
   struct Survey {
     Backlog backlog;
     std::vector<std::string> maps;
@@ -100,7 +115,8 @@ class Sender {
   Bitmap unsent_shares_;
   uint32_t share_cursor_ = 0;
   PerGuest<Backlog> backlogs_;
-  uint32_t stamp_ = 0;
+  PerGuest<std::vector<PageNumber>> distrusted_;
+  StampsInFlight<Sent> stamps_;
   Counts counts_;
 };
 

@@ -16,7 +16,7 @@ class Carrier {
   struct Ports {
     std::function<bool(Lane, Message&)> produce;
     std::function<void(Lane, const Message&)> consume;
-    std::function<void(const Status&)> failed;
+    std::function<void(const Status&)> failed;  // DEADLINE_EXCEEDED is silence, and not a reset.
   };
 
   virtual ~Carrier() = default;
@@ -32,8 +32,6 @@ class Carrier {
     uint64_t received;
   };
   virtual std::optional<Traffic> traffic() const { return std::nullopt; }
-  // How long the quietest incoming stream has brought nothing. Not with the lock that ports take.
-  virtual Duration longest_silence() = 0;
   // Once this returns, the ports are not called again. It may be called more than once.
   virtual void close() = 0;
 };

@@ -25,7 +25,10 @@ Status add_stream(Link& link, std::unique_ptr<Stream> stream, wire::Hello::Strea
 
 Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const TlsContext& tls,
                 Duration patience) {
-  ASSIGN_OR_RETURN(Fd socket, connect_to(peer.address, patience));
+  // A migration that is suspended dials afresh, and does not wait for TCP to try again.
+  constexpr Duration kRedialPatience = 250ms;
+  ASSIGN_OR_RETURN(Fd socket,
+                   connect_to(peer.address, hello.attempt() > 0 ? kRedialPatience : patience));
   ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
                    Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
   if (stream->peer_host().value_or(peer.host) != peer.host) {

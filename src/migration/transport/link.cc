@@ -50,16 +50,6 @@ void Link::run(Pump& pump) {
   });
 }
 
-Duration Link::longest_silence() {
-  const MutexLock lock(mutex_);
-  Duration longest{};
-  for (const Pump& pump : pumps_) {
-    if (pump.direction == Direction::kSend) continue;
-    longest = std::max<Duration>(longest, info_of(pump.stream->fd()).tcpi_last_data_recv * 1ms);
-  }
-  return longest;
-}
-
 void Link::close() {
   const MutexLock lock(mutex_);
   closed_ = true;

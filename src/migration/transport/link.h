@@ -40,7 +40,6 @@ class Link final : public Carrier {
   }
   void set_bandwidth(uint64_t bits_per_s) override { pacer_.set_rate(bits_per_s, Clock::now()); }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
-  Duration longest_silence() override;
   void close() override;
 
  private:

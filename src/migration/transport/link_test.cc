@@ -101,13 +101,6 @@ TEST_F(Links, FailWhenThePeerIsSilent) {
   EXPECT_TRUE(eventually(source_.failed));
 }
 
-TEST_F(Links, SayHowLongAStreamHasBroughtNothing) {
-  must(connect(kTestPatience));
-  destination_.start();
-  std::this_thread::sleep_for(100ms);
-  EXPECT_GE(destination_.link.longest_silence(), 50ms);
-}
-
 TEST_F(Links, TakeOnlySoManyStreams) {
   EXPECT_THAT(connect(kTestPatience, Link::kMaxBulkStreams + 1),
               FailsWith(Code::kInvalidArgument, "a stream too many"));

@@ -62,8 +62,8 @@ Status Stream::diagnose() const {
   }
   ERR_clear_error();
   if (cause == EINTR) return ok();
-  if (cause == EAGAIN)
-    return error(Code::kUnavailable, "nothing moved for {}", format_duration(patience_));
+  if (cause == EAGAIN || cause == ETIMEDOUT)
+    return error(Code::kDeadlineExceeded, "nothing moved for {}", format_duration(patience_));
   return error(Code::kUnavailable, "{}",
                cause == 0 ? "the connection was closed" : std::generic_category().message(cause));
 }

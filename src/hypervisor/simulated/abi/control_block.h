@@ -35,7 +35,7 @@ struct FaultLine {
 };
 
 struct ControlBlock {
-  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0004;
+  static constexpr uint64_t kLayoutVersion = 0x6361'7261'7661'0005;
   static constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
   static constexpr size_t kMaxBootBytes = 1023;
 
@@ -73,6 +73,8 @@ struct ControlBlock {
   // The guest executes only before this instant. It checks for itself, before each batch of steps
   // and after reading each request, because it can outlive its agent.
   std::atomic<Instant> lease_end = kNever;
+  // From this instant it closes every connection, unless it has `moved_to`.
+  std::atomic<Instant> turn_away_at = kNever;
   // The throttle: the workload waits while `pages_dirtied` has reached this, and rings when it
   // starts to. Clients are still served.
   std::atomic<uint64_t> dirty_limit = kUnlimited;

@@ -58,6 +58,8 @@ Guest::Effects Guest::run(Instant now) {
   discard_if_told();
   for (auto& [id, client] : connections_) client.release(acknowledged);
 
+  if (moved_to == 0) turn_away_if_due();
+
   const Instant exit_at = control_.exit_at;
   effects_.exit = now >= exit_at;
   effects_.wake_at = std::min(effects_.wake_at, exit_at);
@@ -68,6 +70,14 @@ void Guest::discard_if_told() {
   const uint64_t discards = control_.discards;
   if (std::exchange(discards_, discards) == discards) return;
   for (auto& [id, client] : connections_) client.abandon();
+}
+
+void Guest::turn_away_if_due() {
+  if (const Instant due = control_.turn_away_at; now_ < due) {
+    effects_.wake_at = std::min(effects_.wake_at, due);
+  } else {
+    for (auto& [id, client] : connections_) client.abandon();
+  }
 }
 
 void Guest::execute_batch(bool serve) {

@@ -46,6 +46,7 @@ class Guest {
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec);
 
   void discard_if_told();
+  void turn_away_if_due();
 
   // These run inside the gate.
   void execute_batch(bool serve);

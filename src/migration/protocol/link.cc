@@ -1,0 +1,53 @@
+#include "migration/protocol/link.h"
+
+#include "base/units.h"
+
+namespace caravan::protocol::link {
+namespace {
+
+using Next = std::optional<State>;
+
+Next on(const auto&, const auto&, Turn&) { return kStay; }
+
+Next on(Up, const LinkLost& lost, Turn& turn) {
+  if (turn.terms.resume_within > 0s) return Suspended{turn.now + turn.terms.resume_within, lost};
+  turn.raise(GiveUp{lost.reason});
+  return Over{};
+}
+
+// It stays suspended, since a round that is in doubt still has use for a link.
+Next on(const Suspended& state, Tick, Turn& turn) {
+  if (turn.now >= state.give_up_at && !turn.facts.trouble) {
+    turn.give_up("{}, and it did not come back within {}", state.cause.reason,
+                 format_duration(turn.terms.resume_within));
+  }
+  return kStay;
+}
+
+Next on(const Suspended&, Reconnected, Turn&) { return Up{}; }
+
+Next on(const auto&, const Failing& failing, Turn& turn) {
+  turn.raise(GiveUp{failing.reason});
+  return kStay;
+}
+
+Next on(const auto&, const Abort& last_word, Turn& turn) {
+  turn.raise(GiveUp{last_word.reason});
+  return Over{};
+}
+
+Next on(const Suspended&, const Ended&, Turn&) { return Over{}; }
+
+}  // namespace
+
+Next react(const State& state, const Event& event, Turn& turn) {
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+}
+
+std::optional<Request> request(const State& state) {
+  if (const auto* suspended = std::get_if<Suspended>(&state))
+    return CheckPeer{suspended->cause.reset};
+  return std::nullopt;
+}
+
+}  // namespace caravan::protocol::link

@@ -63,6 +63,17 @@ void add_migration_flags(CLI::App& command, Options& options) {
       command, "--timeout", "TIME", parse_in<std::chrono::milliseconds>,
       [&](uint64_t timeout) { options.set_timeout_ms(timeout); },
       "Abort if not committed by then, such as 30m");
+  command
+      .add_option_function<std::string>(
+          "--resume-within",
+          [&](const std::string& text) {
+            const Result<uint64_t> wait =
+                text == "0" ? 0 : parse_in<std::chrono::milliseconds>(text);
+            reject_unless_ok("--resume-within", wait.status());
+            options.set_resume_within_ms(*wait);
+          },
+          "How long to wait for a link that was lost (30s); with 0 that aborts at once")
+      ->type_name("TIME");
   add_choice(
       command, "--compress", {"auto", "off"},
       [&](const std::string& choice) { options.set_no_compression(choice == "off"); },

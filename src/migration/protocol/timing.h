@@ -21,8 +21,9 @@ inline constexpr Duration kShortestLease = 400ms;
 inline constexpr Duration kLongestLease = 1500ms;
 inline constexpr Duration kRenewalInterval = 25ms;
 
-constexpr Duration lease_for(Duration slowest_round_trip) {
-  return std::min(kShortestLease + 2 * slowest_round_trip, kLongestLease);
+constexpr Duration lease_for(Duration shortest_round_trip, Duration slowest_round_trip) {
+  return std::min(
+      {kShortestLease + 2 * slowest_round_trip, 600ms + 20 * shortest_round_trip, kLongestLease});
 }
 
 // The source waits this much longer than a lease that it has granted before it runs the guest
@@ -34,7 +35,7 @@ inline constexpr Duration kLeaseWait = kLongestLease + kLeaseSlack;
 // clients that it sends home are not sent back.
 inline constexpr Duration kLapseGrace = 2 * kLeaseSlack;
 
-static_assert(kShortestLease + kLapseGrace < 1s, "P4: on a short path it answers within 1 s");
+static_assert(lease_for(5ms, 1h) + kLapseGrace < 1s, "P4: on a short path it answers within 1 s");
 // A guest whose page or receipt does not come is returned after a lease too.
 static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any");
 

@@ -12,19 +12,23 @@ TEST(SourceCopy, Rules) {
   EXPECT_EQ("", failures<State>({
       {Surveying{}, Offered{}, "Offering"},
       {Offering{}, Admitted{}, "SendingMaps"},
-      {SendingMaps{}, Built{}, "Copying(no -)"},
-      {SendingMaps{}, Renew{at(3s)}, "Send(Grant(3000ms))"},
-      {Copying{}, Renew{at(3s)}, "Send(Grant(3000ms))"},
-      {Closing{at(11s)}, Renew{at(3s)}, ""},
-      {Copying{}, ShortOfFrames{}, "Copying(yes -)"},
-      {Copying{}, Rejected{kA}, "Copying(yes -)"},
-      {Copying{true}, Reachable{}, "Copying(yes 10000ms)"},
+      {SendingMaps{}, Built{}, "Copying(no no -)"},
+      {SendingMaps{}, Renew{at(3s), 400ms}, ""},
+      {Copying{}, Renew{at(3s), 400ms}, "Copying(yes no -), Send(Grant(3400ms))"},
+      {Copying{true}, Renew{at(3s), 1h}, "Send(Grant(4500ms))"},
+      {Copying{true}, Renew{at(3s), -1s}, "Send(Grant(3000ms))"},
+      {Closing{at(11s)}, Renew{at(3s), 400ms}, ""},
+      {Copying{true}, LinkLost{}, "Copying(no no -)"},
+      {Copying{true}, RegistryAway{}, "Copying(yes yes -)"},
+      {Copying{true}, ProbeWanted{}, "Copying(yes yes -)"},
+      {Copying{true, true}, Reachable{}, "Copying(yes no 10000ms)"},
       {Copying{}, Tick{}, ""},
       {Copying{}, Ended{Verdict::kCommitted}, "Freeing(10020ms)"},
       {Freeing{at(11s)}, Freed{}, "Closed"},
       {Freeing{at(10s)}, Tick{}, "Closed"},
       {Offering{}, Ended{Verdict::kRefused}, "Closing(13000ms)"},
       {Copying{}, Ended{Verdict::kAborted}, "Closed", kAlone},
+      {Copying{}, Ended{Verdict::kAborted}, "Closed", kSuspended},
       {Closing{at(11s)}, Tick{}, ""},
       {Closing{at(10s)}, Tick{}, "Closed"},
       {Closing{at(11s)}, Abort{}, "Closed"},
@@ -35,14 +39,10 @@ TEST(SourceCopy, Rules) {
   EXPECT_EQ("", failures<State>({{SendingMaps{}, Tick{}, ""}}, {.timeout = 11s}));
 }
 
-TEST(SourceCopy, AGuestThatWouldStandStillWaitsAtHomeUntilEtcdHasJustAnswered) {
+TEST(SourceCopy, ProbesEtcdOnlyWhileItAwaitsIt) {
   using namespace source_copy;
-  EXPECT_TRUE(may_hand_over(Copying{}, at(10s)));
-  EXPECT_FALSE(request(Copying{}));
-  EXPECT_TRUE(request(Copying{true}));
-  EXPECT_FALSE(may_hand_over(Copying{true}, at(10s)));
-  EXPECT_FALSE(may_hand_over(Copying{true, at(9s)}, at(10s)));
-  EXPECT_TRUE(may_hand_over(Copying{true, at(9900ms)}, at(10s)));
+  EXPECT_EQ(describe(request(Copying{})), "-");
+  EXPECT_EQ(describe(request(Copying{.awaits_registry = true})), "Probe");
 }
 
 TEST(DestinationCopy, Rules) {
@@ -54,10 +54,11 @@ TEST(DestinationCopy, Rules) {
       {Building{{kB}, at(11s)}, Tick{}, ""},
       {Building{{kB}, at(9s)}, Tick{}, "!GiveUp(aborted)"},
       {Building{{}, at(9s)}, Tick{}, ""},
-      {Building{}, Built{}, "Receiving(10050ms), Send(Renew(10000ms))"},
+      {Building{}, Built{}, "Receiving(0ms)"},
       {Receiving{at(11s)}, Tick{}, ""},
-      {Receiving{at(10s)}, Tick{}, "Receiving(10050ms), Send(Renew(10000ms))"},
+      {Receiving{at(10s)}, Tick{400ms}, "Receiving(10025ms), Send(Renew(10000ms 400ms))"},
       {Receiving{at(10s)}, Tick{}, "", kAlone},
+      {Receiving{at(10s)}, Tick{}, "", kSuspended},
       {Waiting{}, Ended{}, "Closed"},
       {Receiving{}, Ended{}, "Closed"},
   }));

@@ -7,84 +7,233 @@ namespace {
 
 // clang-format off
 
-TEST(SourceLoan, Rules) {
+// Unless a row has these facts, its lease is over.
+const Facts kLeased{.lease_end = at(10400ms)};
+
+TEST(SourceLoan, TheWayOut) {
   using namespace source_loan;
-  const Lent lent{at(11s)};
-  const Lent with_leave{at(11s), true};
+  const Pausing pausing{2, true, at(11s)};
   EXPECT_EQ("", failures<State>({
-      {Home{}, Due{kA}, "Pausing(20000ms), Pause(0)"},
-      {Pausing{at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {Pausing{}, Paused{kA}, "Lent(11700ms no 0), HandOver(0)"},
-      {Pausing{}, Paused{kA, false}, "Parked(11700ms no 12000ms), HandOver(0)"},
+      {Home{}, Due{kA}, "Pausing(1 yes 20000ms), Pause(0)"},
+      {Home{1}, Due{kA, false}, "Pausing(2 no 20000ms), Pause(0)"},
+      {Reconciling{1}, Due{kA}, ""},
+      {pausing, Tick{}, ""},
+      {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
+      {pausing, Paused{kA}, "Lent(2 no 0 -), HandOver(0 2 yes)"},
+      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 12000ms), HandOver(0 2 no)"},
+      {Lent{2}, Running{kA}, "Redirect(0)"},
+      {Recalling{2}, Running{kA}, ""},
+
+      {pausing, Wanted{kA}, "Home(1), Resume(0)"},
+      {pausing, LinkLost{}, "Home(1), Resume(0)"},
+      {pausing, Ended{}, "Home(1), Resume(0)"},
+      {Home{1}, Paused{kA}, ""},
+
       {Home{}, Died{kA}, "!GiveUp(aborted)"},
-      {lent, Died{kA}, ""},
-
-      {lent, Renew{}, "Lent(11700ms no 0)"},
-      {lent, Checkpoint{kA, 1}, "Lent(11000ms no 1), ApplyCheckpoint(0)"},
-      {lent, Checkpoint{kA, 2}, "!GiveUp(aborted)"},
-      {Home{}, Checkpoint{kA, 1}, "!GiveUp(aborted)"},
-      {Recalling{}, Checkpoint{kA, 1}, ""},
-      {Stayed{}, Checkpoint{kA, 1}, ""},
-
-      {lent, Rejected{kA}, "Parked(11000ms no 12000ms)"},
-      {Parked{}, Checkpoint{kA, 1}, ""},
-      {Parked{at(11s), false, at(11s)}, Reachable{}, "Parked(11000ms no 12000ms)"},
-      {Parked{at(11s), true, at(11s)}, Reachable{}, ""},
-      {Parked{at(11s), true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-
-      {lent, Enrolled{kA}, "Lent(11000ms yes 0)"},
-      {with_leave, Moved{kA}, "Gone(yes), Retire(0)"},
-      {with_leave, Deleted{kA}, "Gone(no), Destroy(0)"},
-
-      {Pausing{}, Ended{}, "Stayed, Resume(0)"},
-      {with_leave, Ended{}, "Recalling(11000ms), HoldClients(0)"},
-      {Lent{at(10s)}, Ended{}, "Stayed, Resume(0)"},
-      {lent, LinkLost{}, "Recalling(11000ms), HoldClients(0)"},
-      {with_leave, LinkLost{}, ""},
-      {Pausing{}, Returned{kA}, "Stayed, Resume(0)"},
-      {lent, Returned{kA}, "Stayed, Resume(0)"},
-      {with_leave, Returned{kA}, "Lent(10000ms yes 0)"},
-      {Recalling{at(11s)}, Tick{}, ""},
-      {Recalling{at(11s)}, Renew{}, ""},
-      {Recalling{at(10s)}, Tick{}, "Stayed, Resume(0)"},
-      {Recalling{at(11s)}, Returned{kA}, "Stayed, Resume(0)"},
+      {pausing, Died{kA}, "!GiveUp(aborted)"},
+      {Reconciling{2}, Died{kA}, "!GiveUp(aborted)"},
+      {Lent{2}, Died{kA}, ""},
   }));
 }
 
-TEST(DestinationLoan, Rules) {
-  using namespace destination_loan;
-  const Borrowed running{true};
-  const Borrowed with_leave{true, true};
+TEST(SourceLoan, WhileItIsAway) {
+  using namespace source_loan;
+  const Lent lent{.loan = 2, .checkpoint = 3};
+  const Lent with_leave{2, true, 3};
   EXPECT_EQ("", failures<State>({
-      {Awaited{}, Admitted{}, "Arriving(0ms), SetExpiry(0 13500ms)"},
-      {Arriving{}, Grant{at(9s)}, "Arriving(10500ms)"},
-      {Arriving{}, Grant{at(1h)}, "Arriving(11500ms)"},
-      {Arriving{at(11s)}, HandedOver{kA},
-       "Borrowed(yes no 0 0), Borrow(0 yes), SetLease(0 11000ms)"},
-      {Arriving{at(11s)}, HandedOver{kA, false}, "Borrowed(no no 0 0), Borrow(0 no)"},
-      {running, HandedOver{kA}, "!GiveUp(aborted)"},
+      {lent, Checkpoint{kA, 2, 4}, "Lent(2 no 4 -), ApplyCheckpoint(0)"},
+      {with_leave, Checkpoint{kA, 2, 6}, "Lent(2 yes 6 -), ApplyCheckpoint(0)"},
+      {lent, Checkpoint{kA, 2, 3}, ""},
+      {lent, Checkpoint{kA, 1, 4}, ""},
+      {Recalling{2, at(11s), 3}, Checkpoint{kA, 2, 4},
+       "Recalling(2 11000ms 4), ApplyCheckpoint(0)"},
+      {Recalling{2, at(11s), 3}, Checkpoint{kA, 1, 4}, ""},
+      {Recalling{2, at(11s)}, Checkpoint{kA, 2, 4}, ""},
+      {Reconciling{2}, Checkpoint{kA, 2, 4}, ""},
+      {Home{2}, Checkpoint{kA, 2, 4}, ""},
 
-      {running, Grant{at(9s)}, "SetLease(0 10500ms)"},
-      {Borrowed{}, Grant{at(9s)}, ""},
-      {running, Checkpoint{kA, 1}, "Borrowed(yes no 1 0)"},
-      {Borrowed{true, false, 2}, Applied{kA, 1}, "Borrowed(yes no 2 1), ReleaseOutput(0 1)"},
-      {Borrowed{true, false, 2}, Applied{kA, 2}, "!GiveUp(aborted)"},
-      {running, Applied{kA, 1}, "!GiveUp(aborted)"},
-      {Resident{}, Applied{kA, 1}, ""},
-      {running, Tick{}, "SetExpiry(0 13500ms)"},
-      {running, Enrolled{kA}, "Borrowed(yes yes 0 0), SetExpiry(0 never)"},
+      {with_leave, Rejected{kA}, "Lent(2 yes 3 12000ms)"},
+      {Lent{2, true, 3, at(11s)}, Checkpoint{kA, 2, 4}, ""},
+      {Lent{2, true, 3, at(11s)}, Tick{}, ""},
+      {Lent{2, true, 3, at(9s)}, Tick{}, "!GiveUp(aborted)"},
+      {Lent{2, true, 3, at(9s)}, Tick{}, "", kTroubled},
+      {Lent{2, false, 0, at(9s)}, Tick{}, "", kLeased},
+
+      {lent, Enrolled{kA}, "Lent(2 yes 3 -), Redirect(0)"},
+      {Lent{2, false, 0, at(11s)}, Enrolled{kA}, "Lent(2 yes 0 12000ms), Redirect(0)"},
+      {with_leave, Moved{kA}, "Gone(yes), Retire(0)"},
+      {with_leave, Deleted{kA}, "Gone(no), Destroy(0)"},
+      {Gone{true}, Ended{}, ""},
+  }));
+}
+
+TEST(SourceLoan, TheWayHome) {
+  using namespace source_loan;
+  const Lent lent{.loan = 2, .checkpoint = 3};
+  const Lent with_leave{2, true, 3};
+  const Recalling gently{2, at(11s), 3};
+  const Recalling firmly{2, at(11s)};
+  const std::string asked =
+      "Recalling(2 10400ms 3), Send(Recall(0 2 yes)), HoldClients(0), !LoanEnded(0)";
+  const std::string told =
+      "Recalling(2 10400ms -), Send(Recall(0 2 no)), HoldClients(0), !LoanEnded(0)";
+  const std::string taken = "Reconciling(2), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)";
+  EXPECT_EQ("", failures<State>({
+      {lent, Wanted{kA}, asked, kLeased},
+      {lent, RegistryAway{}, asked, kLeased},
+      {Lent{2, false, 0, at(11s)}, Wanted{kA}, told, kLeased},
+      {lent, LinkLost{}, told, kLeased},
+      {lent, Rejected{kA}, told, kLeased},
+      {lent, Ended{}, told, kLeased},
+      {lent, Tick{}, "", kLeased},
+      {lent, Tick{}, taken, {.lease_end = at(10s)}},
+      {lent, LinkLost{}, taken},
+      {lent, Returned{kA, 2}, "Home(2), Resume(0), Resend(0), !LoanEnded(0)", kLeased},
+      {lent, Returned{kA, 1}, "", kLeased},
+
+      {with_leave, Wanted{kA}, ""},
+      {with_leave, RegistryAway{}, ""},
+      {with_leave, LinkLost{}, ""},
       {with_leave, Tick{}, ""},
-      {running, Died{kA}, "!GiveUp(aborted)"},
-      {with_leave, Died{kA}, "Send(Returned(0)), !GiveUp(aborted)"},
+      {with_leave, Returned{kA, 2}, ""},
+      {with_leave, Unenrolled{kA}, told, kLeased},
+      {with_leave, Ended{}, told, kLeased},
+      {with_leave, Ended{}, taken},
 
+      {gently, Rejected{kA}, "Recalling(2 11000ms -), Send(Recall(0 2 no))"},
+      {gently, Ended{}, "Recalling(2 11000ms -), Send(Recall(0 2 no))"},
+      {firmly, Ended{}, ""},
+      {firmly, Tick{}, ""},
+      {Recalling{2, at(10s)}, Tick{}, "Reconciling(2), Resume(0)", kLeased},
+      {firmly, Reconnected{}, "Send(Recall(0 2 no))"},
+      {firmly, Returned{kA, 2}, "Home(2), Resume(0), Resend(0)"},
+      {firmly, Returned{kA, 1}, ""},
+
+      {Reconciling{2}, Reconnected{}, "Send(Recall(0 2 no))"},
+      {Reconciling{2}, Returned{kA, 2}, "Home(2), Resend(0)"},
+      {Reconciling{2}, Returned{kA, 1}, ""},
+      {Home{2}, Returned{kA, 2}, ""},
+      {Reconciling{2}, Ended{}, "Resume(0)"},
+      {Home{2}, Ended{}, "Resume(0)"},
+  }));
+}
+
+TEST(DestinationLoan, TheWayIn) {
+  using namespace destination_loan;
+  EXPECT_EQ("", failures<State>({
+      {Awaited{}, Admitted{}, "Arriving(0), SetExpiry(0 43500ms)"},
+      {Arriving{}, Tick{}, "SetExpiry(0 43500ms)"},
+      {Arriving{1}, HandedOver{kA, 2},
+       "Borrowed(2 yes no 10600ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
+       "SetLease(0 10400ms 10600ms)", kLeased},
+      {Arriving{1}, HandedOver{kA, 2, false},
+       "Borrowed(2 no no 10600ms Checkpoints(0 0)), Borrow(0 2 no), Send(Running(0)), "
+       "SetLease(0 0ms 10600ms)", kLeased},
+      {Arriving{1}, HandedOver{kA, 2},
+       "Borrowed(2 yes no 10200ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
+       "SetLease(0 0ms 10200ms)"},
+      {Borrowed{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
+      {Returning{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
+      {Revoking{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
+      {Resident{}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
+  }, {.resume_within = 30s}));
+}
+
+TEST(DestinationLoan, WhileItIsHere) {
+  using namespace destination_loan;
+  const Borrowed running{2, true, false, at(10100ms), {5, 3}};
+  const Borrowed with_leave{2, true, true, at(9s), {5, 3}};
+  EXPECT_EQ("", failures<State>({
+      {running, Grant{},
+       "Borrowed(2 yes no 10600ms Checkpoints(5 3)), SetLease(0 10400ms 10600ms)", kLeased},
+      {Borrowed{2}, Grant{},
+       "Borrowed(2 no no 10600ms Checkpoints(0 0)), SetLease(0 0ms 10600ms)", kLeased},
+      {Returning{2}, Grant{}, "", kLeased},
+      {Revoking{2}, Grant{}, "", kLeased},
+      {Arriving{2}, Grant{}, "", kLeased},
+
+      {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3))"},
+      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4)), ReleaseOutput(0 4)"},
+      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5)), ReleaseOutput(0 5)"},
+      {running, Applied{kA, 3}, "!GiveUp(aborted)"},
+      {running, Applied{kA, 6}, "!GiveUp(aborted)"},
+      {Revoking{2}, Applied{kA, 4}, ""},
+      {Arriving{2}, Applied{kA, 4}, ""},
+      {Resident{}, Applied{kA, 4}, ""},
+
+      {running, Tick{}, "SetExpiry(0 13500ms)"},
+      {running, Enrolled{kA}, "Borrowed(2 yes yes 10100ms Checkpoints(5 3)), SetExpiry(0 never)"},
+      {with_leave, Reconnected{}, "RepeatCheckpoints(0)"},
+      {Borrowed{2, false, true}, Reconnected{}, ""},
+      {Arriving{}, Died{kA}, "!GiveUp(aborted)"},
+      {running, Died{kA}, "!GiveUp(aborted)"},
+      {with_leave, Died{kA}, "!GiveUp(aborted)"},
+      {Resident{}, Died{kA}, ""},
+  }));
+}
+
+TEST(DestinationLoan, TheWayBack) {
+  using namespace destination_loan;
+  const Borrowed running{2, true, false, at(11s), {5, 3}};
+  const Borrowed with_leave{2, true, true, at(9s), {5, 3}};
+  const Returning returning{2, at(11s), {5, 3}, false};
+  const Returning last_taken{2, at(11s), {5, 3}, true};
+  const std::string revoked = "Revoking(2 20000ms), Pause(0), !LoanEnded(0)";
+  EXPECT_EQ("", failures<State>({
+      {running, Overdue{kA}, revoked},
+      {running, LinkLost{}, revoked},
+      {running, Recall{kA, 2}, revoked},
+      {Borrowed{2}, Recall{kA, 2, true}, revoked},
+      {Borrowed{2, true, false, at(10s)}, Tick{},
+       "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
+      {with_leave, Overdue{kA}, ""},
+      {with_leave, LinkLost{}, ""},
+      {with_leave, Recall{kA, 2}, ""},
+      {with_leave, Tick{}, ""},
+
+      {running, Recall{kA, 2, true},
+       "Returning(2 11000ms Checkpoints(5 3) no), TakeLastCheckpoint(0), !LoanEnded(0)"},
+      {returning, Checkpoint{kA, 2, 6, true}, "Returning(2 11000ms Checkpoints(6 3) yes)"},
+      {returning, Applied{kA, 5}, "Returning(2 11000ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
+      {last_taken, Applied{kA, 4}, "Returning(2 11000ms Checkpoints(5 4) yes), ReleaseOutput(0 4)"},
+      {last_taken, Applied{kA, 5},
+       "Arriving(2), ReleaseOutput(0 5), RollBack(0), Send(Returned(0 2))"},
+      {last_taken, Applied{kA, 6}, "!GiveUp(aborted)"},
+      {returning, Tick{}, ""},
+      {Returning{2, at(10s)}, Tick{}, revoked},
+      {returning, Recall{kA, 2}, revoked},
+      {returning, Overdue{kA}, revoked},
+      {returning, LinkLost{}, revoked},
+
+      {Revoking{2, at(11s)}, Tick{}, ""},
+      {Revoking{2, at(9s)}, Tick{}, "!GiveUp(aborted)"},
+      {Revoking{2}, Recall{kA, 2}, ""},
+      {Revoking{2}, Paused{kA}, "Arriving(2), RollBack(0), Send(Returned(0 2))"},
+      {Arriving{2}, Recall{kA, 2}, "Send(Returned(0 2))"},
+      {Arriving{2}, Recall{kA, 3}, "Send(Returned(0 3))"},
+      {Dropped{}, Recall{kA, 2}, "Send(Returned(0 2))"},
+      {Resident{}, Recall{kA, 2}, ""},
+  }));
+}
+
+TEST(DestinationLoan, TheWaysOut) {
+  using namespace destination_loan;
+  const Borrowed with_leave{2, true, true};
+  const std::string stopping = "Stopping(2), Destroy(0), !LoanEnded(0)";
+  EXPECT_EQ("", failures<State>({
       {with_leave, Moved{kA}, "Resident, Resume(0)"},
       {with_leave, Deleted{kA}, "Dropped, Destroy(0)"},
-      {running, GiveUp{}, "Stopping, Destroy(0)"},
       {with_leave, GiveUp{}, ""},
-      {with_leave, Ended{}, "Stopping, Destroy(0)"},
+      {with_leave, Ended{}, stopping},
+      {Borrowed{2, true}, GiveUp{}, stopping},
+      {Arriving{2}, GiveUp{}, stopping},
+      {Returning{2}, GiveUp{}, stopping},
+      {Revoking{2}, Ended{}, stopping},
       {Resident{}, Ended{}, ""},
       {Awaited{}, Ended{}, "Dropped"},
-      {Stopping{}, Paused{kA}, "Dropped, Send(Returned(0))"},
+      {Stopping{2}, Recall{kA, 3}, "Stopping(3)"},
+      {Stopping{2}, Paused{kA}, "Dropped, Send(Returned(0 2))"},
+      {Stopping{0}, Paused{kA}, "Dropped"},
   }));
 }
 

@@ -69,7 +69,7 @@ std::string name_of() {
   return name.substr(name.rfind(':') + 1);
 }
 
-// Such as "Lent(1700ms no 0)". Reasons are for people, and are left out.
+// Such as "Lent(1 no 0 -)". Reasons are for people, and are left out.
 template <typename T>
 std::string describe(const T& value) {
   std::vector<std::string> parts;
@@ -112,6 +112,7 @@ inline constexpr GuestIndex kB{1};
 constexpr Instant at(Duration time) { return Instant{time}; }
 
 inline const Facts kAlone{.link = link::Over{}, .trouble = GiveUp{}};
+inline const Facts kSuspended{.link = link::Suspended{}};
 inline const Facts kTroubled{.trouble = GiveUp{}};
 
 template <typename State>

@@ -1,0 +1,58 @@
+#include <gtest/gtest.h>
+
+#include "migration/protocol/testing.h"
+
+namespace caravan::protocol {
+namespace {
+
+const Terms kTerms{.vms = {"a"}, .resume_within = 30s};
+
+SourceProtocol copying() {
+  return {kTerms, {.copy = source_copy::Copying{}, .loans = {source_loan::Home{}}}};
+}
+
+std::string step(auto& end, const Event& event, Duration now) {
+  return describe(end.step(event, at(now)));
+}
+
+TEST(Protocol, AGuestResumesAtHomeOnlyOnceTheLongestLeaseThatWasGrantedIsOver) {
+  SourceProtocol source = copying();
+  step(source, Renew{.length = 1s}, 10s);
+  step(source, Due{kA}, 10s);
+  step(source, Paused{kA}, 10s);
+  step(source, Renew{.length = 400ms}, 10100ms);
+  step(source, LinkLost{}, 10200ms);
+  EXPECT_EQ(step(source, Tick{}, 11s + kLeaseSlack - 1ms), "[]");
+  EXPECT_EQ(step(source, Tick{}, 11s + kLeaseSlack), "[Resume(0)]");
+  EXPECT_TRUE(source.suspended());
+}
+
+TEST(Protocol, NoGrantIsBelievedBeyondTheLongestLease) {
+  DestinationProtocol destination(kTerms);
+  step(destination, Grant{at(1h)}, 10s);
+  EXPECT_EQ(destination.state().facts.lease_end, at(10s + kLongestLease));
+}
+
+TEST(Protocol, AHandoverNeedsAFreshLeaseOverThisLink) {
+  SourceProtocol source = copying();
+  EXPECT_EQ(readiness_for_handover(source, at(10s)), Readiness::kNone);
+  step(source, Renew{.length = kShortestLease}, 10s);
+  EXPECT_EQ(readiness_for_handover(source, at(10s)), Readiness::kForLoans);
+  EXPECT_EQ(readiness_for_handover(source, at(10200ms)), Readiness::kNone);
+  step(source, LinkLost{}, 10s);
+  step(source, Reconnected{}, 10s);
+  EXPECT_EQ(readiness_for_handover(source, at(10s)), Readiness::kNone);
+}
+
+TEST(Protocol, AGuestThatWouldStandStillWaitsAtHomeUntilEtcdHasJustAnswered) {
+  SourceProtocol source = copying();
+  step(source, Renew{.length = kLongestLease}, 10s);
+  step(source, ProbeWanted{}, 10s);
+  EXPECT_EQ(readiness_for_handover(source, at(10s)), Readiness::kNone);
+  step(source, Reachable{}, 10s);
+  EXPECT_EQ(readiness_for_handover(source, at(10100ms)), Readiness::kForAny);
+  EXPECT_EQ(readiness_for_handover(source, at(11s)), Readiness::kForLoans);
+}
+
+}  // namespace
+}  // namespace caravan::protocol

@@ -35,7 +35,7 @@ class Liveness {
 
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
-  bool silent(Instant now) const { return now - std::max(echoed_, began_at_) > kSilenceLimit; }
+  Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
   // The shortest seen, which is that of an empty link.
   Duration round_trip() const { return shortest_.value_or(Duration::zero()); }
   // Of the last few seconds, with whatever queues, losses and busy hosts have added.

@@ -48,7 +48,11 @@ Status Participant::receive(Lane lane, const Message& message) {
 
   RETURN_IF_ERROR(handle(lane, message));
   ASSIGN_OR_RETURN(std::optional<protocol::Event> event, decode(header, terms_.vms.size()));
-  if (event) tell(*std::move(event));
+  if (!event) return ok();
+  // A request shows only that the way back works. So a lease counts from when both ways last did.
+  if (auto* const renew = std::get_if<protocol::Renew>(&*event))
+    renew->length = granted(*renew) - liveness_.unanswered_for(now());
+  tell(*std::move(event));
   return ok();
 }
 
@@ -63,7 +67,7 @@ void Participant::tick() {
 }
 
 void Participant::check_liveness() {
-  if (link_up_ && liveness_.silent(now()))
+  if (link_up_ && liveness_.unanswered_for(now()) > kSilenceLimit)
     link_failed(
         error(Code::kDeadlineExceeded, "nothing was heard for {}", format_duration(kSilenceLimit)));
 }

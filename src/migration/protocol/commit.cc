@@ -261,14 +261,17 @@ Next on(const S& state, const LoanEnded& ended, Turn&) {
   return next;
 }
 
+// At once, since a last word that came first would be taken to mean that the round had not won.
+Next on(const Open& state, Reconnected, Turn& turn) {
+  if (state.progress.last_confirmed) turn.send(*state.progress.last_confirmed);
+  return kStay;
+}
+
 // A leave may have crossed a Returned, or be said again on a new link.
 Next on(Open state, const Leave& leave, Turn& turn) {
   const auto& [number, guests] = leave.round;
   const std::optional<Confirmed>& last = state.progress.last_confirmed;
-  if (last && last->round == number) {
-    turn.send(*last);
-    return kStay;
-  }
+  if (last && last->round == number) return kStay;
   const bool in_turn =
       number == 0 ? guests.size() == turn.terms.vms.size() : number > state.progress.rounds;
   if (!in_turn || guests.empty() || !std::ranges::includes(state.progress.audited, guests)) {

@@ -22,7 +22,7 @@ struct Progress {
   uint32_t rounds = 0;
   uint32_t guests_moved = 0;
   Guests audited;  // Those that are in no round yet.
-  // The destination's: in case it is asked again, and what came before it was ready.
+  // The destination's: in case it was lost with a link, and what came before it was ready.
   std::optional<Confirmed> last_confirmed;
   std::optional<Leave> next_leave;
 };

@@ -23,6 +23,7 @@ Next on(Offering, Admitted, Turn& turn) {
 Next on(SendingMaps, Built, Turn&) { return Copying{}; }
 
 Next on(Copying state, Renew renew, Turn& turn) {
+  if (granted(renew) == 0s) return kStay;
   turn.send(Grant{renew.asked_at + granted(renew)});
   state.granting = true;
   return state;

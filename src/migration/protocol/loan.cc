@@ -108,7 +108,7 @@ Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex gues
   return recall(state, /*gently=*/!state.standing_until, guest, turn);
 }
 
-Next on(const Lent& state, const LinkLost&, GuestIndex guest, Turn& turn) {
+Next on(const Lent& state, const In<LinkLost, GiveUp> auto&, GuestIndex guest, Turn& turn) {
   if (state.has_leave) return kStay;
   return recall(state, /*gently=*/false, guest, turn);
 }

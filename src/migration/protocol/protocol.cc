@@ -15,7 +15,7 @@ std::optional<GuestIndex> guest_named_by(const Event& event) {
 }
 
 void note(const Event& event, Facts& facts, Instant now) {
-  if (const auto* renew = std::get_if<Renew>(&event))
+  if (const auto* renew = std::get_if<Renew>(&event); renew != nullptr && granted(*renew) > 0s)
     facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
   if (const auto* grant = std::get_if<Grant>(&event))
     facts.lease_end = std::min(grant->until, now + kLongestLease);

@@ -29,6 +29,8 @@ Chaos::Chaos(World& world) : world_(world) {
       {"cut the link of", &Chaos::cut_link},
       {"cut the way out of", &Chaos::cut_one_way},
       {"cut a stream of", &Chaos::cut_one_stream},
+      {"reset, again and again, the connections of", &Chaos::reset_links},
+      {"slow to a trickle the way out of", &Chaos::trickle},
       {"isolate", &Chaos::isolate},
       {"cut etcd from", &Chaos::cut_etcd},
       {"stop etcd for all, and so for", &Chaos::stop_etcd},
@@ -242,6 +244,22 @@ void Chaos::cut_one_way(const Move& move, Machine& victim) {
 void Chaos::cut_one_stream(const Move& move, Machine&) {
   Circuit& circuit = *world_.network.circuit_of(move.id);
   impose({&circuit.cuts_of_stream(dice_.between(0, circuit.streams() - 1))});
+}
+
+void Chaos::reset_links(const Move& move, Machine&) {
+  for (uint32_t count = dice_.one_of({1, 2, 8}); count > 0; --count) {
+    world_.network.circuit_of(move.id)->reset();
+    world_.scheduler.sleep(dice_.scale(1ms, 500ms));
+  }
+}
+
+void Chaos::trickle(const Move& move, Machine& victim) {
+  Wire& wire = world_.network.wire(victim.name(), other_end(move, victim).name());
+  const double factor = dice_.scale(100e3, 1e6) / wire.bits_per_s;
+  if (factor > 0.5) return;
+  world_.network.set_rate(wire, wire.bits_per_s * factor);
+  last();
+  world_.network.set_rate(wire, wire.bits_per_s / factor);
 }
 
 void Chaos::isolate(const Move&, Machine& victim) {

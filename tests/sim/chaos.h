@@ -55,6 +55,8 @@ class Chaos final : Tap {
   void cut_link(const Move& move, Machine& victim);
   void cut_one_way(const Move& move, Machine& victim);
   void cut_one_stream(const Move& move, Machine& victim);
+  void reset_links(const Move& move, Machine& victim);
+  void trickle(const Move& move, Machine& victim);
   void isolate(const Move& move, Machine& victim);
   void cut_etcd(const Move& move, Machine& victim);
   void stop_etcd(const Move& move, Machine& victim);

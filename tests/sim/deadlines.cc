@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kResumeWithin = 5s;
+constexpr Duration kResumeNearbyWithin = 1s;
+constexpr Duration kNearby = 5ms;
 constexpr Duration kFreeWithin = 10s;
 constexpr Duration kGiveWayWithin = 500ms;
 constexpr Duration kNoticeWithin = 100ms;
@@ -42,6 +44,15 @@ bool source_in_doubt(const Move& move) {
   return !move.source->world().etcd.reliable_for(move.source->name()) &&
          (move.leave_sent() || move.started_by != &move.source->agent()) &&
          std::ranges::any_of(move.outbounds(), says_so);
+}
+
+// An end waits for a new link, unless etcd can tell it that the migration is over.
+bool may_await_peer(const Move& move, Machine& end) {
+  if (&end != move.source && &end != move.destination) return false;
+  if (!end.world().etcd.reliable_for(end.name())) return true;
+  if (&end == move.source) return !move.ending;
+  const Result<MigrationEntry> entry = end.world().etcd.truth().migration(move.id);
+  return entry.ok() && entry->open && !entry->outcome;
 }
 
 // A guest that neither answers nor is seen to exit is waited for, up to kStuckLimit.
@@ -91,12 +102,17 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
 
 void Deadlines::sent(const Crossing& crossing) {
   const auto ban = bans_on_leave_.find(crossing.migration);
-  if (crossing.header.has_leave() && ban != bans_on_leave_.end())
+  // One that is said again on a new link gives nothing more away.
+  if (!crossing.header.has_leave() ||
+      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second)
+    return;
+  if (ban != bans_on_leave_.end())
     world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);
 }
 
 void Deadlines::delivered(const Crossing& crossing) {
   const wire::Header& header = crossing.header;
+  if (header.has_declined()) leaves_.erase({crossing.migration, header.declined().round()});
   if (header.has_frames() || header.has_digests()) watches_.erase(crossing.migration + " stalls");
 }
 
@@ -156,6 +172,10 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
   bool late = has_lasted(state + " in vain", kResumeWithin, circuit.faults());
   for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1)
     late |= has_lasted(fmt::format("{} despite {}", state, std::countr_zero(rest)), kResumeWithin);
+  // If only bulk is cut, it may still be answering where it is. A new agent cannot know the lease.
+  if (circuit.control_severed() && member.round.empty() && circuit.round_trip() < kNearby &&
+      member.life->move->started_by == &member.life->move->source->agent())
+    late |= has_lasted(state + " nearby", kResumeNearbyWithin);
   if (late) world_.chronicle.violation("P4: {} does not run on its source again in time", name);
 }
 
@@ -194,9 +214,14 @@ void Deadlines::watch_host(Machine& machine) {
     }
   }
   const std::string leftovers = find_leftovers(machine);
-  if (!leftovers.empty() && has_lasted(machine.name() + " has leftovers", kFreeWithin)) {
-    world_.chronicle.violation("P5: {} still has {}", machine.name(), leftovers);
+  if (leftovers.empty()) return;
+  Duration wait{};
+  for (const Move& move : world_.oracle.moves()) {
+    if (may_await_peer(move, machine)) wait = std::max(wait, resume_within(move.options));
   }
+  if (has_lasted(fmt::format("{} has leftovers after {}", machine.name(), wait.count()),
+                 wait + kFreeWithin))
+    world_.chronicle.violation("P5: {} still has {}", machine.name(), leftovers);
 }
 
 std::string Deadlines::find_leftovers(Machine& machine) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "sim/move.h"
@@ -44,7 +45,8 @@ class Deadlines final : Tap {
 
   World& world_;
   std::map<std::string, Watch> watches_;
-  std::map<std::string, const char*> bans_on_leave_;  // By migration, with the reason.
+  std::map<std::string, const char*> bans_on_leave_;   // By migration, with the reason.
+  std::set<std::pair<std::string, uint32_t>> leaves_;  // Those that stand, with their rounds.
   uint64_t patrols_ = 0;
 };
 

@@ -73,7 +73,10 @@ struct Move {
   // From the wire.
   bool accepted = false;
   bool share_delivered = false;
-  std::set<uint32_t> shares_sent;
+  std::set<uint32_t> shares_sent;  // Those that have landed, and those sent on the present link.
+  // A share has landed if the destination took it in, and went on using that link afterwards.
+  std::set<uint32_t> shares_landed;
+  std::vector<uint32_t> shares_taken_in;
   std::set<std::pair<FrameId, uint32_t>> frames_requested;  // With their generations.
   uint32_t newest_stamp = 0;
 

@@ -64,6 +64,15 @@ uint32_t Circuit::faults() const {
   return faults.to_ulong();
 }
 
+Duration Circuit::round_trip() const {
+  const auto delay = [](const Wire& wire) { return wire.latency + wire.jitter; };
+  return delay(*source_.side.outgoing) + delay(*destination_.side.outgoing);
+}
+
+void Circuit::reset() {
+  for (End* end : {&source_, &destination_}) shut_down(*end);
+}
+
 void Circuit::hang_up(const Process& agent) {
   for (End* end : {&source_, &destination_}) {
     if (end->side.agent == &agent) shut_down(*end);

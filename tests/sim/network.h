@@ -64,6 +64,8 @@ class Circuit {
   bool touches(const std::string& host) const;
   // A bit for each stream that is cut, and for each agent that is frozen or dead.
   uint32_t faults() const;
+  bool control_severed() const { return (faults() & 0b1111) != 0; }
+  Duration round_trip() const;  // At most, on an empty link.
   bool severed() const { return faults() != 0 || source_.closed || destination_.closed; }
 
   // The streams of bulk on the way to the destination come last.
@@ -72,6 +74,8 @@ class Circuit {
   int& cuts_of_stream(size_t stream) { return pipes_.at(stream).cuts; }
   // What has yet to leave by this wire takes `factor` times as long.
   void retime(const Wire& wire, double factor);
+  // As a firewall that has forgotten the connections would.
+  void reset();
   // The kernel closes the sockets of an agent that has died.
   void hang_up(const Process& agent);
 

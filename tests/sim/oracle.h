@@ -56,6 +56,7 @@ class Oracle final : Tap {
   void sent(const Crossing& crossing) override;
   void delivered(const Crossing& crossing) override;
   void consumed(const Crossing& crossing) override;
+  void follow_landings(Move& move, const wire::Header& answer);
   void check_frames(Move& move, const wire::Frames& frames);
   void check_fetch(Move& move, const wire::Fetch& fetch);
   void follow_fates(Move& move, const Etcd::Caller& caller);

@@ -73,29 +73,40 @@ Move& Oracle::move_started(const api::Migration& status, const api::MigrationOpt
 
 void Oracle::sent(const Crossing& crossing) {
   const wire::Header& header = crossing.header;
-  if (header.has_heartbeat()) return;
   Chronicle& chronicle = world_.chronicle;
   Move& move = this->move(crossing.migration);
+  if (!crossing.forward && crossing.lane == Lane::kControl) follow_landings(move, header);
+  if (header.has_heartbeat()) return;
   if (chronicle.tracing()) {
     chronicle.trace("{} {} {}", move.id, crossing.forward ? "->" : "<-", describe(header));
   }
 
+  move.accepted |= header.has_accept() || header.resumed().has_accept();
   if (header.has_accept()) {
-    move.accepted = true;
     if (header.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
   }
   if (header.has_map() && header.map().first_page() > 0) chronicle.reach("a map came in slices");
-  if (header.has_handover() && header.handover().checkpoint_pages() == 0) {
-    chronicle.reach("a full source handed over without a loan");
+  for (const wire::Handover::Guest& handed : header.handover().guests()) {
+    if (!handed.on_loan()) chronicle.reach("a full source handed over without a loan");
+    if (handed.loan() > 1) chronicle.reach("a guest was lent again");
   }
+  if (header.has_returned()) move.frames_requested.clear();  // It has forgotten its faults.
+  if (!header.returned().written().pages().empty())
+    chronicle.reach("a guest came back with pages that had no receipt");
+  if (header.has_declined()) chronicle.reach("a leave was declined");
   if (header.applied().checkpoints_size() > 1) chronicle.reach("checkpoints shared a message");
   if (header.has_frames()) check_frames(move, header.frames());
   if (header.has_fetch()) check_fetch(move, header.fetch());
   if (header.has_refuse()) check_reason(move, header.refuse().reason());
   if (header.has_abort()) check_reason(move, header.abort().reason());
   if (!header.has_leave()) return;
-  for (const uint32_t guest : header.leave().guests())
-    move.members.at(guest).round = round_id(move.id, header.leave().round());
+  const std::string round = round_id(move.id, header.leave().round());
+  for (const uint32_t guest : header.leave().guests()) {
+    Move::Member& member = move.members.at(guest);
+    if (std::exchange(member.round, round) == round) continue;
+    member.fate = Move::Fate::kOpen;  // Its last round was abandoned.
+    member.leave_heard = false;
+  }
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
 
@@ -116,7 +127,21 @@ void Oracle::delivered(const Crossing& crossing) {
   move.newest_stamp = std::max(move.newest_stamp, stamp);
 }
 
+void Oracle::follow_landings(Move& move, const wire::Header& answer) {
+  const std::vector<uint32_t> taken_in = std::exchange(move.shares_taken_in, {});
+  if (answer.heartbeat().tally().shared_frames_resent() > 0)
+    world_.chronicle.violation("P7: a share of {} has landed twice", move.id);
+  if (!answer.has_resumed()) return move.shares_landed.insert(taken_in.begin(), taken_in.end());
+  world_.chronicle.reach("a migration resumed");
+  if (move.leave_sent()) world_.chronicle.reach("a migration resumed after leave was given");
+  if (move.shares_sent.size() > move.shares_landed.size() + taken_in.size())
+    world_.chronicle.reach("shares were lost with a link");
+  move.shares_sent = move.shares_landed;
+}
+
 void Oracle::consumed(const Crossing& crossing) {
+  for (const uint32_t share : crossing.header.frames().shares())
+    move(crossing.migration).shares_taken_in.push_back(share);
   for (const uint32_t guest : crossing.header.leave().guests()) {
     Move& move = this->move(crossing.migration);
     Move::Member& member = move.members.at(guest);

@@ -184,6 +184,8 @@ class Story {
     if (dice_.chance(0.6)) options.set_bandwidth_bits_per_s(dice_.scale(2e6, 50e6));
     if (dice_.chance(0.5)) options.set_max_stall_us(dice_.scale(1ms, 300ms) / 1us);
     if (dice_.chance(0.12)) options.set_timeout_ms(dice_.scale(5ms, 8s) / 1ms);
+    if (dice_.chance(0.5))
+      options.set_resume_within_ms(dice_.one_of({Duration(), dice_.scale(100ms, 8s)}) / 1ms);
     options.set_no_sharing(dice_.chance(0.04) && images_.front().pages < kSliceEntries);
     options.set_no_compression(dice_.chance(0.5));
     options.set_dry_run(dice_.chance(0.03));

@@ -241,13 +241,6 @@ void Source::carry_out(Retire retire) {
 
 void Source::carry_out(Destroy destroy) { host().destroy(*group()[destroy.guest]); }
 
-bool Source::has_bystanders_away() const {
-  return std::ranges::any_of(protocol_.state().loans, [](const source_loan::State& loan) {
-    return is<source_loan::Pausing, source_loan::Lent, source_loan::Parked>(loan) &&
-           !has_leave(loan);
-  });
-}
-
 void Source::locate(const Vm& vm, api::Vm& description) const {
   if (!vm.output().redirected() || there_.guests().empty()) return;
   const wire::Ready::Guest& there = there_.guests(static_cast<int>(raw(index_of(vm))));

@@ -39,8 +39,6 @@ class Source final : public Participant {
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }
-  // Whether a guest that is in no round is away, and will come home only when the migration ends.
-  bool has_bystanders_away() const;
   // Puts in where a guest of the group executes, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 

@@ -196,8 +196,6 @@ void Outbound::attend() {
     cordon_settled_ = cordoned.ok() || source_->finished();
   }
   publish();
-  if (source_->phase() == api::Migration::UNCONFIRMED && source_->has_bystanders_away())
-    driver_.lose_patience();
   const bool etcd_wanted = source_->registry_request().has_value();
   locked.unlock();
   // A round is opened only when the one before it is over.

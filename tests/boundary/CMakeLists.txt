@@ -1,5 +1,6 @@
 # It is not linked with the simulated guest, so a migration cannot be leaning on that.
-caravan_test(boundary_test SOURCES boundary_test.cc heap_guest.cc USES caravan::migration)
+caravan_test(boundary_test SOURCES boundary_test.cc heap_guest.cc transfer_test.cc
+  USES caravan::migration)
 target_include_directories(boundary_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 add_test(NAME Boundary.NothingElseIncludesTheSimulatedGuest

@@ -77,6 +77,7 @@ class BoundaryTest : public testing::Test, public Environment {
     order.status.set_id("m-1");
     order.options.set_mode(mode);
     Destination::Ticket ticket{.id = "m-1"};
+    ticket.resume_within = resume_within(order.options);
     for (const auto& vm : group) ticket.guests.push_back({vm->name(), VmId{1}, Epoch{2}});
     source.emplace(from, order, group, [](Duty) {});
     destination.emplace(to, ticket, [](Duty) {});
@@ -121,8 +122,25 @@ class BoundaryTest : public testing::Test, public Environment {
     if (!sender.produce(lane, message)) return;
     if (&sender == &*destination && message.header.has_heartbeat())
       tally = message.header.heartbeat().tally();
+    for (const auto& handed : message.header.handover().guests()) last_loan = handed.loan();
     tamper(message);
     receiver.consume(lane, message);
+  }
+
+  // Without its digests no guest can commit, so each stays on loan.
+  static void drop_digests(Message& message) {
+    if (message.header.has_digests()) message.fill_with_padding(0);
+  }
+
+  // Every message is lost for a while, and then there is a new link.
+  void cut_for(Duration outage) {
+    const auto before = std::exchange(tamper, [](Message& lost) { lost.fill_with_padding(0); });
+    run_until([&, end = time + outage] { return time >= end; });
+    tamper = before;
+    source->link_failed(error(Code::kUnavailable, "cut"));
+    destination->link_failed(error(Code::kUnavailable, "cut"));
+    destination->relinked();
+    source->relinked();
   }
 
   static Event answer(const Record& record) { return Recorded{record.round.number}; }
@@ -181,6 +199,7 @@ class BoundaryTest : public testing::Test, public Environment {
   bool writing = true;
   uint32_t writes_while_pausing = 0;
   uint32_t writes_on_loan = 0;
+  uint32_t last_loan = 0;
   wire::Tally tally;
   std::function<void(Message&)> tamper = [](Message&) {};
 };
@@ -242,9 +261,7 @@ TEST_F(BoundaryTest, AGuestWithoutAReadSetIsLentAndWhatThatCostsIsMeasured) {
 
 TEST_F(BoundaryTest, ALentGuestComesBackWithEveryWriteThatAClientHeardOf) {
   add_guest("one", HeapGuest::kLendable);
-  tamper = [](Message& message) {
-    if (message.header.has_digests()) message.fill_with_padding(0);  // So it cannot commit.
-  };
+  tamper = drop_digests;
   begin(Options::POSTCOPY);
   ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
   writing = false;
@@ -254,6 +271,60 @@ TEST_F(BoundaryTest, ALentGuestComesBackWithEveryWriteThatAClientHeardOf) {
   source->tell(GiveUp{"cancelled"});
   EXPECT_EQ(finish().state(), api::Migration::ABORTED);
   expect_guests_whole_on(from);
+}
+
+TEST_F(BoundaryTest, AGuestThatIsRecalledGentlyLosesNoWriteAndIsLentAgain) {
+  add_guest("one", HeapGuest::kLendable);
+  tamper = drop_digests;
+  begin(Options::POSTCOPY);
+  ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
+  source->tell(Wanted{GuestIndex{0}});
+  ASSERT_TRUE(run_until([&] { return !from.find("one")->stopped(); }));
+  EXPECT_EQ(HeapGuest::of(*to.find("one")).replies_released(), writes_on_loan);
+
+  tamper = [](Message&) {};
+  const api::Migration status = finish();
+  EXPECT_EQ(status.state(), api::Migration::COMMITTED) << status.reason();
+  EXPECT_EQ(last_loan, 2);
+  expect_guests_whole_on(to);
+}
+
+TEST_F(BoundaryTest, WhatALentGuestWroteBehindACutLinkIsUndone) {
+  add_guest("one", HeapGuest::kLendable);
+  tamper = drop_digests;
+  begin(Options::POSTCOPY);
+  ASSERT_TRUE(run_until([&] { return writes_on_loan >= 100; }));
+  writing = false;
+  HeapGuest& lent = HeapGuest::of(*to.find("one"));
+  ASSERT_TRUE(run_until([&] { return lent.replies_released() == writes_on_loan; }));
+
+  // The model does not have this write, and no client may hear of it.
+  ASSERT_TRUE(run_until([&] { return lent.write(PageNumber{kSharedPages}, 0xff); }));
+  cut_for(1s);
+  EXPECT_FALSE(from.find("one")->stopped());
+  EXPECT_EQ(lent.replies_released(), writes_on_loan);
+
+  tamper = [](Message&) {};
+  const api::Migration status = finish();
+  EXPECT_EQ(status.state(), api::Migration::COMMITTED) << status.reason();
+  EXPECT_EQ(last_loan, 2);
+  expect_guests_whole_on(to);
+}
+
+TEST_F(BoundaryTest, ACopyGoesOnOverOneLinkAfterAnother) {
+  add_guest("one", "");
+  add_guest("two", "");
+  begin(Options::PRECOPY);
+  for (uint64_t frames = 100; frames <= 500; frames += 200) {
+    ASSERT_TRUE(run_until([&] { return destination->bytes_received() > frames * kPageBytes; }));
+    cut_for(15ms);
+  }
+  const api::Migration status = finish();
+
+  EXPECT_EQ(status.state(), api::Migration::COMMITTED) << status.reason();
+  EXPECT_EQ(status.pages_verified(), 2 * kPages);
+  EXPECT_EQ(status.shared_frames_resent(), 0);
+  expect_guests_whole_on(to);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ Exchange::Exchange(Hosts& hosts, const api::MigrationOptions& options, const std
   Source::Order order{.options = options};
   order.status.set_id("m-1");
   Destination::Ticket ticket{.id = "m-1", .refusal = refusal};
+  ticket.resume_within = resume_within(options);
   for (const auto& vm : group) {
     order.status.add_vms(vm->name());
     if (refusal.empty()) ticket.guests.push_back({vm->name(), VmId{1}, Epoch{2}});
@@ -97,10 +98,23 @@ void Exchange::round() {
   }
 }
 
-void Exchange::end() {
-  hosts_.world.in_gap = nullptr;
+void Exchange::cut() {
   source_->link_failed(error(Code::kUnavailable, "cut"));
   destination_->link_failed(error(Code::kUnavailable, "cut"));
+  for (Stream& stream : streams_) stream.in_flight.clear();
+}
+
+void Exchange::relink() {
+  if (!source_->wants_link()) return;
+  cut();
+  destination_->relinked();
+  source_->relinked();
+}
+
+void Exchange::end() {
+  hosts_.world.in_gap = nullptr;
+  cut();
+  pass(source_->terms().resume_within);
   for (int request = 0; request < 4; ++request) pass(kLeaseWait);
   while (source_->work() || destination_->work()) continue;
   CHECK(source_->finished() && destination_->finished());

@@ -43,6 +43,10 @@ class Exchange {
   void pass(Duration time);
   // What honest drivers do in a tick. It ends with new messages in flight.
   void round();
+  // The link is lost, with all that is in flight.
+  void cut();
+  // The source dials again, if it wants to. The destination may not have noticed the loss.
+  void relink();
 
   // Cuts the link and lets time pass. Stops the process unless both ends then finish, having
   // done no harm and left nothing behind.
@@ -52,6 +56,9 @@ class Exchange {
   Group make_group();
   protocol::Event answer(const protocol::Record& record) {
     return protocol::Recorded{record.round.number};
+  }
+  protocol::Event answer(const protocol::Abandon& abandon) {
+    return answer(protocol::Decide{abandon.round, Outcome::kAbort});
   }
   protocol::Event answer(const protocol::Decide& decide);
   protocol::Event answer(const protocol::Confirm& confirm);

@@ -36,12 +36,17 @@ class HostilePeer : public testing::Test {
     exchange_->stream(name).to.consume(exchange_->stream(name).lane, {header});
   }
 
+  void cut_and_relink() {
+    exchange_->cut();
+    exchange_->relink();
+  }
+
   api::Migration outcome() {
     for (int rounds = 0; rounds < kEnoughRounds; ++rounds) exchange_->round();
     return exchange_->source().status();
   }
 
-  static constexpr int kEnoughRounds = 20;
+  static constexpr int kEnoughRounds = 200;  // For a guest to come home, rest and go again.
   Exchange::Hosts hosts_;
   std::optional<Exchange> exchange_;
 };
@@ -50,6 +55,18 @@ class HostilePeer : public testing::Test {
 TEST_F(HostilePeer, LeftAloneTheExchangeCommits) {
   begin();
   EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
+}
+
+TEST_F(HostilePeer, WhereverItIsCutTheExchangeGoesOnAndCommits) {
+  for (int rounds = 0; rounds < 12; ++rounds) {
+    if (exchange_) exchange_->end();
+    begin();
+    for (int round = 0; round < rounds; ++round) exchange_->round();
+    cut_and_relink();
+    const api::Migration status = outcome();
+    EXPECT_EQ(status.state(), api::Migration::COMMITTED) << rounds << ": " << status.reason();
+    EXPECT_EQ(status.shared_frames_resent(), 0) << rounds;
+  }
 }
 
 TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
@@ -76,9 +93,10 @@ TEST_F(HostilePeer, CannotPassTheAuditWithoutThePages) {
   exchange_->end();
 
   begin();
-  intercept(wire::Header::kReady);
+  intercept(wire::Header::kRenew);
   Exchange::Stream& back = exchange_->stream(Exchange::kControlBack);
   while (!back.in_flight.empty()) exchange_->deliver(back);
+  exchange_->pass(kTickInterval);  // The guests are handed over, and none of their pages is sent.
   while (exchange_->source().work()) continue;
   forge(Exchange::kBulkBack, remembered);
   EXPECT_THAT(outcome().reason(), HasSubstr("digests that were not expected"));
@@ -100,10 +118,41 @@ TEST_F(HostilePeer, CannotKeepGuestsBusyAfterACancel) {
 TEST_F(HostilePeer, CannotPileUpAnswersThatItDoesNotRead) {
   begin();
   intercept(wire::Header::kHandover);
-  wire::Header handover;
-  handover.mutable_handover();
-  for (int i = 0; i < 1'000'000; ++i) forge(Exchange::kControlForward, handover);
+  wire::Header recall;
+  recall.mutable_recall()->set_loan(1);
+  for (int i = 0; i < 1'000'000; ++i) forge(Exchange::kControlForward, recall);
+  EXPECT_FALSE(exchange_->destination().link_up());
+  exchange_->pass(kDefaultResumeWithin);
   EXPECT_THAT(exchange_->destination().reason(), HasSubstr("does not read"));
+}
+
+TEST_F(HostilePeer, CannotReturnPagesThatAGuestDoesNotHave) {
+  begin();
+  intercept(wire::Header::kRunning);
+  wire::Header returned;
+  returned.mutable_returned()->set_loan(1);
+  returned.mutable_returned()->mutable_written()->add_pages(Victim::kGuestPages);
+  forge(Exchange::kControlBack, returned);
+  EXPECT_THAT(outcome().reason(), HasSubstr("there is no page"));
+}
+
+TEST_F(HostilePeer, CannotRecallAGuestThatIsNotOfTheGroup) {
+  begin();
+  intercept(wire::Header::kRunning);
+  wire::Header recall;
+  recall.mutable_recall()->set_guest(2);
+  forge(Exchange::kControlForward, recall);
+  EXPECT_THAT(outcome().reason(), HasSubstr("there is no VM 2"));
+}
+
+TEST_F(HostilePeer, CannotCommitByClaimingWhatWasLostWithALink) {
+  begin();
+  intercept(wire::Header::kFrames);
+  cut_and_relink();
+  wire::Resumed& resumed = *intercept(wire::Header::kResumed).mutable_resumed();
+  resumed.set_stamps_settled(UINT32_MAX);
+  resumed.add_later_stamps(UINT32_MAX);
+  EXPECT_NE(outcome().state(), api::Migration::COMMITTED);
 }
 
 TEST_F(HostilePeer, CannotPileUpFetches) {

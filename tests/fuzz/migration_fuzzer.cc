@@ -26,9 +26,7 @@ class Script {
     constexpr int kMostSteps = 64;
     constexpr int kRoundsToFinish = 12;
     hosts_.world.in_gap = [this] { interrupt(); };
-    for (int rounds = input_.ConsumeIntegralInRange(0, kRoundsToFinish); rounds > 0; --rounds) {
-      exchange_.round();
-    }
+    run(input_.ConsumeIntegralInRange(0, kRoundsToFinish));
     for (int steps = 0; steps < kMostSteps && input_.remaining_bytes() > 0; ++steps) step();
     exchange_.round();
     exchange_.end();
@@ -42,11 +40,20 @@ class Script {
     options.set_commit_each(input_.ConsumeBool());
     options.set_no_sharing(input_.ConsumeIntegralInRange(0, 7) == 7);
     options.set_dry_run(input_.ConsumeIntegralInRange(0, 15) == 15);
+    if (input_.ConsumeIntegralInRange(0, 7) == 7) options.set_resume_within_ms(0);
     return options;
   }
 
+  // A guest that has come home rests before its next loan, and slow rounds get that far.
+  void run(int rounds, Duration delay = {}) {
+    for (; rounds > 0; --rounds) {
+      hosts_.world.time += delay;
+      exchange_.round();
+    }
+  }
+
   void step() {
-    switch (input_.ConsumeIntegralInRange(0, 9)) {
+    switch (input_.ConsumeIntegralInRange(0, 12)) {
       case 0:
         return exchange_.round();
       case 1:
@@ -63,6 +70,14 @@ class Script {
         return exchange_.pass(input_.ConsumeIntegralInRange(0, 255) * 16ms);
       case 7:
         return tidy();
+      case 8:
+        exchange_.cut();
+        [[fallthrough]];
+      case 9:
+        return exchange_.relink();
+      case 10:
+        return run(input_.ConsumeIntegralInRange(0, 15),
+                   input_.ConsumeIntegralInRange(0, 7) * 32ms);
       default:
         return disturb();
     }
@@ -84,6 +99,9 @@ class Script {
         break;
       case 4:
         exchange_.pass(input_.ConsumeBool() ? 2 * kSilenceLimit : kTickInterval);
+        break;
+      case 5:
+        exchange_.cut();
         break;
       default:
         break;
@@ -138,7 +156,8 @@ class Script {
   void disturb() {
     Victim& victim = input_.ConsumeBool() ? hosts_.source : hosts_.destination;
     const std::shared_ptr<Vm> vm = victim.host().find(input_.ConsumeBool() ? "one" : "two");
-    const int what = input_.ConsumeIntegralInRange(0, 15);
+    const int what = input_.ConsumeIntegralInRange(0, 17);
+    if (what >= 16) return exchange_.source().tell(protocol::Wanted{GuestIndex(what - 16)});
     if (what == 15) return exchange_.source().tell(protocol::GiveUp{"cancelled"});
     if (what == 14) return under_pressure(victim, [&] { victim.grow_resident(); });
     if (!vm) return;

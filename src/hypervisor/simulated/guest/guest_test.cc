@@ -241,6 +241,37 @@ TEST(Guest, RedirectsWhatItHasNotExecutedAfterWhatItHas) {
   EXPECT_EQ(rig.ask("PING"), kPong);
 }
 
+TEST(Guest, TurnsItsClientsAwayOnTimeWithoutTheRepliesThatItHolds) {
+  Rig rig(kIdle);
+  rig.start();
+  rig.control.checkpoints_acknowledged = 0;
+  rig.control.turn_away_at = rig.now + 1s;
+  EXPECT_EQ(rig.ask("PING"), "");
+  rig.control.gate.close();
+  rig.now = rig.run().wake_at;
+  EXPECT_EQ(rig.now, Instant(1s));
+
+  rig.control.turn_away_at = rig.now + 1s;  // Its lease has been renewed.
+  rig.now = rig.run().wake_at;
+  EXPECT_FALSE(rig.guest->connection(0).finished());
+  EXPECT_EQ(rig.run().wake_at, kNever);
+  EXPECT_TRUE(rig.guest->connection(0).finished());
+  EXPECT_EQ(rig.take_output(), "");
+
+  rig.send("PING\r\n", 1);
+  rig.run();
+  EXPECT_TRUE(rig.guest->connection(1).finished());
+}
+
+TEST(Guest, TurnsNobodyAwayWhomItCanRedirect) {
+  Rig rig(kIdle);
+  rig.start();
+  rig.control.turn_away_at = rig.now;
+  rig.control.moved_to = kElsewhere;
+  EXPECT_EQ(rig.ask("PING"), kMoved);
+  EXPECT_FALSE(rig.guest->connection(0).finished());
+}
+
 TEST(Guest, ExitsAtTheLatestTimeThatItWasGiven) {
   Rig rig(kIdle);
   rig.start();

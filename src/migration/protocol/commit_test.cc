@@ -135,7 +135,9 @@ TEST(DestinationCommit, TakingLeave) {
       {Open{{.audited = {kA}}}, Leave{{0, {kA}}}, "Send(Declined(0))"},
       {Open{{1, 0, {kA}}}, Leave{kFirst}, "Send(Declined(1))"},
       {Open{}, Leave{{1, {}}}, "Send(Declined(1))"},
-      {Open{{1, 1, {}, Confirmed{1, {kA}}}}, Leave{kFirst}, "Send(Confirmed(1 [0]))"},
+      {Open{{1, 1, {}, Confirmed{1, {kA}}}}, Leave{kFirst}, ""},
+      {Open{{1, 1, {}, Confirmed{1, {kA}}}}, Reconnected{}, "Send(Confirmed(1 [0]))"},
+      {Open{}, Reconnected{}, ""},
       {Open{}, GiveUp{}, kAborted},
 
       {proposing, Leave{kFirst}, ""},

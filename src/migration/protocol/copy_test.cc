@@ -16,7 +16,7 @@ TEST(SourceCopy, Rules) {
       {SendingMaps{}, Renew{at(3s), 400ms}, ""},
       {Copying{}, Renew{at(3s), 400ms}, "Copying(yes no -), Send(Grant(3400ms))"},
       {Copying{true}, Renew{at(3s), 1h}, "Send(Grant(4500ms))"},
-      {Copying{true}, Renew{at(3s), -1s}, "Send(Grant(3000ms))"},
+      {Copying{}, Renew{at(3s), -1s}, ""},
       {Closing{at(11s)}, Renew{at(3s), 400ms}, ""},
       {Copying{true}, LinkLost{}, "Copying(no no -)"},
       {Copying{true}, RegistryAway{}, "Copying(yes yes -)"},

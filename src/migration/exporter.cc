@@ -50,7 +50,7 @@ void Exporter::send_offer() {
   offer_.set_max_stall_us(max_stall_ / 1us);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
-  *source_.send().mutable_offer() = offer_;
+  if (linked()) *source_.send().mutable_offer() = offer_;  // Or else `resume` sends it.
   source_.tell(protocol::Offered{});
 }
 

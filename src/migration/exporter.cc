@@ -164,6 +164,12 @@ void Exporter::end_dry_run_if_due() {
       message_of(fits), fits.ok() ? protocol::Verdict::kFits : protocol::Verdict::kRefused});
 }
 
+policy::Guests Exporter::due(bool may_hand_over) {
+  if (!in<Copying>() || !linked()) return {};
+  situation_.may_hand_over = may_hand_over;
+  return planner_.due(situation_);
+}
+
 void Exporter::follow(GuestIndex guest) {
   const bool rests = source_.now() < guests_[guest].rests_until;
   situation_.guests[guest].place =

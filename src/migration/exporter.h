@@ -41,7 +41,7 @@ class Exporter {
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(bool can_lend);
   // The guests that should pause for their handover now.
-  policy::Guests due() { return planner_.due(situation_); }
+  policy::Guests due(bool may_hand_over);
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.

@@ -132,11 +132,10 @@ void Source::guest_signalled(Vm& vm) {
 }
 
 void Source::hand_over_due() {
-  if (const Readiness ready = readiness_for_handover(protocol_, now()); ready != Readiness::kNone) {
-    const bool on_loan = lender_.can_lend();
-    for (const GuestIndex guest : exporter_.due())
-      tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
-  }
+  const Readiness ready = readiness_for_handover(protocol_, now());
+  const bool on_loan = lender_.can_lend();
+  for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
+    tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
   Guests paused;
   for (const auto& [guest, stop] : pausing_) {
     if (group()[guest]->stopped()) paused.push_back(guest);

@@ -41,10 +41,11 @@ class Damage : public Stage {
   }
 
   // The request goes unanswered on loan. The client waits too briefly to be sent back.
-  void expect_withheld(bool (Client::*request)(uint32_t, Duration), const std::string& vm) {
+  void expect_withheld(bool (Client::*request)(uint32_t, Duration), const std::string& vm,
+                       Duration patience = kPatience) {
     Client there(world, vm);
     ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
-    EXPECT_FALSE((there.*request)(kPage, kPatience));
+    EXPECT_FALSE((there.*request)(kPage, patience));
   }
 
   void expect_abort_naming(const std::string& vm, uint32_t page = kPage) {
@@ -167,7 +168,7 @@ TEST_F(Damage, ThatIsFoundTooLateToStopTheCommitMakesItsGuestSuspect) {
   int& etcd_cuts = world.etcd.trouble(source.name()).cuts;
   ++etcd_cuts;
   flip(vms[0], destination);
-  expect_withheld(&Client::read, vms[0]);
+  expect_withheld(&Client::read, vms[0], kWithinLease);  // The leave must come in time.
   release();
   AWAIT(count(Kind::kConfirmed) == 1);
   --etcd_cuts;

@@ -13,6 +13,7 @@ class Loan : public Stage {
 };
 
 TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
+  options.set_resume_within_ms(0);
   start(vms, Options::PRECOPY);
   AWAIT(count(Kind::kReady) == 1);
   ++etcd_cuts(destination);
@@ -99,9 +100,10 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
 
   // The destination has no frame for this split, so the page still maps its share there.
   ASSERT_TRUE(write(busy, 0));
-  held = every(Kind::kReturned);
+  held = every(Kind::kFailing);
   AWAIT(count(Kind::kHandover) == 2);
-  EXPECT_FALSE(read(busy, 0));
+  EXPECT_FALSE(world.await([&] { return copy(busy, full).may_execute(); }, kWithinLease / 2));
+  EXPECT_FALSE(read(busy, 0, kWithinLease / 2));
   // It had no leave, so it goes home without waiting for the round.
   release();
   EXPECT_TRUE(live_on(source, {busy}, 50ms));

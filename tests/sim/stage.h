@@ -27,6 +27,8 @@ class Stage : public testing::Test, Tap {
 
   static constexpr uint32_t kRoomy = 1000;
   static constexpr Duration kPatience = 500ms;
+  // A client that waits longer for a lent guest may be answered at home.
+  static constexpr Duration kWithinLease = kShortestLease * 3 / 4;
 
   Stage() { world.network.taps.push_back(this); }
 
@@ -133,7 +135,9 @@ class Stage : public testing::Test, Tap {
     return !copy(vm, destination).arena().absent(frame(vm, destination, page));
   }
   bool write(const std::string& vm, uint32_t page) { return client(vm).write(page, kPatience); }
-  bool read(const std::string& vm, uint32_t page) { return client(vm).read(page, kPatience); }
+  bool read(const std::string& vm, uint32_t page, Duration patience = kPatience) {
+    return client(vm).read(page, patience);
+  }
   // It starts at the guest's home, and is sent on from there.
   Client client(const std::string& vm) {
     Client client(world, vm);

@@ -101,9 +101,9 @@ TEST_F(Trap, AReferenceOvertakesItsFrame) {
   const Names vms = make_guests(2);
   held = bulk_frames;
   start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kRunning) == 1 && count(share(0)) == 1);
+  AWAIT(count(Kind::kRunning) == 2 && count(share(0)) == 1);
 
-  EXPECT_FALSE(read(vms[1], 0)) << "it read a frame that is still on the wire";
+  EXPECT_FALSE(read(vms[1], 0, kWithinLease)) << "it read a frame that is still on the wire";
   EXPECT_EQ(finish(), kCommitted);
   EXPECT_TRUE(read(vms[1], 0));
 }

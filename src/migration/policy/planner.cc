@@ -139,6 +139,11 @@ Guests Planner::due(const Situation& now) {
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
   if (!at_once && now.shares_left > 0) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
+  if (!now.may_hand_over) {
+    wave_.insert(wave_.end(), ready_.begin(), ready_.end());  // Their copy must be kept up.
+    ready_.clear();
+    return {};
+  }
   if (!wave_.empty() && (at_once || wave_is_ready(now))) {
     // The busiest have the most to lose on loan, so they go last.
     sort_lightest_first(now, wave_);

@@ -56,6 +56,7 @@ struct Situation {
   Duration watched{};  // Since the first harvest.
   LinkFigures link;
   bool can_lend = false;
+  bool may_hand_over = true;  // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;
   uint64_t footprint = 0;  // The frames of the whole group, as surveyed.
   uint32_t shares_left = 0;

@@ -216,6 +216,7 @@ void Destination::tally(wire::Tally& tally) const {
 bool Destination::give_way() {
   if (!is<Building, Receiving>(protocol_.state().copy) || protocol_.state().facts.trouble)
     return false;
+  if (std::ranges::all_of(protocol_.state().loans, destination_loan::stays)) return false;
   tell(GiveUp{policy::reason_for_giving_way(ticket_.destination)});
   return host().dismantling();
 }

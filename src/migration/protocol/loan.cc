@@ -389,5 +389,9 @@ Next react(const State& state, GuestIndex guest, const Event& event, Turn& turn)
                     event);
 }
 
+bool stays(const State& state) {
+  return at_end(state) || std::visit([](const auto& s) { return has_leave(s); }, state);
+}
+
 }  // namespace destination_loan
 }  // namespace caravan::protocol

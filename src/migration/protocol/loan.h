@@ -73,6 +73,8 @@ using State =
     std::variant<Awaited, Arriving, Borrowed, Returning, Revoking, Resident, Stopping, Dropped>;
 std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
 inline bool at_end(const State& state) { return is<Resident, Dropped>(state); }
+// Whether giving the migration up would leave it as it is.
+bool stays(const State& state);
 
 }  // namespace destination_loan
 

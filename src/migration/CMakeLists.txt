@@ -1,1 +1,1 @@
-caravan_library(migration USES caravan::policy caravan::protocol caravan::transfer)
+caravan_library(migration USES caravan::policy caravan::protocol caravan::transfer spdlog::spdlog)

@@ -1,5 +1,7 @@
 #include "migration/source.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "migration/codec.h"
@@ -190,6 +192,7 @@ void Source::carry_out(Pause pause) {
 
 void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
+  if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
   vm.metadata().standing = Standing::kLent;
   pausing_.erase(handover.guest);
   exporter_.hand_over(handover.guest);

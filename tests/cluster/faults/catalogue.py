@@ -12,6 +12,7 @@ from .network import HUB
 SOURCE, DESTINATION, ETCD, CLIENTS = "source", "destination", "etcd", "clients"
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")
 MODES = harness.MODES | {"each": ("--commit", "each")}
+NO_RESUMING = ("--resume-within", "0")  # A migration ends with its first link.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,6 +43,7 @@ class Fault:
     name: str
     inject: Callable
     severs: bool = False  # The two agents no longer hear each other.
+    ends: str = None  # This role's agent is dead, and its connections are reset.
     mutes: str = None  # This role's agent does nothing,
     stops: str = None  # nor do its guests,
     destroys: str = None  # which are gone for good.
@@ -89,10 +91,10 @@ def _faults_of(role, peer):
 
     mute = {"severs": True, "mutes": role}
     deprived = {"deprives": (role,)}
-    yield Fault(f"kill-{role}", on_host("kill"), **mute, stops=role, destroys=role)
+    yield Fault(f"kill-{role}", on_host("kill"), **mute, ends=role, stops=role, destroys=role)
     yield Fault(f"power-off-{role}", power_off, **mute, stops=role, destroys=role)
     yield Fault(f"freeze-{role}", on_host("freeze"), **mute, stops=role)
-    yield Fault(f"kill-{role}-agent", on_host("kill_agent"), **mute)
+    yield Fault(f"kill-{role}-agent", on_host("kill_agent"), **mute, ends=role)
     yield Fault(f"freeze-{role}-agent", on_host("freeze_agent"), **mute)
     yield Fault(f"kill-{role}-guest", on_guest(signal.SIGKILL), victim=role, lethal=True)
     yield Fault(f"freeze-{role}-guest", on_guest(signal.SIGSTOP), victim=role)

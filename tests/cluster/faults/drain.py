@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -26,7 +27,9 @@ from .reports import (
 from .rig import HOSTS, FaultPoints
 from .witness import PAUSE_S
 
+STREAMS = 4  # Control and bulk, each way.
 _BANDWIDTH = "80mbit"  # The copy then takes most of a second.
+_LENT_AGAIN = "is handed over again"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -88,6 +91,7 @@ class Drain:
         self.command = Daemon(command, rig.directory / f"drain-{tag}", rig.cli.environment)
 
     def __enter__(self):
+        self._log_starts = {name: len(host.log()) for name, host in self.rig.hosts.items()}
         destination = self.hosts[DESTINATION].name
         for name, host in self.residents.items():
             self.guests.hold("base", host)
@@ -168,6 +172,26 @@ class Drain:
         self.witnesses.learn(listing.values())
         return {name: listing[name] for name in names or self.movers if name in listing}
 
+    def placement(self):
+        """The (role, state) of every mover, once none is migrating."""
+        roles = {host.name: role for role, host in self.hosts.items()}
+        return {(roles[vm["host"]], vm["state"]) for vm in self.wait_until_settled().values()}
+
+    def servers_since(self, instant):
+        """The roles whose hosts have answered requests that the movers were sent since then."""
+        roles = {self.rig.network.ip[host.name]: role for role, host in self.hosts.items()}
+        return {
+            roles[each.address.partition(":")[0]]
+            for name in self.movers
+            for each in self.witnesses[name].history()
+            if instant < each.sent and each.answered < math.inf
+        }
+
+    def fill_source(self, but_for_pages=0):
+        source = self.hosts[SOURCE].show()
+        size = source["memory_cap_bytes"] - (source["frames_used"] + but_for_pages) * PAGE
+        self.rig.cli("template", "create", "ballast", "--host", source["name"], "--size", size)
+
     def status(self, expect=DONE):
         """None if the drain ended before anybody recorded it."""
         listed = self.rig.cli("migration", "list", expect=expect)
@@ -224,7 +248,8 @@ class Drain:
                 rig.cli("migrate", *group, "--to", self.bystander.name, *self._mode_flags)
         self.witnesses.learn(rig.vms().values())
         self.witnesses.wait_for_service(list(vms))
-        self.witnesses.assert_consistent()
+        logs = "".join(host.log()[self._log_starts[name] :] for name, host in rig.hosts.items())
+        self.witnesses.assert_consistent(lambda name: logs.count(f'vm={name} msg="{_LENT_AGAIN}"'))
         for host in {vms[name]["host"] for name in survivors}:
             self.guests.assert_like_twins([n for n in survivors if vms[n]["host"] == host])
         if lost := set(self.witnesses) - set(vms):

@@ -5,6 +5,8 @@ import dataclasses
 import itertools
 import math
 
+REST_S = 0.1  # A guest that comes home from a loan stays for at least so long.
+
 
 @dataclasses.dataclass
 class Operation:
@@ -52,10 +54,10 @@ def _check_register(operations):
             )
 
 
-def assert_one_place_at_a_time(history):
+def assert_one_place_at_a_time(history, further_loans=0):
     """Two processes of a guest must never take turns.
 
-    A, B and A again is a loan that was called back. But that is the end of B, so A, B, A, B is not.
+    A, B and A again is a loan that was called back. To go on to B takes a further loan, and a rest.
     """
     answered = sorted(_answered(history), key=lambda each: each.answered)
     for addresses in itertools.permutations({each.address for each in answered}, 2):
@@ -64,7 +66,10 @@ def assert_one_place_at_a_time(history):
             after_last = not turns or each.sent > turns[-1].answered
             if each.address == addresses[len(turns) % 2] and after_last:
                 turns.append(each)
-        assert len(turns) < 4, f"two processes took turns to answer: {turns[:4]}"
+        assert len(turns) < 4 + 2 * further_loans, f"two processes took turns to answer: {turns}"
+        for first, fourth in zip(turns, turns[3:]):
+            rested = fourth.answered - first.sent >= REST_S
+            assert rested, f"two processes took turns to answer, from {first} to {fourth}"
 
 
 def longest_silence(history, start, end):

@@ -68,6 +68,7 @@ class Network:
         self.hub = Namespace()
         self.nodes = {name: Namespace() for name in names}
         self.ip = {name: f"10.0.0.{number}" for number, name in enumerate(names, 2)}
+        self._shaped = []
         self.hub.configure("ip_forward", 1)
         for name, node in self.nodes.items():
             self._wire(name, node)
@@ -89,26 +90,49 @@ class Network:
     def cut(self, directions):
         """Silently drops what is sent along these (from, to) pairs of IPs, from one instant on."""
         pairs = ", ".join(f"{sender} . {receiver}" for sender, receiver in directions)
-        self._drop(f"ip saddr . ip daddr {{ {pairs} }}")
+        self._filter(f"ip saddr . ip daddr {{ {pairs} }}", "drop")
 
     def connections(self, caller, callee):
         """The local ports of the TCP connections that one node has to another."""
         listing = output_of(*self.nodes[caller].prefix, "ss", "-Htn", "dst", self.ip[callee])
-        return sorted(line.split()[3].partition(":")[2] for line in listing.splitlines())
+        lines = (line.split() for line in listing.splitlines())
+        return sorted(words[3].partition(":")[2] for words in lines if words[0] == "ESTAB")
 
     def stall(self, caller, port):
         """Silently drops both directions of one of those."""
-        self._drop(f"ip saddr {self.ip[caller]} tcp sport {port}")
-        self._drop(f"ip daddr {self.ip[caller]} tcp dport {port}")
+        self._filter_connections(caller, [port], "drop")
 
-    def _drop(self, packets):
+    def reset(self, caller, callee):
+        """Resets all of those, as a firewall does that has forgotten them. New ones get through."""
+        self._filter_connections(caller, self.connections(caller, callee), "reject with tcp reset")
+
+    def narrow(self, sender, receiver, rate):
+        """Makes what one node sends to another queue up for so slow a link."""
+        device = f"dev to-{receiver}"
+        lines = [
+            f"qdisc add {device} root handle 1: htb",
+            f"class add {device} parent 1: classid 1:1 htb rate {rate} quantum 1500",
+            f"filter add {device} parent 1: u32 match ip src {self.ip[sender]} flowid 1:1",
+        ]
+        self.hub.run("tc -batch -", lines)
+        self._shaped.append(device)
+
+    def _filter_connections(self, caller, ports, verdict):
+        ports = ", ".join(ports)
+        self._filter(f"ip saddr {self.ip[caller]} tcp sport {{ {ports} }}", verdict)
+        self._filter(f"ip daddr {self.ip[caller]} tcp dport {{ {ports} }}", verdict)
+
+    def _filter(self, packets, verdict):
         rules = ["table ip cuts {"]
         for hook in ("input", "forward", "output"):
-            rules += [f"chain {hook} {{ type filter hook {hook} priority 0;", f"{packets} drop; }}"]
+            rules += [f"chain {hook} {{ type filter hook {hook} priority 0;"]
+            rules += [f"{packets} {verdict}; }}"]
         self.hub.run("nft -f -", [*rules, "}"])
 
     def heal(self):
         self.hub.run("nft flush ruleset")
+        while self._shaped:
+            self.hub.run(f"tc qdisc delete {self._shaped.pop()} root")
 
     def close(self):
         for namespace in (self.hub, *self.nodes.values()):

@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import math
 import random
 import tempfile
 import time
@@ -20,12 +21,13 @@ import redis
 from harness import Cli, Cluster, wait_until
 from harness.cli import CommandFailed
 
-from .catalogue import MODES
+from .catalogue import MODES, NO_RESUMING
 from .guests import Guests
 from .history import longest_silence
 from .reports import assert_exit_true
 
 _DRAINS_A_GENERATION = 8
+_RESUMING = 2 / 3  # Of the drains, the share that outlive a lost link, as they do by default.
 
 
 class Remote(Cluster):
@@ -98,7 +100,7 @@ class Generation:
             for names in self._by_host():
                 self._guests.assert_like_twins(names)
                 twins += len(names)
-        witnesses.assert_consistent()
+        witnesses.assert_consistent(further_loans=lambda name: math.inf)  # Only the logs know.
         _report(requests=witnesses.requests(), twins=twins)
 
     def _make(self):
@@ -120,6 +122,8 @@ class Generation:
         destination = random.choice([host for host in agents if host != source])
         started_at = time.monotonic()
         flags = ("--to", destination, "--bandwidth", self._bandwidth, *MODES[mode])
+        resumes = random.random() < _RESUMING
+        flags += () if resumes else NO_RESUMING
         command = cluster.cli.run("drain", source, *flags, "-o", "json", expect=None)
         code, status = command.returncode, json.loads(command.stdout)
 
@@ -137,6 +141,7 @@ class Generation:
         self._guests.witnesses.learn(vms.values())
         silence = self._silence(started_at, [name for name in vms if name not in lost])
         told = {key: status.get(key) for key in ("state", "reason", "error")} | {"exit": code}
+        told |= {"resumes": resumes}
         _report(source=source, to=destination, mode=mode, **told, lost=len(lost), silence_s=silence)
         if lost:
             raise Interrupted

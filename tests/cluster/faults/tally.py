@@ -18,7 +18,7 @@ def pytest_terminal_summary(terminalreporter):
     counts = collections.Counter((trial["phase"], trial["outcome"]) for trial in trials)
     for phase in PHASES:
         say(f"{phase:>12}" + "".join(f"{counts[phase, outcome]:>12}" for outcome in _OUTCOMES))
-    for key in ("mode", "faults", "guests", "exit"):
+    for key in ("mode", "faults", "guests", "resumes", "exit"):
         say(f"by {key}: {dict(collections.Counter(trial[key] for trial in trials))}")
     say(f"{sum(trial['rebooted'] for trial in trials)} sources were switched off on exit code 0")
     exact = sum(trial["exact"] for trial in trials)

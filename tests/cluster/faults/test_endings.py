@@ -7,13 +7,12 @@ import time
 import pytest
 from harness import ABORTED, DONE, PAGE, SPLITTER, UNSETTLED, wait_until
 
-from .catalogue import DESTINATION, FAULTS, MOMENTS, OUTAGES, SOURCE
-from .drain import CROWD, FEW, Drain
+from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
+from .drain import CROWD, FEW, STREAMS, Drain
 from .guests import RESIDENT
-from .trial import FREE_S, RESUME_S
+from .trial import FREE_S, PROMPTLY_S, RESUME_S
 
 POSTCOPY = ("--mode", "postcopy")
-STREAMS = 4  # Control and bulk, each way.
 
 
 @pytest.fixture
@@ -27,15 +26,10 @@ def strike(drain, moment, fault):
     return drain.strike(FAULTS[fault]).at
 
 
-def placement(drain):
-    roles = {host.name: role for role, host in drain.hosts.items()}
-    return {(roles[vm["host"]], vm["state"]) for vm in drain.wait_until_settled().values()}
-
-
 def assert_taken_back(drain):
     status = drain.wait_for_end()
     assert (status["state"], status["committed_vms"]) == ("aborted", [])
-    assert placement(drain) == {(SOURCE, "running")}
+    assert drain.placement() == {(SOURCE, "running")}
 
 
 def assert_told_unconfirmed(drain):
@@ -125,7 +119,7 @@ def test_a_source_may_lose_power_as_soon_as_its_drain_exits_0(rig, request, grou
         assert drain.wait_for_exit() == DONE
         struck_at = drain.strike(FAULTS["power-off-source"]).at
         assert drain.longest_silence(struck_at) <= RESUME_S
-        assert placement(drain) == {(DESTINATION, "running")}
+        assert drain.placement() == {(DESTINATION, "running")}
         drain.rig.heal()
         drain.finish()
 
@@ -141,7 +135,7 @@ def test_a_lent_copy_that_loses_its_process_is_there_to_go_back_to(drain, restar
     drain.hosts[DESTINATION].kill()
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == "aborted"
-    assert placement(drain) == {(SOURCE, "running")}
+    assert drain.placement() == {(SOURCE, "running")}
     assert drain.look()[drain.victim]["address"] == address
     drain.finish()
 
@@ -159,7 +153,7 @@ def test_a_source_in_doubt_waits_and_says_so(drain, moment):
     assert not any(drain.witnesses.served_since(since, [name]) for name in drain.movers)
 
     drain.rig.heal()
-    assert placement(drain) == {(SOURCE, "running")}
+    assert drain.placement() == {(SOURCE, "running")}
     drain.finish()
 
 
@@ -197,13 +191,13 @@ def test_both_agents_die_at_once(drain, moment, first, owner):
         drain.witnesses.wait_for_service(drain.movers, RESUME_S)
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == ("committed" if owner == DESTINATION else "aborted")
-    assert placement(drain) == {(owner, "running")}
+    assert drain.placement() == {(owner, "running")}
     drain.finish()
 
 
 @pytest.fixture
 def slow_drain(rig, request):
-    with Drain(rig, POSTCOPY, request.node.name, bandwidth="10mbit") as drain:
+    with Drain(rig, POSTCOPY, request.node.name, bandwidth="10mbit", flags=NO_RESUMING) as drain:
         yield drain
 
 
@@ -283,7 +277,7 @@ def test_a_full_destination_with_leave_keeps_its_guests_and_the_resident_waits(d
     assert resident.waits()
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == "committed"
-    assert placement(drain) == {(DESTINATION, "running")}
+    assert drain.placement() == {(DESTINATION, "running")}
     assert resident.waits()
     resident.delete()
     drain.finish()
@@ -295,7 +289,7 @@ def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_the_sour
     drain.strike(FAULTS["kill-source"])
     drain.hosts[SOURCE].begin_start()
     drain.rig.heal()
-    assert placement(drain) == {(DESTINATION, "running")}
+    assert drain.placement() == {(DESTINATION, "running")}
     assert drain.wait_for_end()["state"] == "committed"
     assert resident.waits()
     resident.delete()
@@ -317,7 +311,7 @@ def test_a_commit_that_won_unheard_outlives_a_full_destination_and_then_a_cut(
 
     drain.rig.heal()
     if drain.wait_for_end()["state"] == "committed":
-        assert not source_has_etcd and placement(drain) == {(DESTINATION, "running")}
+        assert not source_has_etcd and drain.placement() == {(DESTINATION, "running")}
     else:
         assert_taken_back(drain)
         wait_until(resident.has_grown, "the resident to get its frames", FREE_S)
@@ -354,7 +348,7 @@ UNHURRIED = "30mbit"  # The copy takes seconds: long enough to lose etcd, and ov
     ids=["cut", "kill", "power-off"],
 )
 def test_a_destination_that_fails_while_etcd_is_away_leaves_no_doubt(rig, request, fault, group):
-    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group) as drain:
+    with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group, NO_RESUMING) as drain:
         since = lose_etcd_before_leave(drain)
         wait_until(lambda: "auditing" in drain.points[SOURCE].passed(), "the end of the copy")
         drain.strike(FAULTS[fault])
@@ -374,9 +368,7 @@ def test_a_full_source_does_not_keep_its_guests_stopped_for_etcd(rig, request):
     """It has no frames for a loan, so its guests run nowhere between handover and commit."""
     group = dataclasses.replace(FEW, workload=RESIDENT)  # They need no frames of their own.
     with Drain(rig, POSTCOPY, request.node.name, UNHURRIED, group) as drain:
-        source = drain.hosts[SOURCE].show()
-        free = source["memory_cap_bytes"] - source["frames_used"] * PAGE
-        rig.cli("template", "create", "ballast", "--host", source["name"], "--size", free)
+        drain.fill_source()
         since = lose_etcd_before_leave(drain, "copying")
         time.sleep(RESUME_S)
         drain.witnesses.wait_for_service(drain.movers, RESUME_S)
@@ -384,17 +376,21 @@ def test_a_full_source_does_not_keep_its_guests_stopped_for_etcd(rig, request):
         assert {"lent", "committing"}.isdisjoint(drain.points[SOURCE].passed())
         rig.heal()
         owner = {DONE: DESTINATION, ABORTED: SOURCE}[drain.wait_for_exit()]
-        assert placement(drain) == {(owner, "running")}
+        assert drain.placement() == {(owner, "running")}
         drain.finish()
 
 
-def test_guests_run_on_loan_until_etcd_is_back_and_then_commit(rig, request):
+def test_guests_wait_at_home_until_etcd_is_back_and_then_commit(rig, request):
     with Drain(rig, POSTCOPY, request.node.name, UNHURRIED) as drain:
         since = lose_etcd_before_leave(drain)
+        wait_until(lambda: "auditing" in drain.points[SOURCE].passed(), "the end of the copy")
+        time.sleep(RESUME_S)
+        assert drain.servers_since(time.monotonic() - 2) == {SOURCE}
         assert "proposing" not in drain.points[DESTINATION].passed(), "leave was given"
         rig.heal()
         assert drain.wait_for_exit() == DONE
-        assert drain.longest_silence(since) <= RESUME_S
+        assert drain.longest_silence(since) <= PROMPTLY_S
+        assert drain.report()["shared_frames_resent"] == 0
         drain.finish()
 
 
@@ -413,7 +409,7 @@ def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment
     drain.rig.heal()
     assert drain.wait_for_end()["state"] == ("committed" if owner == DESTINATION else "aborted")
     assert list(drain.wait_until_settled()) == others
-    assert placement(drain) == {(owner, "running")}
+    assert drain.placement() == {(owner, "running")}
     (emptied,) = (host for role, host in drain.hosts.items() if role != owner)
     emptied.wait_for_frames(drain.frames_before)
     assert drain.hosts[owner].show()["vms"] == 1 + len(others)

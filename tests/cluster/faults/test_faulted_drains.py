@@ -11,7 +11,7 @@ import random
 
 import pytest
 
-from .catalogue import FAULTS, MODES, MOMENTS, Fault, Moment, draw_sequels, pairs
+from .catalogue import FAULTS, MODES, MOMENTS, NO_RESUMING, Fault, Moment, draw_sequels, pairs
 from .drain import CROWD, FEW, Drain, Group
 from .trial import OneFault, SeveralFaults
 
@@ -28,11 +28,19 @@ class Case:
     lap: int = 0
     sequels: tuple = ()
     group: Group = FEW
+    resumes: bool = False  # After a lost link, as a migration does by default.
 
     def __str__(self):
         faults = [self.fault.name, *(f"{when.name.lower()}-{f.name}" for when, f in self.sequels)]
         guests = f"{self.group.size}-guests"
-        return "-".join([self.moment.name, "+".join(faults), self.mode, guests, str(self.lap)])
+        words = [self.moment.name, "+".join(faults), self.mode, guests, str(self.lap)]
+        return "-".join(words + ["resuming"] * self.resumes)
+
+    def severs(self):
+        return self.fault.severs or any(fault.severs for _, fault in self.sequels)
+
+    def resuming(self):
+        return dataclasses.replace(self, resumes=True)
 
 
 def third_of_the_pairs():
@@ -68,14 +76,20 @@ def crowds():
 
 
 def short_run():
+    """A case that breaks the link runs without resuming, and every third one with it as well."""
     samples = itertools.islice(several_faults(), 30), itertools.islice(crowds(), 12)
-    return list(itertools.chain(third_of_the_pairs(), *samples))
+    cases = list(itertools.chain(third_of_the_pairs(), *samples))
+    severing = [case for case in cases if case.severs()]
+    others = [case for case in cases if not case.severs()]
+    return severing + [case.resuming() for case in severing[::3] + others]
 
 
 def soak():
-    """Of every ten cases, five have one fault, four have several, and one has a crowd."""
+    """Of every ten cases, five have one fault, four have several, and one has a crowd.
+    Two in three of them resume."""
     turns = [every_case(SEED)] * 5 + [several_faults()] * 4 + [crowds()]
-    return [next(cases) for cases in itertools.islice(itertools.cycle(turns), SOAK)]
+    cases = (next(cases) for cases in itertools.islice(itertools.cycle(turns), SOAK))
+    return [case.resuming() if number % 3 else case for number, case in enumerate(cases)]
 
 
 @pytest.mark.parametrize("case", soak() if SOAK else short_run(), ids=str)
@@ -83,15 +97,16 @@ def test_faulted_drain(rig, case, record_property):
     moment, fault = case.moment, case.fault
     seed = f"{SEED} {moment.name} {fault.name} {case.mode} {case.lap}"
     reboots = random.Random(f"{seed} reboots").random() < _REBOOTS
-    with Drain(rig, MODES[case.mode], seed, group=case.group) as drain:
+    flags = () if case.resumes else NO_RESUMING
+    with Drain(rig, MODES[case.mode], seed, group=case.group, flags=flags) as drain:
         if not drain.run_to(moment):
             drain.finish()
             pytest.skip(f"this drain was never {moment.name}")
         if case.sequels:
             trial = SeveralFaults(drain, moment, fault, case.sequels, reboots)
         else:
-            trial = OneFault(drain, moment, fault, reboots)
+            trial = OneFault(drain, moment, fault, reboots, case.resumes)
         trial.run()
     facts = {"exact": not moment.delay_s, "mode": case.mode, "seed": SEED}
-    facts |= {"faults": 1 + len(case.sequels), "guests": case.group.size}
+    facts |= {"faults": 1 + len(case.sequels), "guests": case.group.size, "resumes": case.resumes}
     record_property("trial", trial.figures | facts)

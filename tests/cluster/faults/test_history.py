@@ -81,8 +81,11 @@ def test_the_checker_agrees_with_an_exhaustive_search():
     assert 500 < sum(verdicts) < 4500
 
 
-def answered_by(addresses):
-    return [Operation(0, False, "", time, time + 0.5, at) for time, at in enumerate(addresses)]
+def answered_by(addresses, every_s=1):
+    return [
+        Operation(0, False, "", turn * every_s, (turn + 0.5) * every_s, address)
+        for turn, address in enumerate(addresses)
+    ]
 
 
 @pytest.mark.parametrize("addresses", ["AAA", "AABB", "ABBA", "ABACC"])
@@ -94,6 +97,13 @@ def test_a_guest_may_move_and_be_called_back(addresses):
 def test_a_guest_may_not_answer_in_two_places(addresses):
     with pytest.raises(AssertionError, match="took turns"):
         assert_one_place_at_a_time(answered_by(addresses))
+
+
+def test_each_further_loan_excuses_one_trip_if_the_guest_has_rested():
+    assert_one_place_at_a_time(answered_by("ABABA"), further_loans=1)
+    for history in (answered_by("ABABAB"), answered_by("ABAB", every_s=0.02)):
+        with pytest.raises(AssertionError, match="took turns"):
+            assert_one_place_at_a_time(history, further_loans=1)
 
 
 def test_silence_counts_from_the_start_and_to_the_end():

@@ -8,6 +8,7 @@ from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
 from .history import longest_silence
 
 RESUME_S = 5  # P4
+PROMPTLY_S = 1  # P4, where the round trip is short and the fault strikes the link or the loan.
 FREE_S = 10  # P5
 _FAULT_S = RESUME_S + 0.5  # Long enough that healing cannot be what meets a deadline.
 
@@ -221,16 +222,18 @@ class Trial:
 class OneFault(Trial):
     """The outcome follows from the fault, and the deadlines run while it lasts."""
 
-    def __init__(self, drain, moment, fault, reboots):
+    def __init__(self, drain, moment, fault, reboots, resumes):
         super().__init__(drain, moment, reboots)
         self._fault = fault
+        self._resumes = resumes
 
     def _suffer(self):
         fault = self._fault
         self._strike = self._drain.strike(fault)
         self._release()
         self._endure([fault])
-        if fault.severs and fault.mutes != DESTINATION and not self._in_doubt(DESTINATION):
+        over = fault.ends if self._resumes else fault.severs
+        if over and fault.mutes != DESTINATION and not self._in_doubt(DESTINATION):
             self._check_destination_frees(self._strike.at)
 
         healed_at = time.monotonic()
@@ -246,12 +249,23 @@ class OneFault(Trial):
     def _check_outcome(self, status):
         super()._check_outcome(status)
         fault, moved = self._fault, status["committed_vms"]
-        if not (fault.severs or fault.lethal or self._moment.name == "admitting"):
+        if not (self._may_end_it() or self._moment.name == "admitting"):
             assert status["state"] == "committed", f"nothing stood in its way: {status}"
-        if fault.mutes == DESTINATION and not self._strike.may_have_asked:
+        gone = fault.ends or fault.destroys or not self._resumes
+        if fault.mutes == DESTINATION and gone and not self._strike.may_have_asked:
             assert moved == [], "a destination that never asked to commit is the owner"
         if fault.destroys == SOURCE and "proposing" in self._strike.passed[DESTINATION]:
             assert moved, f"a destination with leave has given up the only copies: {status}"
+
+    def _may_end_it(self):
+        """A migration that resumes outlives a silence, unless that keeps guests with leave from
+        running. With `--commit each`, some may have leave at any time after the first moments."""
+        fault = self._fault
+        if fault.lethal or fault.ends or fault.destroys:
+            return True
+        rounds = self._drain.commits_each and self._moment.name != "copying"
+        leave = rounds or "committing" in self._drain.points[SOURCE].passed()
+        return fault.severs and (leave or not self._resumes)
 
     def _check_service(self, status):
         bound = [name for name in self._survivors if not self._may_wait(name, status)]

@@ -129,12 +129,12 @@ class Witnesses(dict):
         now = time.monotonic()
         wait_until(lambda: self.served_since(now, names), f"{names} to answer", within_s)
 
-    def assert_consistent(self):
+    def assert_consistent(self, further_loans=lambda name: 0):
         """Ends the clients, and judges their record."""
         self.close()
         for witness in self.values():
             assert_linearizable(witness.history())
-            assert_one_place_at_a_time(witness.history())
+            assert_one_place_at_a_time(witness.history(), further_loans(witness.name))
 
     def requests(self):
         return sum(len(witness.history()) for witness in self.values())

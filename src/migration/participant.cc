@@ -28,7 +28,8 @@ bool Participant::produce(Lane lane, Message& message) {
 }
 
 void Participant::consume(Lane lane, const Message& message) {
-  if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
+  if (message.header.has_heartbeat() && liveness_.hear(message.header.heartbeat(), now()))
+    answered_at_ = now();
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_) return;
   bytes_received_ += message.wire_bytes();
@@ -58,6 +59,9 @@ Status Participant::receive(Lane lane, const Message& message) {
 
 void Participant::tick() {
   check_liveness();
+  // Links that are made, but never carry an answer, do not put the end off.
+  if (now() - answered_at_ > kSilenceLimit + terms_.resume_within + 1s)
+    give_up_unless(error(Code::kDeadlineExceeded, "lost the link to {}: no new one works", peer()));
   wire::Heartbeat heartbeat;
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
@@ -74,9 +78,9 @@ void Participant::check_liveness() {
 
 void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
-  const std::string& peer = sends_memory() ? terms_.destination : terms_.source;
-  tell(protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer, message_of(why))),
-                          /*reset=*/why.code() != Code::kDeadlineExceeded});
+  tell(
+      protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
+                         /*reset=*/why.code() != Code::kDeadlineExceeded});
   wake(Duty::kAttend);
 }
 

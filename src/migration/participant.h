@@ -44,7 +44,7 @@ class Participant : public GuestObserver {
   virtual bool work() = 0;
   void tick();  // Every kTickInterval.
   // Before each tick until there is a link, since the peer cannot be heard without one.
-  void await_link() { liveness_ = Liveness(now()); }
+  void await_link() { liveness_ = Liveness(answered_at_ = now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
   void link_failed(const Status& why);
   // There is a new link, and no call for the last is still under way.
@@ -114,6 +114,7 @@ class Participant : public GuestObserver {
  private:
   Status receive(Lane lane, const Message& message);
   void check_liveness();
+  const std::string& peer() const { return sends_memory() ? terms_.destination : terms_.source; }
   std::deque<wire::Header>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
 
   Hypervisor& host_;
@@ -121,6 +122,7 @@ class Participant : public GuestObserver {
   const Wake wake_;
   Group group_;
   Liveness liveness_{now()};
+  Instant answered_at_ = now();         // On any link.
   std::deque<protocol::Event> events_;  // The first is the one that is being stepped.
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;

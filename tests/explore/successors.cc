@@ -26,6 +26,10 @@ class World::Explorer {
   using Action = std::function<void(World&)>;
 
   static void tidy(World& world) {
+    for (const auto& [protocol, members, recovered_round, call] : world.destination_.parties) {
+      world.may_split_ |= is<destination_commit::Confirming>(protocol.state().commit) &&
+                          !protocol.state().facts.peer_present();
+    }
     world.crash_after_.reset();
     world.arriving_.reset();
     if (!world.destination_.linked) world.link_.forward.clear();
@@ -126,10 +130,7 @@ class World::Explorer {
                      *request));
       // What changes nothing in etcd is answered at once, since an answer may wait for any time.
       if (!is<Probe, CheckPeer, Record, ReadArrivals>(*request))
-        return may("a request leaves", [&](World& next) {
-          party(next).call = {*request, round};
-          next.may_split_ |= is<Confirm>(*request) && !now.protocol.state().facts.peer_present();
-        });
+        return may("a request leaves", [&](World& next) { party(next).call = {*request, round}; });
       may("etcd is read", [&](World& next) {
         next.step(next.*side, index, next.serve({*request, round}, now.members));
       });

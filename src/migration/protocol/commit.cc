@@ -279,7 +279,7 @@ Next on(Open state, const Leave& leave, Turn& turn) {
     return kStay;
   }
   enrol(leave.round, state.progress, turn);
-  return Proposing{state.progress, leave.round, Outcome::kCommit};
+  return Proposing{state.progress, leave.round};
 }
 
 // The source may have read the end of this round in etcd, and gone on to the next.
@@ -291,26 +291,9 @@ Next on(const S& state, const Leave& leave, Turn&) {
 }
 
 // The source may reach etcd sooner, and has guests to take home meanwhile.
-void tell_of_trouble(Turn& turn) {
-  if (turn.facts.trouble) turn.send(Failing{turn.facts.trouble->reason});
-}
-
 Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
-  tell_of_trouble(turn);
+  if (turn.facts.trouble) turn.send(Failing{turn.facts.trouble->reason});
   return kStay;
-}
-
-// The copies here may be the only ones. So no trouble makes this end propose `abort`, except the
-// death of one of them while the source, which has them all, is known to be there.
-Next on(Proposing state, Died died, Turn& turn) {
-  if (contains(state.round.guests, died.guest) && turn.facts.peer_present())
-    state.proposal = Outcome::kAbort;
-  return state;
-}
-
-Next on(Proposing state, const LinkLost&, Turn&) {
-  state.proposal = Outcome::kCommit;
-  return state;
 }
 
 Next on(const Proposing& state, Decided decided, Turn& turn) {
@@ -320,17 +303,16 @@ Next on(const Proposing& state, Decided decided, Turn& turn) {
   return Pinging{state.progress, state.round, state.round.guests, {}, turn.now + kStuckLimit};
 }
 
-// A group that lacks a guest goes back whole, unless the source may not be there to take it.
-Confirming confirm(const Progress& progress, const Round& round, const Guests& alive,
-                   const Turn& turn) {
-  const bool goes_back = round.number == 0 && alive != round.guests && turn.facts.peer_present();
-  return {progress, round, goes_back ? Guests{} : alive};
+// A group that lacks a guest should go back whole, but only a source that lives can take it.
+bool should_go_back(const Round& round, const Guests& alive, const Turn& turn) {
+  return round.number == 0 && alive != round.guests && turn.facts.peer_present();
 }
 
-// One that neither answers nor exits is taken for dead in the end.
+// That is left to the source, which has heard of the trouble. If the link fails first, it may be
+// dead, and the guests that are here stay.
 State confirm_if_answered(const Pinging& state, const Turn& turn) {
-  if (!state.silent.empty() && turn.now <= state.until) return state;
-  return confirm(state.progress, state.round, state.alive, turn);
+  if (!state.silent.empty() || should_go_back(state.round, state.alive, turn)) return state;
+  return Confirming{state.progress, state.round, state.alive};
 }
 
 Next on(Pinging state, Answered answered, Turn& turn) {
@@ -344,16 +326,21 @@ Next on(Pinging state, Died died, Turn& turn) {
   return confirm_if_answered(state, turn);
 }
 
-Next on(const Pinging& state, Tick, Turn& turn) { return confirm_if_answered(state, turn); }
-
-Next on(Confirming state, Died died, Turn& turn) {
-  std::erase(state.alive, died.guest);
-  return confirm(state.progress, state.round, state.alive, turn);
+// One that neither answers nor exits is taken for dead in the end.
+Next on(Pinging state, Tick, Turn& turn) {
+  if (!state.silent.empty() && turn.now > state.until) {
+    turn.give_up("VM {} does not answer on {}", turn.terms.name(state.silent.front()),
+                 turn.terms.destination);
+    state.silent.clear();
+  }
+  return confirm_if_answered(state, turn);
 }
 
-Next on(const Confirming& state, Reconnected, Turn& turn) {
-  tell_of_trouble(turn);
-  return confirm(state.progress, state.round, state.alive, turn);
+// A list may have been written already, and only writing another will tell.
+Next on(Confirming state, Died died, Turn& turn) {
+  std::erase(state.alive, died.guest);
+  if (should_go_back(state.round, state.alive, turn)) state.alive.clear();
+  return state;
 }
 
 Next on(Confirming state, const Arrived& arrived, Turn& turn) {
@@ -388,7 +375,7 @@ Next react(const State& state, const Event& event, Turn& turn) {
 }
 
 std::optional<Request> request(const State& state) {
-  if (const auto* s = std::get_if<Proposing>(&state)) return Decide{s->round, s->proposal};
+  if (const auto* s = std::get_if<Proposing>(&state)) return Decide{s->round, Outcome::kCommit};
   if (const auto* s = std::get_if<Confirming>(&state)) return Confirm{s->round, s->alive};
   return std::nullopt;
 }

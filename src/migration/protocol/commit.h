@@ -60,7 +60,8 @@ inline bool at_end(const State& state) { return is<Over>(state); }
 namespace destination_commit {
 
 struct Open { Progress progress; };
-struct Proposing { Progress progress; Round round; Outcome proposal; };
+// The copies here may be the only ones, so no trouble makes this end propose `abort`.
+struct Proposing { Progress progress; Round round; };
 // The commit has won. A process that was killed can look alive for seconds, so each must answer.
 struct Pinging { Progress progress; Round round; Guests silent; Guests alive; Instant until; };
 struct Confirming { Progress progress; Round round; Guests alive; };

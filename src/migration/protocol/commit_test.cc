@@ -122,15 +122,15 @@ TEST(SourceCommit, Requests) {
 
 TEST(DestinationCommit, TakingLeave) {
   using namespace destination_commit;
-  const Proposing proposing{{1}, kFirst, Outcome::kCommit};
+  const Proposing proposing{{1}, kFirst};
   EXPECT_EQ("", failures<State>({
       {Open{}, Audited{kA}, "Open(Progress(0 0 [0] - -))"},
       {Open{kBothAudited}, LoanEnded{kA}, "Open(Progress(0 0 [1] - -))"},
       {Open{kBothAudited}, Leave{kBoth},
-       "Proposing(Progress(0 0 [] - -) Round(0 [0 1]) commit), NoteRound(0 0), NoteRound(1 0), "
+       "Proposing(Progress(0 0 [] - -) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
        "!Enrolled(0), !Enrolled(1)"},
       {Open{kBothAudited}, Leave{{2, {kA}}},
-       "Proposing(Progress(2 0 [1] - -) Round(2 [0]) commit), NoteRound(0 2), !Enrolled(0)"},
+       "Proposing(Progress(2 0 [1] - -) Round(2 [0])), NoteRound(0 2), !Enrolled(0)"},
       {Open{{.audited = {kA}}}, Leave{kBoth}, "Send(Declined(0))"},
       {Open{{.audited = {kA}}}, Leave{{0, {kA}}}, "Send(Declined(0))"},
       {Open{{1, 0, {kA}}}, Leave{kFirst}, "Send(Declined(1))"},
@@ -142,8 +142,8 @@ TEST(DestinationCommit, TakingLeave) {
 
       {proposing, Leave{kFirst}, ""},
       {proposing, Leave{{2, {kB}}},
-       "Proposing(Progress(1 0 [] - Leave(Round(2 [1]))) Round(1 [0]) commit)"},
-      {proposing, Audited{kB}, "Proposing(Progress(1 0 [1] - -) Round(1 [0]) commit)"},
+       "Proposing(Progress(1 0 [] - Leave(Round(2 [1]))) Round(1 [0]))"},
+      {proposing, Audited{kB}, "Proposing(Progress(1 0 [1] - -) Round(1 [0]))"},
       {Confirming{{1, 0, {kB}}, kFirst}, LoanEnded{kB},
        "Confirming(Progress(1 0 [] - -) Round(1 [0]) [])"},
   }));
@@ -151,19 +151,14 @@ TEST(DestinationCommit, TakingLeave) {
 
 TEST(DestinationCommit, Proposing) {
   using namespace destination_commit;
-  const Proposing proposing{{}, kBoth, Outcome::kCommit};
+  const Proposing proposing{{}, kBoth};
   const std::string pinging = "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [0 1] [] 20000ms), "
                               "NoteCommit(0), NoteCommit(1), Ping(0), Ping(1)";
   EXPECT_EQ("", failures<State>({
       {proposing, GiveUp{}, "Send(Failing)", kTroubled},
       {proposing, Reconnected{}, "Send(Failing)", kTroubled},
       {proposing, Reconnected{}, ""},
-      {proposing, Died{kA}, "Proposing(Progress(0 0 [] - -) Round(0 [0 1]) abort)"},
-      {proposing, Died{kA}, "", kAlone},
-      {proposing, Died{kA}, "", kSuspended},
-      {Proposing{{}, kFirst, Outcome::kCommit}, Died{kB}, ""},
-      {Proposing{{}, kBoth, Outcome::kAbort}, LinkLost{},
-       "Proposing(Progress(0 0 [] - -) Round(0 [0 1]) commit)"},
+      {proposing, Died{kA}, ""},
       {proposing, Decided{0, Outcome::kAbort}, kAborted},
       {proposing, Decided{0, Outcome::kCommit}, pinging},
       {proposing, Decided{1, Outcome::kCommit}, ""},
@@ -179,11 +174,13 @@ TEST(DestinationCommit, Confirming) {
   EXPECT_EQ("", failures<State>({
       {b_silent, Answered{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0 1])"},
       {b_silent, Tick{}, ""},
-      {Pinging{{}, kBoth, {kB}, {kA}, at(9s)}, Tick{}, none},
-      {b_silent, Died{kB}, none},
+      {Pinging{{}, kBoth, {kB}, {kA}, at(9s)}, Tick{},
+       "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 9000ms), !GiveUp(aborted)"},
+      {b_silent, Died{kB}, "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 11000ms)"},
+      {Pinging{{}, kBoth, {}, {kA}}, Tick{}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0])",
+       kSuspended},
       {b_silent, Died{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0])", kAlone},
       {Confirming{{}, kBoth, {kA, kB}}, Died{kB}, none},
-      {Confirming{{}, kBoth, {kA}}, Reconnected{}, none + ", Send(Failing)", kTroubled},
 
       {Confirming{{}, kBoth}, Arrived{0, {kA, kB}, {kB}},
        "Over(Ended(committed)), Send(Confirmed(0 [0 1])), !Moved(0), !Deleted(1), "
@@ -203,7 +200,7 @@ TEST(DestinationCommit, Confirming) {
 TEST(DestinationCommit, Requests) {
   using namespace destination_commit;
   EXPECT_EQ(describe(request(Open{})), "-");
-  EXPECT_EQ(describe(request(Proposing{{}, kFirst, Outcome::kCommit})),
+  EXPECT_EQ(describe(request(Proposing{{}, kFirst})),
             "Decide(Round(1 [0]) commit)");
   EXPECT_EQ(describe(request(Confirming{{}, kBoth, {kB}})), "Confirm(Round(0 [0 1]) [1])");
 }

@@ -31,6 +31,12 @@ Next on(const auto&, const Failing& failing, Turn& turn) {
   return kStay;
 }
 
+// In place of Resumed: the migration is over there, or unknown.
+Next on(const Suspended&, const Failing& failing, Turn& turn) {
+  turn.raise(GiveUp{failing.reason});
+  return Over{};
+}
+
 Next on(const auto&, const Abort& last_word, Turn& turn) {
   turn.raise(GiveUp{last_word.reason});
   return Over{};

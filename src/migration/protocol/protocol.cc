@@ -85,8 +85,7 @@ SourceProtocol recover_source(const Terms& terms, const Guests& lent, Instant no
 
 DestinationProtocol recover_destination(const Terms& terms) {
   const destination_loan::State loan = destination_loan::Borrowed{.has_leave = true};
-  const destination_commit::Proposing commit{.round = {.guests = terms.all_guests()},
-                                             .proposal = Outcome::kCommit};
+  const destination_commit::Proposing commit{.round = {.guests = terms.all_guests()}};
   return {terms,
           {destination_copy::Closed{}, std::vector(terms.vms.size(), loan), commit,
            after_restart(terms.destination, {})}};

@@ -189,7 +189,7 @@ void Migrations::cancel_all(const std::string& reason) {
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
   if (hello.attempt() > 0) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& inbound : inbound_) {
       if (inbound->relink(hello, link)) return;
     }

@@ -83,7 +83,10 @@ void Reports::check(const Move& move, const std::string& speaker, const api::Mig
   int won = 0;
   int confirmed = 0;
   for (const std::string& name : status.vms()) {
-    const Move::Member& member = move.member(name);
+    Move::Member member{move.member(name).life};
+    // A guest of a round that was abandoned may move in a later one.
+    const bool abandoned = status.id() != move.id && status.id() != move.member(name).round;
+    member.fate = abandoned ? Fate::kAborted : move.member(name).fate;
     if (const std::string_view falsehood = find_falsehood(status, member); !falsehood.empty())
       object(fmt::format("{} {}", name, falsehood));
     won += member.fate > Fate::kAborted ? 1 : 0;

@@ -128,7 +128,7 @@ TEST(Stream, RefusesWhatIsNotAMessage) {
 }
 
 TEST(Stream, GivesUpOnHalfAMessage) {
-  EXPECT_THAT(read_words({0, 8, 0}), FailsWith(Code::kUnavailable, "nothing moved"));
+  EXPECT_THAT(read_words({0, 8, 0}), FailsWith(Code::kDeadlineExceeded, "nothing moved"));
 }
 
 }  // namespace

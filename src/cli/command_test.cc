@@ -45,7 +45,8 @@ TEST_F(CommandTest, TakesTheOutputFlagOnEitherSide) {
 
 TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
   ASSERT_EQ(run({"move", "-ojson", "--mode", "relay", "--commit", "each", "--bandwidth", "500mbit",
-                 "--max-stall", "50ms", "--timeout", "30m", "--compress", "off", "--no-sharing"}),
+                 "--max-stall", "50ms", "--timeout", "30m", "--compress", "off", "--no-sharing",
+                 "--resume-within", "2m"}),
             0);
   EXPECT_EQ(json(), (Json{{"mode", "relay"},
                           {"commit_each", true},
@@ -54,7 +55,8 @@ TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {
                           {"timeout_ms", 1'800'000},
                           {"no_compression", true},
                           {"no_sharing", true},
-                          {"dry_run", false}}));
+                          {"dry_run", false},
+                          {"resume_within_ms", 120'000}}));
 }
 
 TEST_F(CommandTest, ReportsBadUsageAsOneJsonValue) {

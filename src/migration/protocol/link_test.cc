@@ -22,6 +22,7 @@ TEST(LinkState, Rules) {
       {Suspended{at(9s)}, Reconnected{}, "Up", kTroubled},
 
       {Up{}, Failing{}, "!GiveUp(aborted)"},
+      {Suspended{at(11s)}, Failing{}, "Over, !GiveUp(aborted)"},
       {Up{}, Abort{}, "Over, !GiveUp(aborted)"},
       {Up{}, Ended{}, ""},
       {Suspended{at(11s)}, Ended{}, "Over"},

@@ -1,4 +1,4 @@
-// A Sender and a Receiver on their own, with the test for a link that loses what it is told to.
+// A Sender and a Receiver on their own, with the test in place of the link.
 
 #include <gmock/gmock.h>
 
@@ -80,16 +80,17 @@ class TransferTest : public testing::Test, public Environment {
 
   void deliver(const Message& message) {
     const wire::Header& header = message.header;
-    const Status status = header.has_map()     ? receiver->install(header.map())
-                          : header.has_stale() ? receiver->forget(header.stale())
-                                               : receiver->land(header.frames(), message.payload,
-                                                                [](std::span<const FrameId>) {});
-    ASSERT_TRUE(status.ok()) << status;
+    if (header.has_map()) return note(receiver->install(header.map()), header.map().stamp());
+    if (header.has_stale()) return note(receiver->forget(header.stale()), header.stale().stamp());
+    note(receiver->land(header.frames(), message.payload).status(), header.frames().stamp());
+  }
+  void note(const Status& landing, uint32_t stamp) {
+    ASSERT_TRUE(landing.ok() && landed.insert(stamp)) << landing;
   }
 
   void relink() {
     wire::Resumed resumed;
-    receiver->stamps().describe(resumed);
+    landed.describe(resumed);
     sender->resume(resumed);
   }
 
@@ -122,6 +123,7 @@ class TransferTest : public testing::Test, public Environment {
   Reservation reservation{to.store()};
   std::optional<Sender> sender;
   std::optional<Receiver> receiver;
+  StampsLanded landed;
 };
 
 TEST_F(TransferTest, ALostMapIsSentAgainAndOneThatLandedIsNot) {

@@ -9,22 +9,25 @@ namespace caravan {
 
 Borrower::Borrower(Participant& destination, const wire::Offer& offer)
     : destination_(destination),
-      bandwidth_bits_per_s_(offer.bandwidth_bits_per_s()),
       max_stall_(std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us),
       audit_seed_(offer.audit_seed()),
       guests_(group_.size()) {}
 
-void Borrower::warm_up() {
-  warm_up_until_ = destination_.now() + policy::warm_up_time(destination_.round_trip());
+void Borrower::hear(const wire::Heartbeat& heartbeat) {
+  credit_.set_path(heartbeat.return_pages_per_s(), destination_.round_trip());
+  padding_left_ = padding_asked_ = heartbeat.padding_pages();
+  if (padding_left_ > 0) destination_.wake(Duty::kSendBulk);
 }
 
-void Borrower::set_limits(uint32_t checkpoint_pages, double pages_per_s) {
-  warm_up_until_ = {};
-  if (credit_) return;
-  checkpoint_pages_ = std::min(checkpoint_pages, Lending::kMaxCheckpointPages);
-  credit_.emplace(
-      policy::Credit::Path{pages_per_s, bandwidth_bits_per_s_, destination_.round_trip()},
-      max_stall_);
+void Borrower::tick(wire::Heartbeat& heartbeat) {
+  heartbeat.set_backlogged(!std::exchange(has_idled_, idle_));
+  for (const GuestIndex guest : lent_) queue_if_due(guest);
+  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
+}
+
+void Borrower::set_limit(uint32_t checkpoint_pages) {
+  if (checkpoint_pages_ == 0)
+    checkpoint_pages_ = std::min(checkpoint_pages, Lending::kMaxCheckpointPages);
 }
 
 bool Borrower::can_borrow() const {
@@ -47,11 +50,6 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
 
 void Borrower::review(GuestIndex guest) {
   queue_if_due(guest);
-  if (!line_.empty()) destination_.wake(Duty::kSendBulk);
-}
-
-void Borrower::review_all() {
-  for (const GuestIndex guest : lent_) queue_if_due(guest);
   if (!line_.empty()) destination_.wake(Duty::kSendBulk);
 }
 
@@ -87,12 +85,24 @@ void Borrower::repeat(GuestIndex guest) {
 }
 
 bool Borrower::pack(Message& message) {
-  if (destination_.now() < warm_up_until_) {
-    message.fill_with_padding(policy::kWarmUpPages);
-    return true;
-  }
-  if (!credit_) return false;
-  const double credit_pages = credit_->pages();
+  const bool packed = pack_checkpoints(message) || pack_padding(message);
+  if (padding_left_ > 0) message.can_gather = false;
+  idle_ = !packed || message.can_gather;
+  has_idled_ |= idle_;
+  return packed;
+}
+
+bool Borrower::pack_padding(Message& message) {
+  if (padding_left_ == 0) return false;
+  const auto pages = static_cast<uint32_t>(
+      std::clamp<size_t>(padding_asked_ / policy::kPaddingMessages, 1, policy::kMostBatchPages));
+  padding_left_ -= std::min(pages, padding_left_);
+  message.fill_with_padding(pages);
+  return true;
+}
+
+bool Borrower::pack_checkpoints(Message& message) {
+  const double credit_pages = credit_.pages();
   // After a message the lane asks again, so until it is sent away empty, guests need not ring.
   set_polled(false);
   for (const GuestIndex guest : lent_) queue_if_due(guest);
@@ -179,10 +189,10 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   state.dirtied_at_checkpoint = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
   state.checkpointed_at = destination_.now();
-  credit_->adapt({.wait_in_line = state.checkpointed_at - *state.due_at,
-                  .round_trip = destination_.round_trip(),
-                  .guests_slowed = slowed_ > 0},
-                 state.checkpointed_at);
+  credit_.adapt({.wait_in_line = state.checkpointed_at - *state.due_at,
+                 .round_trip = destination_.round_trip(),
+                 .guests_slowed = slowed_ > 0},
+                state.checkpointed_at);
   state.sent.push_back({checkpoint.number(), std::move(taken.written), state.dirtied_at_checkpoint,
                         *std::exchange(state.due_at, std::nullopt), holds_reply});
   if (state.last) state.loan = 0;
@@ -209,7 +219,7 @@ void Borrower::share_credit() {
     debt += vm.memory().pages_dirtied() - guests_[guest].dirtied_at_acknowledgement;
     if (vm.memory().pages_dirtied() >= vm.execution().dirty_limit()) ++slowed_;
   }
-  const uint64_t allowed = credit_->allowance(lent_.size(), debt, checkpoint_pages_);
+  const uint64_t allowed = credit_.allowance(lent_.size(), debt, checkpoint_pages_);
   for (const GuestIndex guest : lent_) {
     group_[guest]->execution().set_dirty_limit(guests_[guest].dirtied_at_acknowledgement + allowed);
   }

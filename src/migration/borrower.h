@@ -18,20 +18,19 @@ class Borrower {
  public:
   Borrower(Participant& destination, const wire::Offer& offer);
 
-  // TCP takes several round trips to gather speed, and the first lent guest would stall through
-  // them. So on a long path the way back carries padding at first, unless a guest needs it sooner.
-  void warm_up();
-  // With each handover: the largest checkpoint that the source can stage, and what the way here
-  // carries, from which the way back is guessed.
-  void set_limits(uint32_t checkpoint_pages, double pages_per_s);
+  // The source measures the way back. It says what it has found, and may ask for padding.
+  void hear(const wire::Heartbeat& heartbeat);
+  // On every tick.
+  void tick(wire::Heartbeat& heartbeat);
+  // With each handover: the largest checkpoint that the source can stage.
+  void set_limit(uint32_t checkpoint_pages);
   bool can_borrow() const;
   // Sets up a guest that is about to run on loan.
   void borrow(GuestIndex guest, uint32_t loan);
 
   // Puts the guest in line for a checkpoint if it needs one.
   void review(GuestIndex guest);
-  void review_all();
-  // Takes the checkpoints that are due. It releases the lock for the copy.
+  // Takes the checkpoints that are due, or else pads. It releases the lock for the copy.
   bool pack(Message& message);
   // The guest's next checkpoint is due at once, and either is its last, or has in it all that has
   // had no receipt.
@@ -88,6 +87,8 @@ class Borrower {
     std::vector<PageNumber> rolled_back;
   };
 
+  bool pack_checkpoints(Message& message);
+  bool pack_padding(Message& message);
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void set_polled(bool polled);
@@ -98,16 +99,18 @@ class Borrower {
   Participant& destination_;
   Hypervisor& host_ = destination_.host();
   const Group& group_ = destination_.group();
-  const uint64_t bandwidth_bits_per_s_;
   const Duration max_stall_;
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;
 
-  Instant warm_up_until_{};
+  uint32_t padding_asked_ = 0;
+  uint32_t padding_left_ = 0;
+  bool idle_ = true;       // The lane has room, and nothing to fill it with.
+  bool has_idled_ = true;  // Since the last tick.
   uint32_t checkpoint_pages_ = 0;
-  std::optional<policy::Credit> credit_;  // From the first handover on.
+  policy::Credit credit_{max_stall_};
   uint32_t slowed_ = 0;
   Duration paused_for_{};
   int64_t pauses_ = 0;

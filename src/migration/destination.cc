@@ -41,7 +41,10 @@ Status Destination::handle(Lane, const Message& message) {
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
-  if (is<Building, Receiving>(copy) && header.has_heartbeat()) importer_->hear(header.heartbeat());
+  if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
+    importer_->hear(header.heartbeat());
+    borrower_->hear(header.heartbeat());
+  }
   if (is<Building>(copy) && header.has_map()) return importer_->install(header.map());
   if (is<Building, Receiving>(copy) && header.has_frames())
     return importer_->land(header.frames(), message.payload);
@@ -129,7 +132,7 @@ Status Destination::create_guests() {
 }
 
 Status Destination::on_handover(const wire::Handover& handover) {
-  borrower_->set_limits(handover.checkpoint_pages(), importer_->pages_per_s());
+  borrower_->set_limit(handover.checkpoint_pages());
   for (const wire::Handover::Guest& handed : handover.guests()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(handed.guest()));
     if (is<destination_loan::Arriving>(protocol_.loan(guest))) {
@@ -155,7 +158,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   report_overdue();
   tally(*heartbeat.mutable_tally());
   if (importer_) importer_->tick(heartbeat);
-  if (borrower_) borrower_->review_all();
+  if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
 }
 
@@ -227,7 +230,6 @@ void Destination::step(const Event& event) {
   const size_t awaited = pinged_.size() + stopping_.size();
   for (const Effect& effect : advance(protocol_, event))
     std::visit([this](const auto& each) { carry_out(each); }, effect);
-  if (is<Built>(event)) borrower_->warm_up();
   if (importer_ && at_end(protocol_.state().copy)) importer_->close();
   if (pinged_.size() + stopping_.size() > awaited) watch_guests();
 }

@@ -68,7 +68,13 @@ Status Exporter::accept(const wire::Accept& accept) {
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
-  gauge_.hear_of_way_back(checkpoint_bytes, heartbeat.tally().guests_slowed(), now);
+  guests_slowed_ = heartbeat.tally().guests_slowed();
+  return_gauge_.hear({.bytes = source_.bytes_received(),
+                      .checkpoint_bytes = checkpoint_bytes,
+                      .lent_writes_per_s = writes_per_s(situation_.at(policy::Place::kAway)),
+                      .backlogged = heartbeat.backlogged(),
+                      .round_trip = source_.round_trip()},
+                     now);
   const bool sending = in<SendingMaps, Copying>() && sender_.frames_left() > 0;
   if (sending || in<Probing>()) {
     gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
@@ -81,6 +87,16 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
   return growth_->check_copy(heartbeat.room(), std::move(progress), source_.terms().destination);
 }
 
+void Exporter::fill(wire::Heartbeat& heartbeat) {
+  heartbeat.set_stamps_settled(sender_.stamps_settled());
+  heartbeat.set_return_pages_per_s(static_cast<uint32_t>(situation_.back.pages_per_s));
+  const bool more_to_lend = in<Copying>() && linked() && situation_.can_lend() &&
+                            !situation_.at(policy::Place::kHome).empty();
+  if (!more_to_lend) return;
+  heartbeat.set_padding_pages(return_gauge_.probe(writes_per_s(situation_.guests.all()),
+                                                  gauge_.pages_per_s(), source_.now()));
+}
+
 void Exporter::resume(const wire::Resumed& resumed) {
   if (in<Offering>() && !resumed.offered()) *source_.send().mutable_offer() = offer_;
   sender_.resume(resumed);
@@ -89,7 +105,7 @@ void Exporter::resume(const wire::Resumed& resumed) {
   gauge_.start_again();
 }
 
-void Exporter::harvest(bool can_lend) {
+void Exporter::harvest(policy::Staging staging) {
   if (!in<Probing, Copying>()) return;
   if (!linked()) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
@@ -100,20 +116,21 @@ void Exporter::harvest(bool can_lend) {
     const uint32_t fresh = sender_.harvest(guest, stale_);
     if (throttle_) throttle_->charge(guest, fresh);
   }
-  measure(can_lend);
-  planner_.review(situation_);
+  measure(staging);
+  recalls_ = planner_.review(situation_);
   if (in<Probing>()) return end_dry_run_if_due();
   throttle(protocol_.state().facts.trouble ? std::nullopt : planner_.ration(situation_));
   send_stale();
 }
 
-void Exporter::measure(bool can_lend) {
+void Exporter::measure(policy::Staging staging) {
   const Instant now = source_.now();
   if (!watching_since_) watching_since_ = now;
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);
-  situation_.watched = now - *watching_since_;
-  situation_.link = gauge_.figures(source_.round_trip());
-  situation_.can_lend = can_lend;
+  const Duration last_watched = std::exchange(situation_.watched, now - *watching_since_);
+  situation_.link = {gauge_.pages_per_s()};
+  situation_.back = return_gauge_.figures(gauge_.pages_per_s());
+  situation_.staging = staging;
   situation_.footprint = sender_.footprint();
   situation_.shares_left = sender_.shares_left();
   situation_.pages_sent = sender_.counts().pages_sent;
@@ -123,10 +140,13 @@ void Exporter::measure(bool can_lend) {
     follow(guest);
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
-    if (figures.place != policy::Place::kHome && figures.place != policy::Place::kLeaving) continue;
     Guest& meters = guests_[guest];
-    meters.writes.sample(vm.memory().pages_dirtied(), now);
-    meters.resends.sample(sender_.backlog(guest).rejoined(), now);
+    if (lent(guest)) {
+      meters.time_away += situation_.watched - last_watched;
+      continue;
+    }
+    meters.writes.sample(vm.memory().pages_dirtied(), now - meters.time_away);
+    meters.resends.sample(sender_.backlog(guest).rejoined(), now - meters.time_away);
     figures.writes_per_s = meters.writes.per_second();
     figures.resends_per_s = meters.resends.per_second();
   }
@@ -178,7 +198,10 @@ void Exporter::follow(GuestIndex guest) {
 
 void Exporter::take_back(GuestIndex guest, const wire::Pages& written) {
   sender_.distrust(written);
-  guests_[guest].rests_until = source_.now() + policy::rest_after(++guests_[guest].loans_ended);
+  Guest& state = guests_[guest];
+  const Instant now = source_.now();
+  if (now - situation_.guests[guest].left_at > policy::kSoundLoanTime) state.loans_ended = 0;
+  state.rests_until = now + policy::rest_after(++state.loans_ended);
 }
 
 void Exporter::hand_over(GuestIndex guest) {
@@ -295,7 +318,7 @@ void Exporter::describe(api::Migration& status) const {
     status.set_seconds_left(to_seconds(planner_.time_left(situation_)));
   if (!copying) return;
   status.set_remaining_bytes(sender_.frames_left() * kPageBytes);
-  status.set_vms_throttled(guests_throttled_ + gauge_.guests_slowed());
+  status.set_vms_throttled(guests_throttled_ + guests_slowed_);
 }
 
 }  // namespace caravan

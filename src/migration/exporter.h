@@ -8,6 +8,7 @@
 #include "migration/policy/growth_watch.h"
 #include "migration/policy/link_gauge.h"
 #include "migration/policy/planner.h"
+#include "migration/policy/return_gauge.h"
 #include "migration/policy/throttle.h"
 #include "migration/transfer/sender.h"
 #include "proto/model.pb.h"
@@ -32,16 +33,17 @@ class Exporter {
   // `checkpoint_bytes` is all that has come back so far. It fails if the group is bound to outgrow
   // the destination.
   Status hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes);
-  void fill(wire::Heartbeat& heartbeat) const {
-    heartbeat.set_stamps_settled(sender_.stamps_settled());
-  }
+  void fill(wire::Heartbeat& heartbeat);
   // On a new link: makes good what was lost with the last.
   void resume(const wire::Resumed& resumed);
 
   // On every tick: takes the dirty logs, and brings the plan up to date.
-  void harvest(bool can_lend);
+  void harvest(policy::Staging staging);
+  // The guests that it has just decided to call home.
+  policy::Guests take_recalls() { return std::exchange(recalls_, {}); }
   // The guests that should pause for their handover now.
   policy::Guests due(bool may_hand_over);
+  bool lends() const { return planner_.lends(situation_); }
   // Call it whenever the guest's loan has come to a new state.
   void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.
@@ -64,6 +66,7 @@ class Exporter {
     RateMeter resends{policy::kResendsWindow};
     uint32_t private_pages = 0;  // As surveyed.
     uint64_t once_shared = 0;    // Before it had split any.
+    Duration time_away{};        // The meters' clock stands still then.
     uint32_t loans_ended = 0;
     Instant rests_until{};
   };
@@ -80,7 +83,10 @@ class Exporter {
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
 
-  void measure(bool can_lend);
+  void measure(policy::Staging staging);
+  double writes_per_s(const policy::Guests& guests) const {
+    return situation_.total(&policy::GuestFigures::writes_per_s, guests);
+  }
   void note_backlog(GuestIndex guest);
   void throttle(std::optional<double> ration);
 
@@ -100,6 +106,7 @@ class Exporter {
   Sender sender_;
   PerGuest<Guest> guests_;
   policy::LinkGauge gauge_{bandwidth_bits_per_s_};
+  policy::ReturnGauge return_gauge_;
   RateMeter dirty_rate_{1s};
   // Rates are brought up to date on every tick, and places and backlogs as they change.
   policy::Situation situation_;
@@ -108,6 +115,8 @@ class Exporter {
   policy::Planner planner_;
   std::optional<policy::Throttle> throttle_;  // While there is a ration.
   uint32_t guests_throttled_ = 0;
+  uint32_t guests_slowed_ = 0;  // On loan.
+  policy::Guests recalls_;
   std::optional<policy::GrowthWatch> growth_;  // Once admitted.
   bool head_start_due_ = false;                // The bulk lane waits for it.
 

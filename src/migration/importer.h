@@ -58,7 +58,6 @@ class Importer {
   bool tidy() const { return templates_ == Templates::kDone; }
   void free_tables();
 
-  double pages_per_s() const { return receive_rate_.per_second() / kPageBytes; }
   void tally(wire::Tally& tally) const;
 
  private:

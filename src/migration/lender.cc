@@ -14,6 +14,11 @@ void Lender::prepare() {
   staging_.grow_to(checkpoint_pages_);
 }
 
+policy::Staging Lender::staging() const {
+  return policy::staging_of(staging_.frames() + frames_staged_ + host_.store().room(),
+                            checkpoint_pages_);
+}
+
 void Lender::lend(GuestIndex guest, uint32_t loan) {
   audit_.begin(guest, loan);
   hashes_[guest].emplace(group_[guest]->memory().pages());
@@ -64,6 +69,7 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
   if (replacement.ok()) {
     staged.replacement = *std::move(replacement);
+    frames_staged_ += staged.written.size();
   } else if (replacement.status().code() != Code::kResourceExhausted) {
     return protocol_error("{}", message_of(replacement.status()));
   }
@@ -72,6 +78,7 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
 
 void Lender::offer_together(std::vector<Staged> checkpoints) {
   fill(checkpoints);
+  frames_staged_ = 0;
   for (const Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "migration/participant.h"
+#include "migration/policy/situation.h"
 #include "migration/transfer/audit.h"
 #include "migration/transfer/mismatch.h"
 
@@ -29,7 +30,7 @@ class Lender {
   // lent. It releases the lock.
   void prepare();
   void close() { staging_.shrink_to(0); }
-  bool can_lend() const { return checkpoint_pages_ > 0; }
+  policy::Staging staging() const;
   // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
@@ -96,6 +97,7 @@ class Lender {
 
   Reservation staging_{host_.store()};
   uint32_t checkpoint_pages_ = 0;
+  uint32_t frames_staged_ = 0;  // Taken from it, by checkpoints that are being filled.
   const Staged* on_offer_ = nullptr;
   wire::Applied receipts_;
   uint64_t checkpoint_bytes_ = 0;

@@ -56,7 +56,7 @@ void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_heartbeat()) note(header.heartbeat().tally());
-  if (header.has_running() && header.running().guest() < stalls_.size() && lender_.can_lend()) {
+  if (header.has_running() && header.running().guest() < stalls_.size() && exporter_.lends()) {
     Stall& stall = stalls_.at(header.running().guest());
     stall.longest = std::max(stall.longest.value_or(0s), source_.now() - stall.paused_at);
   }
@@ -119,7 +119,7 @@ Migration::State Report::phase_of_copy() const {
   if (!is<source_copy::SendingMaps, source_copy::Copying>(state_.copy)) return Migration::ADMITTING;
   if (count<Lent, Gone>() == state_.loans.size() && exporter_.sender().frames_left() == 0)
     return Migration::AUDITING;
-  return lender_.can_lend() && count<Lent>() > 0 ? Migration::LENT : Migration::COPYING;
+  return exporter_.lends() && count<Lent>() > 0 ? Migration::LENT : Migration::COPYING;
 }
 
 std::string Report::reason() const {
@@ -161,7 +161,7 @@ Migration Report::status() const {
   status.set_reverse_wire_bytes(source_.bytes_received());
   status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
   status.set_checkpoints(lender_.checkpoints_applied());
-  if (lender_.can_lend()) status.set_vms_lent(count<Lent>());
+  if (exporter_.lends()) status.set_vms_lent(count<Lent>());
   exporter_.describe(status);
   describe_guests(status);
   describe_stalls(status);

@@ -99,7 +99,7 @@ Status Source::on_ready(const wire::Ready& ready) {
   if (ready.guests_size() != std::ssize(group())) return protocol_error("the wrong VMs are ready");
   there_ = ready;
   tell(Built{});
-  exporter_.harvest(lender_.can_lend());
+  exporter_.harvest(lender_.staging());
   hand_over_due();
   return ok();
 }
@@ -123,8 +123,9 @@ bool Source::produce_more(Lane lane, Message& message) {
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
+  exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
-  exporter_.harvest(lender_.can_lend());
+  for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
@@ -135,7 +136,7 @@ void Source::guest_signalled(Vm& vm) {
 
 void Source::hand_over_due() {
   const Readiness ready = readiness_for_handover(protocol_, now());
-  const bool on_loan = lender_.can_lend();
+  const bool on_loan = exporter_.lends();
   for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
     tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
   Guests paused;

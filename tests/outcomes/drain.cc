@@ -141,6 +141,10 @@ Result<Figures> Trial::run() {
   for (Guest& guest : guests_) world_.scheduler.spawn([&] { serve(guest); });
   world_.scheduler.sleep(kWarmUp);
 
+  FrameStore& store = source_.agent().hypervisor().store();
+  Reservation others(store);
+  others.grow_to(store.room() - std::min(store.room(), frames_of(drain_.source_free_bytes)));
+
   const Time began = world_.scheduler.now();
   for (Guest& guest : guests_) guest.first_step = guest.life.steps;
   world_.scheduler.spawn([this] { follow_weather(); });

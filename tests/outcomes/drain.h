@@ -7,6 +7,7 @@
 // window. So these figures judge the policy, and say nothing of the transport or of speed.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/fixed_string.h"
@@ -20,6 +21,8 @@ struct Drain {
   Scenario scenario;  // The hosts, their templates and their guests. Its link is not used.
   Weather weather;
   api::MigrationOptions options;
+  // What the source has free as the drain begins, if that is less than the scenario leaves it.
+  std::optional<uint64_t> source_free_bytes;
   uint64_t seed = 1;       // For the timing of threads and clients.
   Duration limit = 10min;  // A drain that has not ended by then is a failure.
   bool trace = false;

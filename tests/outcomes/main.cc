@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "outcomes/contest.h"
 #include "outcomes/drain.h"
 
 namespace caravan::sim {
@@ -20,8 +21,10 @@ struct Flags {
   std::vector<std::string> changes;
   std::string mode = "auto";
   std::string max_stall = "50ms";
+  std::string source_free;
   bool commit_each = false;
   uint64_t seed = 1;
+  bool contest = false;
   bool trace = false;
 };
 
@@ -57,10 +60,18 @@ Result<Drain> describe(const Flags& flags) {
   drain.options.set_commit_each(flags.commit_each);
   ASSIGN_OR_RETURN(const Duration max_stall, parse_duration(flags.max_stall));
   drain.options.set_max_stall_us(max_stall / 1us);
+  if (!flags.source_free.empty()) {
+    ASSIGN_OR_RETURN(drain.source_free_bytes, parse_bytes(flags.source_free));
+  }
   return drain;
 }
 
 Status run(const Flags& flags) {
+  if (flags.contest) {
+    ASSIGN_OR_RETURN(const Contest contest, hold_contest(flags.seed));
+    fmt::print("seed {}: {}\n", flags.seed, contest.to_string());
+    return ok();
+  }
   ASSIGN_OR_RETURN(const Drain drain, describe(flags));
   ASSIGN_OR_RETURN(const Figures figures, measure(drain));
   fmt::print("{}\n", figures.to_string());
@@ -74,13 +85,18 @@ int main(int argc, char** argv) {
   caravan::sim::Flags flags;
   CLI::App app("Runs one drain in simulated time, and prints its figures.");
   app.option_defaults()->always_capture_default();
-  app.add_option("scenario", flags.scenario, "The hosts and their VMs")->required();
+  CLI::Option_group& what = *app.add_option_group("what to run");
+  what.add_option("scenario", flags.scenario, "The hosts and their VMs");
+  what.add_flag("--contest", flags.contest,
+                "Compare the modes on a host and link drawn from the seed");
+  what.require_option(1);
   app.add_option("--scale", flags.scale, "Multiplies every size");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");
   app.add_option("--max-stall", flags.max_stall, "The stall budget");
+  app.add_option("--source-free", flags.source_free, "The memory that the source has left");
   app.add_flag("--commit-each", flags.commit_each, "Commit each VM on its own");
   app.add_option("--seed", flags.seed, "For the workloads, and the timing of threads and clients");
   app.add_flag("--trace", flags.trace, "Tell all that happens");

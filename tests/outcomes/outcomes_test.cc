@@ -30,6 +30,9 @@ std::vector<Case> cases() {
   const Weather slow{{300, 300}};
   const Weather far{{400, 400}, 30ms};
   const Weather slow_back{{1000, 400}};
+  const Weather little_back{{1000, 100}};
+  const Weather filling{.changes = {{600ms, {1000, 200}}}};
+  const Weather clearing{.rates = {1000, 100}, .changes = {{400ms, {}}}};
   const Weather dip{.changes = {{500ms, {300, 300}}, {1s, {}}}};
   const Weather cut{.changes = {{700ms, {0, 0}}, {1700ms, {}}}};
   // clang-format off
@@ -42,12 +45,15 @@ std::vector<Case> cases() {
       {"HeavyByPreCopy",          "heavy",      Options::PRECOPY,  fast,      1.65,   50, 0.85},
       {"Storm",                   "storm",      Options::AUTO,     fast,      1.06,   20, 0.99},
       {"StormByPostCopy",         "storm",      Options::POSTCOPY, fast,      1.03,   25, 0.18},
-      {"LumenfieldOnASlowLink",   "lumenfield", Options::AUTO,     slow,      1.16,   40, 0.95},
+      {"LumenfieldOnASlowLink",   "lumenfield", Options::AUTO,     slow,      1.18,   40, 0.95},
       {"LumenfieldOnALongLink",   "lumenfield", Options::AUTO,     far,       1.15,   90, 0.95},
-      {"UniformOnALongLink",      "uniform",    Options::AUTO,     far,       1.23,  150, 0.90},
-      {"LumenfieldWithASlowWayBack", "lumenfield", Options::AUTO,  slow_back, 1.05,   50, 0.75},
-      {"LumenfieldThroughADip",   "lumenfield", Options::AUTO,     dip,       1.05,   80, 0.85},
-      {"LumenfieldThroughACut",   "lumenfield", Options::AUTO,     cut,       1.04, 1200, 0.54},
+      {"UniformOnALongLink",      "uniform",    Options::AUTO,     far,       1.49,  150, 0.97},
+      {"LumenfieldWithASlowWayBack", "lumenfield", Options::AUTO,  slow_back, 1.06,   30, 0.97},
+      {"LumenfieldWithLittleWayBack", "lumenfield", Options::AUTO, little_back, 1.15, 70, 0.95},
+      {"LumenfieldAsTheWayBackFills", "lumenfield", Options::AUTO, filling,  1.12,  100, 0.92},
+      {"LumenfieldAsTheWayBackClears", "lumenfield", Options::AUTO, clearing, 1.12,  70, 0.95},
+      {"LumenfieldThroughADip",   "lumenfield", Options::AUTO,     dip,       1.08,   60, 0.96},
+      {"LumenfieldThroughACut",   "lumenfield", Options::AUTO,     cut,       1.11,  600, 0.78},
   };
   // clang-format on
 }

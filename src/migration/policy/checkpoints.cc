@@ -24,13 +24,14 @@ bool worth_a_pause(const Gathered& message, double credit_pages) {
   return !message_is_full(message, credit_pages) && message.pages < kWorthSendingAtOnce;
 }
 
-Duration warm_up_time(Duration round_trip) {
-  return round_trip > kLongestPathWithoutWarmUp ? kWarmUpRoundTrips * round_trip : Duration();
-}
-
 uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages) {
   const uint32_t pages = std::min(most_pages, static_cast<uint32_t>(kStagingShare * free_frames));
   return pages < kLeastStagingPages ? 0 : pages;
+}
+
+Staging staging_of(uint32_t frames_left, uint32_t staging_pages) {
+  if (staging_pages == 0 || !allows_loan(frames_left)) return Staging::kNone;
+  return frames_left < kDwindlingShare * staging_pages ? Staging::kDwindling : Staging::kAmple;
 }
 
 bool allows_loan(uint32_t checkpoint_pages) { return checkpoint_pages > kOvershootPages; }

@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "migration/policy/situation.h"
 
 namespace caravan::policy {
 
@@ -32,11 +33,10 @@ bool message_is_full(const Gathered& message, double credit_pages);
 // Whether so little was waiting that the lane should pause after this message.
 bool worth_a_pause(const Gathered& message, double credit_pages);
 
-// For how long the way back carries padding before the first loan.
-Duration warm_up_time(Duration round_trip);
-
 // The frames to stage checkpoints in, which bound the size of one. Zero means no loan.
 uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages);
+// What the loans may count on, if this many of those frames are left.
+Staging staging_of(uint32_t frames_left, uint32_t staging_pages);
 // Whether a guest can be kept within checkpoints of this size.
 bool allows_loan(uint32_t checkpoint_pages);
 

@@ -42,9 +42,11 @@ TEST(Checkpoints, AreGatheredIntoAnEighthOfTheCredit) {
   }
 }
 
-TEST(Checkpoints, NeedAWarmUpOnlyOnALongPath) {
-  EXPECT_EQ(warm_up_time(10ms), 0ms);
-  EXPECT_EQ(warm_up_time(30ms), 240ms);
+TEST(Checkpoints, SayWhenTheirFramesRunLow) {
+  EXPECT_EQ(staging_of(3072, 4096), Staging::kAmple);
+  EXPECT_EQ(staging_of(3071, 4096), Staging::kDwindling);
+  EXPECT_EQ(staging_of(32, 4096), Staging::kNone);
+  EXPECT_EQ(staging_of(1000, 0), Staging::kNone);
 }
 
 TEST(Checkpoints, AreStagedInHalfOfTheFreeFramesAtMost) {

@@ -14,11 +14,6 @@ namespace caravan::policy {
 // among ports: a lone writer may take much, and many writers get equal shares.
 class Credit {
  public:
-  struct Path {
-    double pages_per_s = 0;  // Of the way here, from which the way back is guessed.
-    uint64_t bandwidth_bits_per_s = 0;
-    Duration round_trip{};
-  };
   // What is known as a checkpoint is taken.
   struct Sample {
     Duration wait_in_line{};
@@ -26,23 +21,26 @@ class Credit {
     bool guests_slowed = false;
   };
 
-  Credit(const Path& path, Duration max_stall);
+  explicit Credit(Duration max_stall) : max_stall_(max_stall) {}
 
-  // The way back may be slower than the way here, or busy. Then checkpoints have to wait in line
-  // for it, and the credit shrinks. Delay anywhere else is no reason to slow the guests, and nor is
+  // The credit is what the way back carries in a certain time, so it follows the source's measure.
+  void set_path(double pages_per_s, Duration round_trip);
+
+  // That time shrinks while checkpoints have to wait in line
+  // for the way back. Delay anywhere else is no reason to slow the guests, and nor is
   // a line that clears by itself, as after a lost packet. So it goes by the shortest wait in a
   // round trip.
   void adapt(const Sample& sample, Instant now);
 
-  double pages() const { return pages_; }
+  double pages() const;
   // What each of so many guests may owe, while they owe `debt` in all, if no checkpoint may be
   // larger than `checkpoint_pages`.
   uint64_t allowance(size_t guests, uint64_t debt, uint32_t checkpoint_pages) const;
 
  private:
-  Duration longest_line_;
-  double pages_;
-  double least_pages_;
+  Duration max_stall_;
+  double usual_pages_ = 0;
+  double scale_ = 1;
   Instant adapted_at_{};
   Duration shortest_wait_ = Duration::max();  // Since then.
 };

@@ -7,24 +7,21 @@
 namespace caravan::policy {
 namespace {
 
-constexpr Credit::Path kPath{.pages_per_s = 32'000};  // A credit of 400 pages.
+// By default it is 400 pages.
+Credit credit_for(double pages_per_s = 32'000, Duration round_trip = 0ms,
+                  Duration max_stall = 50ms) {
+  Credit credit(max_stall);
+  credit.set_path(pages_per_s, round_trip);
+  return credit;
+}
 
-TEST(Credit, StartsAtWhatTheWayBackHolds) {
-  const struct {
-    const char* what;
-    Credit::Path path;
-    Duration max_stall;
-    double pages;
-  } kCases[] = {
-      {"a quarter of the stall budget", kPath, 50ms, 400},
-      {"a smaller budget", kPath, 10ms, 80},
-      {"a long path", {12'000, 0, 30ms}, 50ms, 1050},
-      {"one that a stream cannot fill", {120'000, 0, 30ms}, 50ms, 1750},
-      {"one that has not been measured", {}, 50ms, 95},
-      {"a slow one", {100, 1'000'000}, 50ms, 16},
-  };
-  for (const auto& [what, path, max_stall, pages] : kCases)
-    EXPECT_NEAR(Credit(path, max_stall).pages(), pages, 1) << what;
+TEST(Credit, FollowsWhatTheWayBackHolds) {
+  EXPECT_NEAR(credit_for().pages(), 400, 1) << "a quarter of the stall budget";
+  EXPECT_NEAR(credit_for(32'000, 0ms, 10ms).pages(), 80, 1) << "a smaller budget";
+  EXPECT_NEAR(credit_for(12'000, 30ms).pages(), 1050, 1) << "a long path";
+  Credit credit = credit_for();
+  credit.set_path(100, 0ms);
+  EXPECT_EQ(credit.pages(), 16) << "one that has become slow";
 }
 
 TEST(Credit, ShrinksOnlyForAStandingLineAndGrowsOnlyWhenItIsNeeded) {
@@ -41,7 +38,7 @@ TEST(Credit, ShrinksOnlyForAStandingLineAndGrowsOnlyWhenItIsNeeded) {
       {"a line that clears", {0ms, 30ms, 20ms, 11ms}, false, 400, 400},
   };
   for (const auto& [what, waits, guests_slowed, least, most] : kCases) {
-    Credit credit(kPath, 50ms);
+    Credit credit = credit_for();
     for (size_t i = 0; i < 1000; ++i)
       credit.adapt({waits[i % waits.size()], 1ms, guests_slowed}, Instant(1s + i * 1ms));
     EXPECT_GE(credit.pages(), least - 0.01) << what;
@@ -62,7 +59,7 @@ TEST(Credit, GivesALoneWriterMuchAndManyWritersEqualShares) {
       {"one guest", 1, 400, 4096, 400},   {"small checkpoints", 1, 0, 64, 32},
   };
   for (const auto& [what, guests, debt, checkpoint_pages, allowance] : kCases)
-    EXPECT_EQ(Credit(kPath, 50ms).allowance(guests, debt, checkpoint_pages), allowance) << what;
+    EXPECT_EQ(credit_for().allowance(guests, debt, checkpoint_pages), allowance) << what;
 }
 
 }  // namespace

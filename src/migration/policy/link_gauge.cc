@@ -6,11 +6,6 @@
 
 namespace caravan::policy {
 
-double return_pages_per_s(double link_pages_per_s, Duration round_trip) {
-  return std::min(link_pages_per_s,
-                  kStreamWindowPages / to_seconds(std::max<Duration>(round_trip, 1us)));
-}
-
 double assumed_pages_per_s(uint64_t bandwidth_bits_per_s) {
   const auto limit = static_cast<double>(bandwidth_bits_per_s);
   return to_pages(limit > 0 ? std::min(limit, kUsualLinkBitsPerS) : kUsualLinkBitsPerS);
@@ -36,24 +31,9 @@ void LinkGauge::start_again() {
   delivery_ = RateMeter(kDeliveryWindow);
 }
 
-void LinkGauge::hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests, Instant now) {
-  guests_slowed_ = guests;
-  if (guests > 0) ++strained_heartbeats_;
-  strain_.sample(strained_heartbeats_, now);
-  checkpoints_.sample(checkpoint_bytes, now);
-}
-
 double LinkGauge::pages_per_s() const {
   if (!bytes_per_s_) return assumed_pages_per_s(bandwidth_bits_per_s_);
   return std::max(1.0, *bytes_per_s_ / kPageBytes);
-}
-
-LinkFigures LinkGauge::figures(Duration round_trip) const {
-  return {.pages_per_s = pages_per_s(),
-          .return_pages_per_s = return_pages_per_s(pages_per_s(), round_trip),
-          .checkpoint_pages_per_s = checkpoints_.per_second() / kPageBytes,
-          .round_trip = round_trip,
-          .strained = strain_.per_second() * to_seconds(kTickInterval) > kStrainedShare};
 }
 
 }  // namespace caravan::policy

@@ -6,16 +6,11 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/meters.h"
-#include "migration/policy/situation.h"
 #include "migration/policy/tuning.h"
 
 namespace caravan::policy {
 
 constexpr double to_pages(double bits) { return bits / 8 / kPageBytes; }
-
-// What checkpoints can hope for on the way back, if the way there carries this. They have one
-// stream, which by default can have only a few megabytes under way.
-double return_pages_per_s(double link_pages_per_s, Duration round_trip);
 
 // What to assume of a link before it has been measured.
 double assumed_pages_per_s(uint64_t bandwidth_bits_per_s);
@@ -23,7 +18,7 @@ double assumed_pages_per_s(uint64_t bandwidth_bits_per_s);
 // For how long a dry run loads the link to measure it.
 Duration probe_time(Duration round_trip);
 
-// What the source measures of its link, in both directions. All of it is before compression.
+// What the source measures of the way to the destination. All of it is before compression.
 class LinkGauge {
  public:
   explicit LinkGauge(uint64_t bandwidth_bits_per_s) : bandwidth_bits_per_s_(bandwidth_bits_per_s) {}
@@ -33,9 +28,6 @@ class LinkGauge {
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
   // There is a new link. Until that has been measured, it is taken to be like the last.
   void start_again();
-  // With each heartbeat: all that has come back so far, and how many lent guests the destination is
-  // slowing.
-  void hear_of_way_back(uint64_t checkpoint_bytes, uint32_t guests_slowed, Instant now);
 
   // Empty until it has been measured.
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
@@ -45,8 +37,6 @@ class LinkGauge {
   double proven_pages_per_s() const {
     return bytes_per_s_.value_or(early_bytes_per_s_) / kPageBytes;
   }
-  uint32_t guests_slowed() const { return guests_slowed_; }
-  LinkFigures figures(Duration round_trip) const;
 
  private:
   const uint64_t bandwidth_bits_per_s_;
@@ -56,11 +46,6 @@ class LinkGauge {
   RateMeter delivery_{kDeliveryWindow};
   std::optional<double> bytes_per_s_;
   double early_bytes_per_s_ = 0;
-
-  RateMeter checkpoints_{kCheckpointWindow};
-  uint32_t guests_slowed_ = 0;
-  uint64_t strained_heartbeats_ = 0;
-  RateMeter strain_{kStrainWindow};
 };
 
 }  // namespace caravan::policy

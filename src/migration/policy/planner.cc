@@ -47,13 +47,35 @@ GuestIndex most_pressing(const Situation& now, const Guests& guests) {
   });
 }
 
+// What the way back carries, in the pages that guests write at home.
+double capacity(const Situation& now) { return now.back.pages_per_s / now.back.cost; }
+
+bool starved(const Situation& now) {
+  return now.back.pages_per_s * to_seconds(kStarvedTime) <
+         kPagesForReply * static_cast<double>(now.guests.size());
+}
+
+bool can_lend_early(const Situation& now) {
+  return now.staging == Staging::kAmple && !starved(now);
+}
+
+double share_left(const Situation& now, const Guests& guests) {
+  const double left_s = backlog_of(now, guests) / now.link.pages_per_s;
+  return left_s > 0 ? left_s / (to_seconds(now.watched) + left_s) : 0;
+}
+
+bool affordable(const Situation& now, const Guests& wave) {
+  const bool outrun = writes_of(now, now.guests.all()) > now.link.pages_per_s;
+  return work_at_stake(now, wave) <= (outrun ? kMostWorkAtStakeIfOutrun : kMostWorkAtStake);
+}
+
 }  // namespace
 
 Guests lendable(const Situation& now, const Guests& guests) {
-  if (now.link.strained) return {};
+  if (!can_lend_early(now)) return {};
   Guests lightest = guests;
   sort_lightest_first(now, lightest);
-  double room = kLendableLoad * now.link.return_pages_per_s - now.link.checkpoint_pages_per_s;
+  double room = kLendableLoad * capacity(now) - writes_of(now, now.at(Place::kAway));
   if (writes_of(now, guests) <= room) return lightest;
 
   const double fair_per_page = now.link.pages_per_s / static_cast<double>(now.footprint);
@@ -65,11 +87,23 @@ Guests lendable(const Situation& now, const Guests& guests) {
   return lightest;
 }
 
+Guests excess(const Situation& now) {
+  Guests lent = now.at(Place::kAway);
+  if (!can_lend_early(now)) return lent;
+  double load = writes_of(now, lent);
+  if (load <= capacity(now)) return {};
+  sort_lightest_first(now, lent);
+  Guests heaviest;
+  for (; !lent.empty() && load > kLendableLoad * capacity(now); lent.pop_back()) {
+    load -= now.guests[lent.back()].writes_per_s;
+    heaviest.push_back(lent.back());
+  }
+  return heaviest;
+}
+
 double work_at_stake(const Situation& now, const Guests& wave) {
   const double writes = writes_of(now, now.at(Place::kAway)) + writes_of(now, wave);
-  if (writes <= now.link.return_pages_per_s) return 0;
-  const double left_s = backlog_of(now, wave) / now.link.pages_per_s;
-  return (1 - now.link.return_pages_per_s / writes) * left_s / (to_seconds(now.watched) + left_s);
+  return writes > capacity(now) ? (1 - capacity(now) / writes) * share_left(now, wave) : 0;
 }
 
 Duration rest_after(uint32_t loans) {
@@ -77,9 +111,9 @@ Duration rest_after(uint32_t loans) {
 }
 
 Planner::Planner(Mode mode, bool commit_each, Duration max_stall)
-    : automatic_(mode == Options::AUTO),
+    : asked_(mode),
       commit_each_(commit_each),
-      mode_(automatic_ ? Options::PRECOPY : mode),
+      mode_(mode == Options::AUTO ? Options::PRECOPY : mode),
       max_stall_(max_stall) {}
 
 void Planner::forget_those_who_left(const Situation& now) {
@@ -88,23 +122,42 @@ void Planner::forget_those_who_left(const Situation& now) {
   std::erase_if(ready_, has_left);
 }
 
-void Planner::review(const Situation& now) {
+Guests Planner::review(const Situation& now) {
   forget_those_who_left(now);
+  if (!starved(now)) starved_since_ = now.watched;
   choose_mode(now);
-  // What made it the last wave may have been a hiccup.
-  if (last_wave_ && !lendable(now, wave_).empty()) dissolve_wave();
-  if (!wave_.empty() && coldest_heat(now, wave_) != 0)
+  if (mode_ == Options::RELAY && !commit_each_ && !wave_.empty()) {
+    // The last wave is of all that cannot be lent, and any other is of one that can.
+    if (last_wave_ == !lendable(now, wave_).empty()) dissolve_wave();
+  }
+  if (!wave_.empty() && in_last_wave()) {
+    for (const GuestIndex guest : waiting(now)) wave_.push_back(guest);
+  }
+  if (!wave_.empty() && coldest_heat(now, wave_) != 0 && !holds_back(now))
     convergence_.observe(backlog_of(now, wave_), now.pages_sent, now.watched);
+  return recalls(now);
+}
+
+Guests Planner::recalls(const Situation& now) {
+  // Once the last guests are leaving, the quickest relief is the commit.
+  const bool ending = in_last_wave() && wave_.empty();
+  const bool worth_it = mode_ != Options::POSTCOPY && !commit_each_ && !ending &&
+                        share_left(now, now.at(Place::kHome)) > kMostWorkAtStake;
+  Guests guests = worth_it ? excess(now) : Guests{};
+  overloaded_reviews_ = guests.empty() ? 0 : overloaded_reviews_ + 1;
+  return overloaded_reviews_ >= kReviewsBeforeRecall ? guests : Guests{};
 }
 
 void Planner::choose_mode(const Situation& now) {
-  // Without a loan, a guest stands still from its handover until the commit.
-  if (!now.can_lend) mode_ = Options::PRECOPY;
-  if (!automatic_ || !now.can_lend || mode_ == Options::RELAY) return;
-  if (writes_of(now, waiting(now)) + writes_of(now, wave_) > kWasteForLoan * now.link.pages_per_s) {
-    mode_ = Options::RELAY;
-    dissolve_wave();
+  Mode mode = asked_;
+  if (!lends(now) || (asked_ == Options::POSTCOPY && starved(now))) {
+    mode = Options::PRECOPY;
+  } else if (asked_ == Options::AUTO) {
+    const bool wasteful =
+        writes_of(now, now.at(Place::kHome)) > kWasteForLoan * now.link.pages_per_s;
+    mode = wasteful ? Options::RELAY : mode_;
   }
+  if (std::exchange(mode_, mode) != mode) dissolve_wave();
 }
 
 Guests Planner::waiting(const Situation& now) const {
@@ -139,7 +192,7 @@ Guests Planner::due(const Situation& now) {
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
   if (!at_once && now.shares_left > 0) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
-  if (!now.may_hand_over) {
+  if (holds_back(now)) {
     wave_.insert(wave_.end(), ready_.begin(), ready_.end());  // Their copy must be kept up.
     ready_.clear();
     return {};
@@ -156,7 +209,7 @@ Guests Planner::due(const Situation& now) {
   Guests due;
   double ahead = backlog_of(now, now.at(Place::kAway));
   for (const GuestIndex guest : ready_) {
-    if (!at_once && now.can_lend && ahead > negligible_pages(now)) break;
+    if (!at_once && lends(now) && ahead > negligible_pages(now)) break;
     ahead += now.guests[guest].backlog;
     due.push_back(guest);
   }
@@ -169,12 +222,32 @@ bool Planner::wave_is_ready(const Situation& now) const {
   // Between two harvests the backlog cannot be expected to fall below what one of them brings.
   const double floor = std::min(resends, now.link.pages_per_s) * to_seconds(kTickInterval);
   if (backlog <= std::max(negligible_pages(now), floor)) return true;
-  if (mode_ == Options::PRECOPY) return convergence_.setbacks() > kRations.size();
+  if (must_converge(now)) return convergence_.setbacks() > kRations.size();
 
   const bool wasteful = resends > kWasteForFaults * now.link.pages_per_s;
+  if (!affordable(now, wave_)) return convergence_.setbacks() > 0;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(now.footprint)) return true;
-  if (convergence_.setbacks() > 0 || coldest_heat(now, wave_) == kHottest) return true;
-  return copying_is_futile(now, wave_) && work_at_stake(now, wave_) <= kMostWorkAtStake;
+  return convergence_.setbacks() > 0 || coldest_heat(now, wave_) == kHottest ||
+         copying_is_futile(now, wave_);
+}
+
+// Whether the wave's guests are better off rationed at home than lent with pages missing.
+bool Planner::must_converge(const Situation& now) const {
+  if (mode_ == Options::PRECOPY) return true;
+  return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
+         !affordable(now, wave_);
+}
+
+// The commit needs every guest on loan at once, so nobody leaves for it before that can work.
+bool Planner::holds_back(const Situation& now) const {
+  if (!now.may_hand_over) return true;
+  if (!in_last_wave()) return false;
+  if (!now.at(Place::kReturning).empty()) return true;
+  return lends(now) && starved(now);
+}
+
+bool Planner::lends(const Situation& now) const {
+  return now.can_lend() && now.watched - starved_since_ < kPatienceWhileStarved;
 }
 
 double Planner::negligible_pages(const Situation& now) const {
@@ -191,14 +264,13 @@ PageSources Planner::next_pages(const Situation& now, size_t room) {
 }
 
 std::optional<double> Planner::ration(const Situation& now) const {
-  if (mode_ != Options::PRECOPY || wave_.empty() || convergence_.setbacks() == 0)
-    return std::nullopt;
+  if (wave_.empty() || convergence_.setbacks() == 0 || !must_converge(now)) return std::nullopt;
   return kRations[std::min(convergence_.setbacks(), kRations.size()) - 1] * now.link.pages_per_s;
 }
 
 std::string Planner::strategy(const Situation& now) const {
   if (now.link.pages_per_s == 0) return "";
-  if (!now.can_lend) {
+  if (!now.can_lend()) {
     return "the source has no frames to spare for a loan, so VMs stop for the audit and the "
            "commit";
   }
@@ -206,6 +278,9 @@ std::string Planner::strategy(const Situation& now) const {
   const std::string load =
       fmt::format("VMs write {:.0f}% of what the link carries",
                   100 * writes_of(now, now.guests.all()) / now.link.pages_per_s);
+  if (starved(now)) return load + ": they stay at home while the way back carries next to nothing";
+  if (now.staging == Staging::kDwindling)
+    return load + ": the source is short of frames, so they are lent only for the commit";
   if (mode_ == Options::RELAY) {
     return load + (last_wave_ ? ": the busiest are lent last and briefly, after their cold pages"
                               : ": they are lent one at a time, so that little is sent twice");

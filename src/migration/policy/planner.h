@@ -16,6 +16,9 @@ using Mode = api::MigrationOptions::Mode;
 // As many of these guests as the way back has room for, the lightest first.
 Guests lendable(const Situation& now, const Guests& guests);
 
+// The lent guests that it has no room for, the heaviest first.
+Guests excess(const Situation& now);
+
 // The share of their work that lent guests would lose if this wave were handed over now: until its
 // last page has come, they would all write only what the way back carries.
 double work_at_stake(const Situation& now, const Guests& wave);
@@ -38,16 +41,21 @@ Duration rest_after(uint32_t loans);
 //              one last wave of the guests whose writes the way back could not carry
 //   auto       precopy while the guests write too little for it to matter, and otherwise relay
 //
+// Relay lends what the way back carries at present, and recalls guests when that shrinks. With no
+// way back to speak of, all are in its last wave, and it is a pre-copy.
+//
 // It remembers only what it has decided. Where each guest is, it reads from the Situation: any
 // guest that is at home and not in the present wave is waiting for one.
 class Planner {
  public:
   Planner(Mode mode, bool commit_each, Duration max_stall);
 
-  // Call after each harvest.
-  void review(const Situation& now);
+  // Call after each harvest. It gives the guests to recall.
+  Guests review(const Situation& now);
   // The guests to hand over now. It names them until they have left home.
   Guests due(const Situation& now);
+  // If not, they stand still from their handover until the commit.
+  bool lends(const Situation& now) const;
   // For the next bulk message, which has room for this many pages.
   PageSources next_pages(const Situation& now, size_t room);
   // How many pages a second the guests on the source may add to the backlog, if there is a limit.
@@ -63,12 +71,18 @@ class Planner {
  private:
   void forget_those_who_left(const Situation& now);
   void choose_mode(const Situation& now);
+  Guests recalls(const Situation& now);
   void form_wave(const Situation& now);
   void dissolve_wave();
   bool wave_is_ready(const Situation& now) const;
+  bool in_last_wave() const {
+    return last_wave_ || (mode_ == api::MigrationOptions::PRECOPY && !commit_each_);
+  }
+  bool must_converge(const Situation& now) const;
+  bool holds_back(const Situation& now) const;
   double negligible_pages(const Situation& now) const;
 
-  bool automatic_;
+  Mode asked_;
   bool commit_each_;
   Mode mode_;
   Duration max_stall_;
@@ -77,6 +91,8 @@ class Planner {
   std::deque<GuestIndex> ready_;  // Copied, and leaving one after another.
   bool last_wave_ = false;
   Convergence convergence_;
+  int overloaded_reviews_ = 0;  // In a row.
+  Duration starved_since_{};
   bool followed_fault_ = false;  // In the last message.
 };
 

@@ -24,23 +24,26 @@ GuestFigures writing(double writes_per_s, uint32_t backlog = 25'000) {
   return {.by_heat = {backlog}, .writes_per_s = writes_per_s};
 }
 
+GuestFigures lent(double writes_per_s) { return {.place = kAway, .writes_per_s = writes_per_s}; }
+
 TEST(Planner, LendsWhatTheWayBackCarries) {
   const struct {
     const char* what;
     Situation now;
     Guests expected;
-    LinkFigures link{10'000, 10'000};
+    ReturnFigures back{10'000};
   } kCases[] = {
       {"all fit", situation({writing(5000), writing(3000, 1)}), guests({1, 0})},
       {"the lightest", situation({writing(5000), writing(3000), writing(4000)}), guests({1, 2})},
       {"small and greedy", situation({writing(6000), writing(3000, 1000)}), guests({0})},
-      {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {10'000, 1000}},
-      {"a busy one", situation({writing(500), writing(600)}), guests({0}), {10'000, 10'000, 8000}},
-      {"a full one", situation({writing(1)}), {}, {10'000, 10'000, 0, 0ms, true}},
+      {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
+      {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
+      {"a busy one", situation({writing(500), writing(600), lent(8000)}), guests({0})},
+      {"a starved one", situation({writing(1)}), {}, {7}},
   };
-  for (auto [what, now, expected, link] : kCases) {
-    now.link = link;
-    EXPECT_EQ(lendable(now, now.guests.all()), expected) << what;
+  for (auto [what, now, expected, back] : kCases) {
+    now.back = back;
+    EXPECT_EQ(lendable(now, now.at(kHome)), expected) << what;
   }
 }
 
@@ -67,7 +70,7 @@ TEST(Planner, ChoosesAModeAndAWave) {
   };
   for (auto [what, asked, now, chosen, waiting, can_lend, commit_each] : kCases) {
     Planner planner = planner_for(asked, commit_each);
-    now.can_lend = can_lend;
+    if (!can_lend) now.staging = Staging::kNone;
     EXPECT_EQ(plan(planner, now), Guests{}) << what;
     EXPECT_EQ(planner.mode(), chosen) << what;
     EXPECT_EQ(planner.waiting(now), waiting) << what;
@@ -127,12 +130,46 @@ TEST(Planner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst
 TEST(Planner, BreaksUpTheLastWaveWhenTheWayBackClears) {
   Situation now = situation({writing(500), writing(500)});
   Planner planner = planner_for(Options::RELAY);
-  now.link.strained = true;
+  now.back = {100};
   plan(planner, now);
   EXPECT_EQ(planner.waiting(now), Guests{});
-  now.link.strained = false;
+  now.back = {10'000};
   plan(planner, now);
   EXPECT_EQ(planner.waiting(now), guests({1}));
+}
+
+TEST(Planner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
+  const struct {
+    const char* what;
+    double back;
+    Guests expected;
+    Staging staging = Staging::kAmple;
+    uint32_t backlog = 25'000;
+  } kCases[] = {
+      {"they just fit", 6000, {}},
+      {"they do not", 5900, guests({1})},
+      {"few do", 3000, guests({1, 2})},
+      {"the end is near", 3000, {}, Staging::kAmple, 2000},
+      {"frames run low", 10'000, guests({0, 1, 2}), Staging::kDwindling},
+  };
+  for (const auto& [what, back, expected, staging, backlog] : kCases) {
+    Situation now = situation({lent(1000), lent(3000), lent(2000), writing(500, backlog)});
+    now.back = {back};
+    now.staging = staging;
+    Planner planner = planner_for(Options::RELAY);
+    for (int i = 1; i < kReviewsBeforeRecall; ++i) EXPECT_EQ(planner.review(now), Guests{}) << what;
+    EXPECT_EQ(planner.review(now), expected) << what;
+  }
+}
+
+TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
+  Situation now = situation({writing(500, 0)});
+  Planner planner = planner_for(Options::RELAY);
+  now.back = {1};
+  EXPECT_EQ(plan(planner, now), Guests{});
+  now.watched += 1min;
+  EXPECT_EQ(plan(planner, now), guests({0}));
+  EXPECT_FALSE(planner.lends(now));
 }
 
 TEST(Planner, LendsAGuestAgainThatHasComeHome) {

@@ -40,10 +40,20 @@ struct GuestFigures {
 // Rates are in pages a second, before compression.
 struct LinkFigures {
   double pages_per_s = 0;  // Zero only until the first harvest.
-  double return_pages_per_s = 0;
-  double checkpoint_pages_per_s = 0;  // What comes back at present.
-  Duration round_trip{};
-  bool strained = false;  // Lent guests keep being slowed: the way back is full.
+};
+
+struct ReturnFigures {
+  double pages_per_s = 0;
+  // The pages that a lent guest sends back for each that it wrote at home. On a long path more
+  // writes merge, and clients that wait for their replies make fewer.
+  double cost = 1;
+};
+
+// Whether the source has the frames that checkpoints are staged in.
+enum class Staging {
+  kNone,
+  kDwindling,  // Frames that lent guests split come out of them, as the source has no others.
+  kAmple,
 };
 
 struct Fault {
@@ -55,7 +65,8 @@ struct Fault {
 struct Situation {
   Duration watched{};  // Since the first harvest.
   LinkFigures link;
-  bool can_lend = false;
+  ReturnFigures back;
+  Staging staging = Staging::kNone;
   bool may_hand_over = true;  // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;
   uint64_t footprint = 0;  // The frames of the whole group, as surveyed.
@@ -63,6 +74,7 @@ struct Situation {
   uint64_t pages_sent = 0;          // Private ones.
   std::optional<Fault> last_fault;  // Unless the copy has gone there since.
 
+  bool can_lend() const { return staging != Staging::kNone; }
   Guests at(Place place) const {
     return guests.where([&](const GuestFigures& guest) { return guest.place == place; });
   }

@@ -19,8 +19,9 @@ inline Guests guests(std::initializer_list<uint32_t> numbers) {
 // backlog is added up from its heats.
 inline Situation situation(std::initializer_list<GuestFigures> group) {
   Situation now{.watched = 10s,
-                .link = {.pages_per_s = 10'000, .return_pages_per_s = 10'000},
-                .can_lend = true,
+                .link = {.pages_per_s = 10'000},
+                .back = {.pages_per_s = 10'000},
+                .staging = Staging::kAmple,
                 .guests = group,
                 .footprint = 100'000};
   for (GuestFigures& guest : now.guests)

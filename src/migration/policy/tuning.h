@@ -33,16 +33,33 @@ inline constexpr Duration kProbeTime = 600ms;
 
 // How long each rate remembers. The link's must follow a change, but not a single late heartbeat.
 inline constexpr Duration kDeliveryWindow = 300ms;
-inline constexpr Duration kCheckpointWindow = 500ms;
 // Guests write in bursts, and a loan lasts, so it is their long-run rate that counts.
 inline constexpr Duration kWritesWindow = 10s;
 // Resends rise as a wave is copied, and the decision to hand it over goes by their present rate.
 inline constexpr Duration kResendsWindow = 300ms;
-// The way back is taken to be full when lent guests are slowed for this share of such a time.
-inline constexpr Duration kStrainWindow = 2s;
-inline constexpr double kStrainedShare = 0.5;
 // The most of a tick that is spent on dirty logs, since it holds the host's lock.
 inline constexpr Duration kHarvestTime = 2ms;
+
+// ---- Measuring the way back
+
+// Lent guests suffer for as long as a fall goes unnoticed, so its rate remembers only this long and
+// a round trip. It is believed once it covers a few messages' time.
+inline constexpr Duration kReturnWindow = 60ms;
+inline constexpr Duration kLeastReturnSample = 25ms;
+// A message counts when all of it has come, so on a slow way back it must remember this many pages.
+inline constexpr double kReturnWindowPages = 200;
+inline constexpr Duration kLongestReturnWindow = 2s;
+// A probe offers this many times what could be used. It lasts this long, besides the round trips in
+// which TCP gathers speed and those that the window needs, and it disturbs others only so often.
+inline constexpr double kProbeGain = 2;
+inline constexpr Duration kReturnProbeTime = 80ms;
+inline constexpr int kReturnRampRoundTrips = 6;
+inline constexpr int kProbeTimesBetweenProbes = 12;
+// Checkpoints may wait behind one message of padding, so a tick's worth is cut into this many.
+inline constexpr uint32_t kPaddingMessages = 20;
+// The cost of a loan is taken to be 1 until well over this many pages have shown it.
+inline constexpr Duration kCostWindow = 500ms;
+inline constexpr double kCostPriorPages = 300;
 
 // ---- Waves and loans. Plain numbers are shares of the link's rate.
 
@@ -51,14 +68,24 @@ inline constexpr double kWasteForLoan = 0.02;
 inline constexpr double kWasteForFaults = 0.008;
 // What lent guests may write in all. The rest of the way back keeps its queue short.
 inline constexpr double kLendableLoad = 0.88;
+// Guests are recalled when the way back has been too small for them in this many reviews in a row.
+// Those are counted and not timed, so that a source that has stood still recalls nobody.
+inline constexpr int kReviewsBeforeRecall = 5;
+// The way back is *starved* if it takes this long over this many pages for each guest, which is the
+// least that replies need. Guests then wait at home for it to clear, and in the end go
+// without a loan.
+inline constexpr Duration kStarvedTime = 250ms;
+inline constexpr double kPagesForReply = 2;
+inline constexpr Duration kPatienceWhileStarved = 1min;
 // If not every guest can be lent, one may take this many times its fair part of the way back.
 // A heavier one would be slowed for the whole migration, for almost no gain.
 inline constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
 inline constexpr double kCrawlShare = 0.035;
-// Guests that outrun the link are promised 80% of their work. While more than the rest is at stake,
-// pages are worth copying even if most of them will have to be copied again.
-inline constexpr double kMostWorkAtStake = 0.2;
+// Guests are promised 95% of their work, or 80% if they outrun the link. While more than this is at
+// stake, pages are worth copying even if most of them will have to be copied again.
+inline constexpr double kMostWorkAtStake = 0.025;
+inline constexpr double kMostWorkAtStakeIfOutrun = 0.2;
 // A backlog is gone before anybody has waited for it if it takes the link this part of the stall
 // budget, and at most this long.
 inline constexpr int kNegligiblePartOfStall = 10;
@@ -99,9 +126,6 @@ inline constexpr uint32_t kMapsBetweenShares = 3;
 // that is behind it a second one, and in this part of the stall budget.
 inline constexpr double kCreditRoundTrips = 2.5;
 inline constexpr int kCreditPartOfStall = 4;
-// The way here may not have been measured by then, so it counts as at least this share of what is
-// assumed.
-inline constexpr double kLeastShareOfAssumedLink = 0.25;
 // It shrinks while checkpoints stand in line for longer than this part of the stall budget, and
 // grows more gently while guests are slowed and there is no such line.
 inline constexpr int kLinePartOfStall = 5;
@@ -134,15 +158,12 @@ inline constexpr double kLeastMessagePages = 16;
 inline constexpr double kMostMessagePages = 128;
 // After a message of fewer pages the lane pauses, so that more may come together.
 inline constexpr size_t kWorthSendingAtOnce = 64;
-// On a path longer than this, the first lent guest would stall while TCP gathers speed. So the way
-// back carries padding for this many round trips first, in messages of this many pages.
-inline constexpr Duration kLongestPathWithoutWarmUp = 10ms;
-inline constexpr int kWarmUpRoundTrips = 8;
-inline constexpr size_t kWarmUpPages = 16;
 // Guests on the source need frames too, so checkpoints are staged in at most this share of those
 // that are free. With fewer than this many, a loan would crawl, and there is none.
 inline constexpr double kStagingShare = 0.5;
 inline constexpr uint32_t kLeastStagingPages = 64;
+// When only this share of them is left, the rest is kept for the loans that end the migration.
+inline constexpr double kDwindlingShare = 0.75;
 
 // ---- Admission
 
@@ -167,8 +188,10 @@ inline constexpr uint64_t kLeastHeadroomFrames = 64;
 inline constexpr Duration kRoomInterval = 500ms;
 inline constexpr int kWarningsToBelieve = 4;
 
-// A guest that comes back from a loan rests for this long, and twice as long each further time.
+// A guest that comes back from a loan rests for this long, and twice as long each further time,
+// unless the loan had worked for this long.
 inline constexpr Duration kFirstRest = 100ms;
+inline constexpr Duration kSoundLoanTime = 2s;
 inline constexpr uint32_t kMostRestDoublings = 5;
 
 }  // namespace caravan::policy

@@ -16,6 +16,8 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [boundary.md](boundary.md) | What a migration may know of a guest, so that another hypervisor can plug in |
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
+| [machines.md](machines.md) | The protocol as state machines, and its exhaustive exploration |
+| [recall.md](recall.md) | How one guest comes home, how long a lease is, and how a migration outlives its link |
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |
 | [relay.md](relay.md) | The order of pages and guests: pre-copy, post-copy, relay, auto |
 | [credit.md](credit.md) | How lent guests are slowed when checkpoints fall behind |

@@ -28,6 +28,19 @@ that it takes over, once. `caravan migration reclaim` tries to write an empty li
 Exactly one wins, and neither needs a `--force`. It costs two etcd round trips of drain time, and
 none of stall. Since 2bc1132 the source writes the empty list by itself after 1.5 s, and that command is gone.
 
+## No hand-back, and no operator
+
+A destination with leave used to give its guests back when a resident needed their frames. An independent
+check lost a whole group that way: the commit had won unseen, the destination ended its copies, and the source crashed.
+No variant is safe, since a destination in doubt cannot know that another copy exists. So the hand-back is
+deleted. After leave the guests stay, and a resident waits.
+
+The same check killed the destination as its commit won. `drain` exited with 0, though the source's stopped copies were the only
+ones. That ending is now `unconfirmed`, with exit code 5, and the source takes the guests back by itself.
+
+It also found leave being given when etcd had been away for seconds, which turned a short cut into a long doubt. Leave now
+follows a write to etcd that has just succeeded. We first used a read, but an etcd at its quota still answers those.
+
 ## A list that outlives its writer
 
 An independent check powered the destination off between writing its list of arrivals and telling the source. Three seconds later
@@ -44,7 +57,7 @@ that had the word, and had already reported a commit.
 A lease of 3 s with a silence limit of 3 s looks as if it fits in 5 s, since both run from the last
 message. It does not: if only the checkpoint stream dies, renewals go on until that is noticed, and
 the two add up. The lease is 1.5 s, and `timing.h` asserts the sum. The fault tests then found a case
-where it still added up wrongly; see [bugs.md](bugs.md).
+where it still added up wrongly; see [bugs.md](bugs.md). Leases have since become much shorter; see [recall.md](recall.md).
 
 ## What the loan costs
 

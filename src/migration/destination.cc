@@ -176,7 +176,9 @@ void Destination::on_new_link() {
 // The lease shows that the control lane works. This shows that the others do, and fast enough.
 void Destination::report_overdue() {
   if (!borrower_) return;
-  const Instant limit = now() - lease() - borrower_->max_stall();
+  // A guest that is returned waits on, while the news crosses whatever queue the way back has.
+  const Duration longest = lease_for(round_trip(), kLongestLease) - unanswered_for();
+  const Instant limit = now() - std::min(lease(), longest) - borrower_->max_stall();
   for (const GuestIndex guest : group().indexes()) {
     if (std::min(importer_->waiting_since(guest).value_or(kNever),
                  borrower_->waiting_since(guest).value_or(kNever)) < limit)

@@ -111,7 +111,7 @@ Destination::Ticket Inbound::fetch_ticket() {
 }
 
 void Inbound::finish() {
-  driver_.run_to_end(record_.value_or(records::Migration()));
+  driver_.run_to_end(record_.value_or(records::Migration()), [this] { answer_if_unheard(); });
   {
     const MutexLock lock(mutex_);
     attempt_.reset();
@@ -175,6 +175,15 @@ Result<MigrationEntry> Inbound::settle_record() {
   }
   RETURN_IF_ERROR(answer_for_arrivals());
   return host_.registry.migration(id_);
+}
+
+// A source whose link falls silent looks for the answer in etcd as soon as its lease is over.
+void Inbound::answer_if_unheard() {
+  Locked locked(host_.lock);
+  if (destination_->unanswered_for() < kShortestLease / 2) return;
+  const size_t moved = destination_->moved().size();
+  locked.unlock();
+  if (record_ && moved > answered_for_ && answer_for_arrivals().ok()) answered_for_ = moved;
 }
 
 // A source that has closed the record has heard all that it needs to.

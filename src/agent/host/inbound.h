@@ -36,6 +36,7 @@ class Inbound {
   // Aborts what is undecided, and says that no guest has arrived by a commit that has none here.
   Result<MigrationEntry> settle_record();
   // Tells a source that may have missed this end's word which of the arrivals are really here.
+  void answer_if_unheard();
   Status answer_for_arrivals();
   Status check_no_guests(const std::string& id) const;
 
@@ -47,6 +48,7 @@ class Inbound {
   const std::string source_;
   std::optional<records::Migration> record_;
   bool recovered_ = false;
+  size_t answered_for_ = 0;  // Guests.
   Driver driver_;
   std::optional<Destination> destination_ GUARDED_BY(host_lock);
 

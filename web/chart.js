@@ -1,4 +1,4 @@
-// What a migration sends and what its guests dirty, over time.
+// What a migration sends, what comes back and what its guests dirty, over time.
 
 import { h } from "./dom.js";
 import { duration, rate } from "./format.js";
@@ -16,7 +16,8 @@ function roundUp(value) {
 export function throughputChart(samples) {
   const [first, last] = [samples[0].seconds, samples.at(-1).seconds];
   const span = Math.max(last - first, 5);
-  const mostBits = 8 * Math.max(1e4, ...samples.flatMap(({ sent, dirtied }) => [sent, dirtied]));
+  const rates = samples.flatMap(({ sent, dirtied, back }) => [sent, dirtied, back]);
+  const mostBits = 8 * Math.max(1e4, ...rates);
   const step = roundUp(mostBits / DIVISIONS) / 8;
   const x = (seconds) => LEFT + ((RIGHT - LEFT) * (seconds - first)) / span;
   const y = (value) => BOTTOM - ((BOTTOM - TOP) * value) / (step * DIVISIONS);
@@ -42,5 +43,6 @@ export function throughputChart(samples) {
     h("text.end", { x: RIGHT, y: HEIGHT - 6 }, duration(first + span)),
     series("sent", "shared"),
     series("dirtied", "reserved"),
+    series("back", "lent"),
   );
 }

@@ -6,8 +6,9 @@ import { byName, bytes, count, duration, number, rate, time, words } from "./for
 import { bar, card, heading, hostLink, legend, memory, stats, table } from "./parts.js";
 
 const PHASES = ["admitting", "copying", "lent", "auditing", "committing", "releasing"];
-// A commit is unconfirmed only for a moment unless something is wrong, so that is no step.
-const UNFINISHED = [...PHASES, "unconfirmed"];
+// A migration that goes well is never suspended, and unconfirmed only for a moment, so those are
+// no steps.
+const UNFINISHED = [...PHASES, "suspended", "unconfirmed"];
 const GUEST_PHASES = ["waiting", "copying", "handed_over", "verified", "kept", "settled"];
 const MOST_SAMPLES = 1200;
 const samplesById = new Map();
@@ -16,10 +17,11 @@ export const isRunning = (status) => UNFINISHED.includes(status.state);
 export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
 
 // The agents keep no history, so the chart is of what this page has seen.
-export function record({ id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied }) {
+export function record(status) {
+  const { id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied } = status;
   let samples = samplesById.get(id) ?? [];
   if (state === "admitting" || seconds <= (samples.at(-1)?.seconds ?? 0)) return;
-  samples.push({ seconds, sent, dirtied });
+  samples.push({ seconds, sent, dirtied, back: status.reverse_rate_bytes_per_s });
   if (samples.length > MOST_SAMPLES) samples = samples.filter((_, i) => i % 2 === 0);
   samplesById.set(id, samples);
 }
@@ -63,8 +65,9 @@ export function draw({ status, ends }) {
 
 function summary(status) {
   const { seconds, seconds_left: left, stall_ms: stall } = status;
+  const estimate = left > 0 && status.state !== "suspended" ? duration(left) : "–";
   const clock = isRunning(status)
-    ? ["Time left", left > 0 ? duration(left) : "–", `after ${duration(seconds)}`]
+    ? ["Time left", estimate, `after ${duration(seconds)}`]
     : ["Took", duration(seconds), `in ${status.mode} mode`];
   const stalled =
     stall.max > 0
@@ -106,6 +109,7 @@ const throughput = (status, samples) =>
     legend([
       ["shared", [h("b", rate(status.rate_bytes_per_s)), " sent"]],
       ["reserved", [h("b", rate(status.dirty_bytes_per_s)), " added by VMs' writes"]],
+      ["lent", [h("b", rate(status.reverse_rate_bytes_per_s)), " coming back"]],
     ]),
   );
 

@@ -16,12 +16,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so its VMs cannot move."
 
-      # Either nothing is being sent, or the VMs write as fast as the link carries.
+      # Either nothing is being sent, or the VMs write as fast as the link carries. A pause is no fault.
       - alert: CaravanDrainStuck
         expr: |
           min_over_time(caravan_migration_remaining_bytes[5m])
             >= min_over_time(caravan_migration_remaining_bytes[5m] offset 5m)
           and caravan_migration_elapsed_seconds > 600
+          unless ignoring (waits_for)
+            max_over_time(caravan_migration_suspended{waits_for="operator"}[10m]) == 1
         labels: {severity: warning}
         annotations:
           summary: "Migration {{ $labels.migration }} has come no nearer its end in five minutes."

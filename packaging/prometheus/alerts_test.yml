@@ -2,7 +2,7 @@
 rule_files: [alerts.yml]
 
 tests:
-  - name: a drain that stands still or goes round in circles is stuck, and a slow one is not
+  - name: a drain that stands still or goes round in circles is stuck, and a slow or paused one is not
     interval: 1m
     input_series:
       - series: caravan_migration_remaining_bytes{migration="still"}
@@ -17,6 +17,14 @@ tests:
         values: 0+60x15
       - series: caravan_migration_elapsed_seconds{migration="slow"}
         values: 0+60x15
+      - series: caravan_migration_suspended{migration="still", waits_for="operator"}
+        values: 0x15
+      - series: caravan_migration_remaining_bytes{migration="paused"}
+        values: 900 800 700+0x13
+      - series: caravan_migration_elapsed_seconds{migration="paused"}
+        values: 0+60x15
+      - series: caravan_migration_suspended{migration="paused", waits_for="operator"}
+        values: 0 0 1x13
     alert_rule_test:
       - {eval_time: 7m, alertname: CaravanDrainStuck}
       - eval_time: 11m

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <set>
 
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/fleet_views.h"
@@ -256,6 +257,76 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   return report;
 }
 
+// The agent that can change the course of a migration.
+Result<AgentClient> source_of(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(const Migration status, show_migration(client, id));
+  if (!is_final(status)) return client.agent(status.source());
+  return error(Code::kFailedPrecondition, "migration {} has ended: it was {}", id,
+               enum_name(status.state()));
+}
+
+// It is done once every VM is at home.
+Result<Report> pause(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, id));
+  ASSIGN_OR_RETURN(Migration status, source.pause_migration(id));
+  const Instant deadline = Clock::now() + kAbortPatience;
+  const auto paused = [&] { return status.waits_for() == Migration::OPERATOR; };
+  RETURN_IF_ERROR(watch_migration(client, Migration(status), [&](const Migration& latest) {
+                    status = latest;
+                    return !paused() && Clock::now() < deadline;
+                  }).status());
+  if (paused()) {
+    return Report{as_json(status),
+                  fmt::format("Paused. To go on: caravan migration resume {}\n", id)};
+  }
+  Report report = report_outcome(status);
+  if (status.state() == Migration::COMMITTED) {
+    tell("caravan: too late to pause\n");
+    report.exit = Exit::kFailed;
+  }
+  return report;
+}
+
+Result<Report> resume(const Client& client, const std::string& id) {
+  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, id));
+  ASSIGN_OR_RETURN(const Migration status, source.resume_migration(id));
+  return Report{as_json(status),
+                fmt::format("Resumed. To follow it: caravan migration watch {}\n", id)};
+}
+
+struct SetFlags {
+  std::string id;
+  std::optional<uint64_t> bandwidth_bits_per_s;
+};
+
+Result<Report> set(const Client& client, const SetFlags& flags) {
+  api::SetMigrationRequest request;
+  request.set_id(flags.id);
+  if (flags.bandwidth_bits_per_s) request.set_bandwidth_bits_per_s(*flags.bandwidth_bits_per_s);
+  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, flags.id));
+  ASSIGN_OR_RETURN(const Migration status, source.set_migration(request));
+  return Report{as_json(status), format_details(status)};
+}
+
+void add_set(Program& program, CLI::App& group) {
+  CLI::App& command = add_command(group, "set", "Change the limit on its rate",
+                                  "caravan migration set m-5c01d2e3f4a5 --bandwidth 200mbit");
+  SetFlags& flags = program.on<SetFlags>(command, set);
+  add_name(command, "id", "migration", flags.id, "Its id")->required();
+  const auto store = [&flags](const std::string& text) {
+    const Result<uint64_t> rate = text == "unlimited" ? 0 : parse_bits_per_s(text);
+    reject_unless_ok("--bandwidth", rate.status());
+    if (*rate == 0 && text != "unlimited")
+      reject_unless_ok("--bandwidth", invalid("to send nothing, use `caravan migration pause`"));
+    flags.bandwidth_bits_per_s = *rate;
+  };
+  command
+      .add_option_function<std::string>("--bandwidth", store,
+                                        "Send no faster than this, such as 500mbit, or unlimited")
+      ->type_name("RATE")
+      ->required();
+}
+
 void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
   CLI::Option* const dry_run = command.add_flag(
@@ -304,7 +375,7 @@ void add_migration_commands(Program& program) {
   add_drain(program);
   add_migrate(program);
 
-  CLI::App& group = add_group(program.root(), "migration", "Follow or cancel migrations");
+  CLI::App& group = add_group(program.root(), "migration", "Follow and control migrations");
   CLI::App& listing = add_command(group, "list", "List migrations, oldest first",
                                   "caravan migration list --host h1 --limit 10");
   MigrationFilter& filter = program.on<MigrationFilter>(listing, list);
@@ -321,6 +392,9 @@ void add_migration_commands(Program& program) {
   add("watch", watch,
       "Show its progress, and exit 0 if it commits, 3, 4, or 5 if it does not settle");
   add("cancel", cancel, "Abort it, unless it has committed; exit 5 if that does not settle it");
+  add("pause", pause, "Bring its VMs home and send nothing more, but keep what has arrived");
+  add("resume", resume, "Go on after a pause");
+  add_set(program, group);
 }
 
 }  // namespace caravan

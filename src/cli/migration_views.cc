@@ -42,6 +42,11 @@ std::string memory_of(const Migration& status) {
                      format_bytes(status.footprint_bytes()), format_bytes(status.unshared_bytes()));
 }
 
+std::string rates_of(const Migration& status) {
+  return fmt::format("{}, and {} back", format_rate(static_cast<double>(status.rate_bytes_per_s())),
+                     format_rate(static_cast<double>(status.reverse_rate_bytes_per_s())));
+}
+
 std::string stall_of(const Migration& status) {
   return fmt::format("{:.1f} ms at the median, {:.1f} ms at worst", status.stall_ms().median(),
                      status.stall_ms().max());
@@ -119,10 +124,11 @@ std::string format_abort(const Migration& status) {
 }
 
 std::string format_unsettled(const Migration& status) {
-  std::string text = fmt::format(
-      fmt::runtime(status.state() == Migration::UNCONFIRMED ? "Migration {} is unconfirmed: {}.\n"
-                                                            : "Migration {} goes on: {}.\n"),
-      status.id(), route_of(status));
+  const bool stands =
+      status.state() == Migration::UNCONFIRMED || status.state() == Migration::SUSPENDED;
+  std::string text =
+      fmt::format("Migration {} {}: {}.\n", status.id(),
+                  stands ? "is " + enum_name(status.state()) : "goes on", route_of(status));
   if (!status.reason().empty()) text += fmt::format("Note: {}.\n", status.reason());
   return text + fmt::format(
                     "Until it has ended, {1}.\n"
@@ -164,6 +170,10 @@ std::string format_details(const Migration& status) {
       {"already there", format_bytes(status.linked_bytes())},
       {"sent", fmt::format("{}, and {} back", format_bytes(status.wire_bytes()),
                            format_bytes(status.reverse_wire_bytes()))},
+      {"sending", is_final(status) ? "" : rates_of(status)},
+      {"limit", status.bandwidth_bits_per_s() == 0
+                    ? ""
+                    : format_bits_per_s(static_cast<double>(status.bandwidth_bits_per_s()))},
       {"shared frames", fmt::format("{} sent, {} resent", status.shared_frames_sent(),
                                     status.shared_frames_resent())},
       {"faults",
@@ -194,6 +204,8 @@ std::string format_progress(const Migration& status, size_t bar_cells) {
                     (bar_cells > 0 ? "" : " by sharing"));
   }
   if (status.vms_lent() > 0) parts.push_back(fmt::format("{} lent", status.vms_lent()));
+  if (status.vms_lent() > 0 && status.reverse_rate_bytes_per_s() > 0)
+    parts.push_back(format_rate(static_cast<double>(status.reverse_rate_bytes_per_s())) + " back");
   if (status.vms_throttled() > 0) parts.push_back(fmt::format("{} slowed", status.vms_throttled()));
   return std::string(absl::StripTrailingAsciiWhitespace(absl::StrJoin(parts, "  ")));
 }

@@ -41,6 +41,8 @@ Status Destination::handle(Lane, const Message& message) {
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
+  if (header.heartbeat().has_bandwidth_bits_per_s())
+    new_bandwidth_ = header.heartbeat().bandwidth_bits_per_s();
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
     importer_->hear(header.heartbeat());
     borrower_->hear(header.heartbeat());
@@ -355,7 +357,10 @@ std::vector<std::string> Destination::moved() const {
 std::string Destination::reason() const {
   if (const auto* over = std::get_if<destination_commit::Over>(&protocol_.state().commit))
     return over->end.reason;
-  return protocol_.state().facts.trouble.value_or(GiveUp{}).reason;
+  const Facts& facts = protocol_.state().facts;
+  if (facts.trouble) return facts.trouble->reason;
+  const auto* const suspended = std::get_if<link::Suspended>(&facts.link);
+  return suspended != nullptr ? suspended->cause.reason : "";
 }
 
 bool Destination::finished() const {

@@ -21,12 +21,12 @@ Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol
                    const api::MigrationOptions& options, uint64_t audit_seed)
     : source_(source),
       protocol_(protocol),
-      bandwidth_bits_per_s_(options.bandwidth_bits_per_s()),
       max_stall_(options.max_stall_us() > 0 ? options.max_stall_us() * 1us
                                             : policy::kDefaultMaxStall),
       audit_seed_(audit_seed),
       sender_(source.host(), group_, !options.no_sharing()),
       guests_(group_.size()),
+      gauge_(options.bandwidth_bits_per_s()),
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
       planner_(options.mode(), options.commit_each(), max_stall_) {}
 
@@ -46,7 +46,7 @@ void Exporter::send_offer() {
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
-  offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s_);
+  offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   offer_.set_max_stall_us(max_stall_ / 1us);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
@@ -75,7 +75,7 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
                       .backlogged = heartbeat.backlogged(),
                       .round_trip = source_.round_trip()},
                      now);
-  const bool sending = in<SendingMaps, Copying>() && sender_.frames_left() > 0;
+  const bool sending = in<SendingMaps, Copying>() && !paused_ && sender_.frames_left() > 0;
   if (sending || in<Probing>()) {
     gauge_.delivered(std::min(heartbeat.bytes_received(), source_.bytes_sent()),
                      source_.round_trip(), now);
@@ -105,9 +105,17 @@ void Exporter::resume(const wire::Resumed& resumed) {
   gauge_.start_again();
 }
 
+void Exporter::set_paused(bool paused) {
+  if (std::exchange(paused_, paused) == paused) return;
+  for (const GuestIndex guest : group_.indexes()) follow(guest);
+  if (watching_since_) planner_.review(situation_);
+  gauge_.start_again();
+  source_.wake(Duty::kSendBulk);
+}
+
 void Exporter::harvest(policy::Staging staging) {
   if (!in<Probing, Copying>()) return;
-  if (!linked()) return throttle(std::nullopt);
+  if (!linked() || paused_) return throttle(std::nullopt);
   // The first harvest finds all that was written since the survey, and may take several ticks.
   const Instant deadline = source_.now() + policy::kHarvestTime;
   for (size_t left = group_.size(); left > 0 && source_.now() < deadline; --left) {
@@ -191,7 +199,7 @@ policy::Guests Exporter::due(bool may_hand_over) {
 }
 
 void Exporter::follow(GuestIndex guest) {
-  const bool rests = source_.now() < guests_[guest].rests_until;
+  const bool rests = paused_ || source_.now() < guests_[guest].rests_until;
   situation_.guests[guest].place =
       rests ? policy::Place::kReturning : place_of(protocol_.loan(guest));
 }
@@ -222,6 +230,7 @@ void Exporter::send_stale() {
 bool Exporter::produce(Lane lane, Message& message) {
   if (!linked()) return false;
   if (lane == Lane::kControl) return in<Copying>() && pack_fetched(message);
+  if (paused_) return false;
   if (in<SendingMaps>()) return pack_map_or_shares(message);
   if (in<Probing>()) {
     message.fill_with_padding(bulk_pages());
@@ -311,6 +320,7 @@ void Exporter::describe(api::Migration& status) const {
   status.set_private_pages_sent(sender_.counts().pages_sent);
   status.set_pages_dirtied(sender_.counts().pages_dirtied);
   status.set_shared_fault_requests(shared_fetches_);
+  status.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   status.set_rate_bytes_per_s(static_cast<uint64_t>(gauge_.bytes_per_s().value_or(0)));
   status.set_dirty_bytes_per_s(static_cast<uint64_t>(dirty_rate_.per_second() * kPageBytes));
   const bool copying = in<SendingMaps, Copying>();

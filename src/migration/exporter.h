@@ -37,6 +37,11 @@ class Exporter {
   // On a new link: makes good what was lost with the last.
   void resume(const wire::Resumed& resumed);
 
+  // While it is paused no guest is due or slowed, and only pages that are asked for are sent.
+  void set_paused(bool paused);
+  void set_bandwidth(uint64_t bits_per_s) { gauge_.set_bandwidth(bits_per_s); }
+  uint64_t bandwidth_bits_per_s() const { return gauge_.bandwidth_bits_per_s(); }
+
   // On every tick: takes the dirty logs, and brings the plan up to date.
   void harvest(policy::Staging staging);
   // The guests that it has just decided to call home.
@@ -99,13 +104,12 @@ class Exporter {
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
   const Group& group_ = source_.group();
-  const uint64_t bandwidth_bits_per_s_;
   const Duration max_stall_;
   const uint64_t audit_seed_;
 
   Sender sender_;
   PerGuest<Guest> guests_;
-  policy::LinkGauge gauge_{bandwidth_bits_per_s_};
+  policy::LinkGauge gauge_;
   policy::ReturnGauge return_gauge_;
   RateMeter dirty_rate_{1s};
   // Rates are brought up to date on every tick, and places and backlogs as they change.
@@ -119,6 +123,8 @@ class Exporter {
   policy::Guests recalls_;
   std::optional<policy::GrowthWatch> growth_;  // Once admitted.
   bool head_start_due_ = false;                // The bulk lane waits for it.
+
+  bool paused_ = false;
 
   wire::Offer offer_;
   std::optional<Instant> admitted_at_;

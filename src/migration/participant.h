@@ -50,6 +50,8 @@ class Participant : public GuestObserver {
   // There is a new link, and no call for the last is still under way.
   void relinked();
   bool link_up() const { return link_up_; }
+  // What to hold the link to, once an operator has changed that. 0 is no limit.
+  std::optional<uint64_t> new_bandwidth() const { return new_bandwidth_; }
 
   virtual std::optional<protocol::Request> registry_request() const = 0;
   virtual bool finished() const = 0;
@@ -111,6 +113,7 @@ class Participant : public GuestObserver {
 
   const std::string id_;
   bool link_up_ = true;
+  std::optional<uint64_t> new_bandwidth_;
 
  private:
   Status receive(Lane lane, const Message& message);

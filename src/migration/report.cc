@@ -1,5 +1,7 @@
 #include "migration/report.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -98,6 +100,27 @@ void Report::note_mismatches() {
   }
 }
 
+void Report::tick() {
+  reverse_rate_.sample(source_.bytes_received(), source_.now());
+  const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
+  if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
+    asking_etcd_since_ = recording->since;
+  } else if (is<Abandoning>(state_.commit) ||
+      (copying != nullptr && copying->awaits_registry)) {
+    asking_etcd_since_ = asking_etcd_since_.value_or(source_.now());
+  } else {
+    asking_etcd_since_.reset();
+  }
+}
+
+Migration::Obstacle Report::obstacle() const {
+  if (paused_by_ && count<Pausing, Lent, Recalling>() == 0) return Migration::OPERATOR;
+  if (protocol_.suspended()) return Migration::LINK;
+  const bool overdue =
+      asking_etcd_since_ && source_.now() - *asking_etcd_since_ > kRegistryWait / 2;
+  return overdue ? Migration::ETCD : Migration::NOTHING;
+}
+
 Migration::State Report::phase() const {
   if (const auto* over = std::get_if<Over>(&state_.commit)) {
     if (source_.finished()) return state_for(over->end.verdict);
@@ -110,7 +133,7 @@ Migration::State Report::phase() const {
   if (is<Aborting>(state_.commit) ||
       (in_doubt != nullptr && in_doubt->round.guests.size() + count<Gone>() == state_.loans.size()))
     return Migration::COMMITTING;
-  if (protocol_.suspended())
+  if (obstacle() != Migration::NOTHING)
     return in_doubt != nullptr ? Migration::COMMITTING : Migration::SUSPENDED;
   return phase_of_copy();
 }
@@ -138,17 +161,23 @@ std::string Report::reason() const {
         "be the only ones, and takes back those that etcd does not list as arrived",
         terms.source, terms.destination);
   }
-  if (suspended != nullptr) {
-    return fmt::format("{}; it is dialled again for {} more", suspended->cause.reason,
-                       format_duration(std::chrono::ceil<std::chrono::seconds>(
-                           std::max<Duration>(suspended->give_up_at - source_.now(), 0s))));
+  return reason_for_waiting();
+}
+
+std::string Report::reason_for_waiting() const {
+  std::vector<std::string> reasons;
+  if (paused_by_) {
+    reasons.push_back(fmt::format(
+        "{} by {}", obstacle() == Migration::OPERATOR ? "paused" : "being paused", *paused_by_));
   }
-  const auto* recording = std::get_if<Recording>(&state_.commit);
-  const auto* copying = std::get_if<source_copy::Copying>(&state_.copy);
-  if ((recording != nullptr && source_.now() - recording->since > kRegistryWait / 2) ||
-      (copying != nullptr && copying->awaits_registry))
-    return "waiting for etcd, without which no leave to commit is given";
-  return "";
+  if (const auto* suspended = std::get_if<link::Suspended>(&state_.facts.link)) {
+    const Duration left = std::max<Duration>(suspended->give_up_at - source_.now(), 0s);
+    reasons.push_back(fmt::format("{}; it is dialled again for {} more", suspended->cause.reason,
+                                  format_duration(std::chrono::ceil<std::chrono::seconds>(left))));
+  }
+  if (obstacle() == Migration::ETCD)
+    reasons.emplace_back("waiting for etcd, without which no leave to commit is given");
+  return absl::StrJoin(reasons, "; ");
 }
 
 Migration Report::status() const {
@@ -162,7 +191,15 @@ Migration Report::status() const {
   status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
   status.set_checkpoints(lender_.checkpoints_applied());
   if (exporter_.lends()) status.set_vms_lent(count<Lent>());
+  status.set_reverse_rate_bytes_per_s(static_cast<uint64_t>(reverse_rate_.per_second()));
   exporter_.describe(status);
+  if (status.state() == Migration::SUSPENDED) {
+    status.set_waits_for(obstacle());
+    // These were last measured while it was sending.
+    status.clear_rate_bytes_per_s();
+    status.clear_dirty_bytes_per_s();
+    status.clear_vms_throttled();
+  }
   describe_guests(status);
   describe_stalls(status);
   name_suspects(status);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/meters.h"
 #include "migration/exporter.h"
 #include "migration/lender.h"
 #include "proto/model.pb.h"
@@ -21,6 +22,9 @@ class Report {
   // While the guests' tables still show which pages they share.
   void note_mismatches();
   void note_quarantine(const std::string& vm) { heard_.add_quarantined_vms(vm); }
+  // Who has paused the migration, if anybody has.
+  void note_operator(std::optional<std::string> name) { paused_by_ = std::move(name); }
+  void tick();
   void note_end() { ended_at_ = ended_at_.value_or(source_.now()); }
 
   api::Migration::State phase() const;
@@ -38,7 +42,9 @@ class Report {
                                  [](const auto& loan) { return protocol::is<States...>(loan); });
   }
   api::Migration::State phase_of_copy() const;
+  api::Migration::Obstacle obstacle() const;
   std::string reason() const;
+  std::string reason_for_waiting() const;
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
@@ -50,6 +56,9 @@ class Report {
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.
   PerGuest<Stall> stalls_;
+  RateMeter reverse_rate_{1s};
+  std::optional<std::string> paused_by_;
+  std::optional<Instant> asking_etcd_since_;
   std::optional<Instant> ended_at_;
 };
 

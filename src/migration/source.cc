@@ -47,6 +47,24 @@ SourceProtocol Source::begin(const Order& order, const Group& group) {
   return recover_source(terms(), group.where(lent), now());
 }
 
+// What the operator asks for.
+
+void Source::pause(std::string by) {
+  report_.note_operator(std::move(by));
+  exporter_.set_paused(true);
+  for (const GuestIndex guest : group().indexes()) tell(Wanted{guest});
+}
+
+void Source::resume() {
+  report_.note_operator(std::nullopt);
+  exporter_.set_paused(false);
+}
+
+void Source::set_bandwidth(uint64_t bits_per_s) {
+  new_bandwidth_ = bits_per_s;
+  exporter_.set_bandwidth(bits_per_s);
+}
+
 // What happens.
 
 bool Source::work() {
@@ -126,6 +144,8 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
+  if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
+  report_.tick();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }

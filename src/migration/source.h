@@ -42,6 +42,13 @@ class Source final : public Participant {
   // Puts in where a guest of the group executes, if that is not here.
   void locate(const Vm& vm, api::Vm& description) const;
 
+  // For the operator. A paused migration recalls its guests and sends no pages, but keeps its link
+  // and all that has landed. Guests that already have leave still commit.
+  void pause(std::string by);
+  void resume();
+  void set_bandwidth(uint64_t bits_per_s);
+  uint64_t bandwidth_bits_per_s() const { return exporter_.bandwidth_bits_per_s(); }
+
   // These grow with the guests and need no lock, so they are better freed without it. Afterwards
   // the Source can only be destroyed.
   auto take_tables() { return std::pair(exporter_.take_tables(), lender_.take_tables()); }

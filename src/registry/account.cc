@@ -33,6 +33,7 @@ void Account::apply_to(api::Migration& status) const {
   if (!state) return;
   status.set_state(*state);
   status.set_in_doubt(false);
+  status.clear_waits_for();
   if (state == api::Migration::COMMITTED) {
     status.clear_reason();
     *status.mutable_committed_vms() = status.vms();  // In their order, and not that of rounds.

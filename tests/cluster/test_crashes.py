@@ -8,6 +8,7 @@ from harness import Twins, Writers, family, wait_until
 
 RESUME_S = 5  # P4
 FREE_S = 10  # P5
+NO_WAIT = ("--resume-within", "0")  # Otherwise a lost link only suspends the migration.
 CLIENT_TIMEOUT_S = 0.2  # A frozen host does not break its connections.
 
 
@@ -31,7 +32,7 @@ def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, sha
     twins = Twins(make_cluster, family(tmp_path))
     cluster, b = twins.cluster, twins.cluster.hosts["b"]
     with Writers(cluster, twins.names[::3], CLIENT_TIMEOUT_S) as writers:
-        id = cluster.begin_slow_drain(*mode, bandwidth="20mbit")
+        id = cluster.begin_slow_drain(*mode, *NO_WAIT, bandwidth="20mbit")
         cluster.wait_for_migration(
             id, lambda s: s["wire_bytes"] > share_sent * s["footprint_bytes"]
         )
@@ -54,7 +55,7 @@ def test_guests_outlive_the_destination(make_cluster, tmp_path, mode, fault, sha
 def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     b = cluster.hosts["b"]
     home = cluster.vms()["web-0"]["address"]
-    id = cluster.begin_slow_drain("--mode", "postcopy")
+    id = cluster.begin_slow_drain("--mode", "postcopy", *NO_WAIT)
     away = cluster.vms()["web-0"]["address"]
     assert away != home
     connection = send_ping(away)
@@ -95,7 +96,7 @@ def test_a_frozen_source_keeps_its_guests_and_the_destination_frees_everything(
     cluster = twins.cluster
     a, b = cluster.hosts.values()
     with Writers(cluster, twins.names[::3]) as writers:
-        id = cluster.begin_slow_drain(*mode, bandwidth="10mbit")
+        id = cluster.begin_slow_drain(*mode, *NO_WAIT, bandwidth="10mbit")
         a.freeze()
         b.wait_for_frames(0, FREE_S)
         a.thaw()

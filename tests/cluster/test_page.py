@@ -72,6 +72,11 @@ def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, herd, web, brow
     for phase in ("waiting", "copying", "verified"):
         browser.wait_for(f".guest.{phase}")
     browser.wait_for(".chart text", "Mbit/s")
+    browser.wait_for(".legend", "coming back")
+
+    cluster.cli("migration", "pause", id)
+    browser.wait_for(".notice.suspended", "paused by operator")
+    assert browser.texts(".guest.stayed") == []
 
     cluster.cli("migration", "cancel", id)
     browser.wait_for(".notice.aborted", "cancelled by operator")

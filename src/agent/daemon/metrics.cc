@@ -113,9 +113,17 @@ void add_progress(Scrape& scrape, const api::Migration& status) {
   gauge("footprint_bytes", "What its group takes at the destination.", status.footprint_bytes());
   gauge("remaining_bytes", "What the destination still lacks.", status.remaining_bytes());
   gauge("send_bytes_per_second", "What the link carries.", status.rate_bytes_per_s());
+  gauge("reverse_bytes_per_second", "What comes back.", status.reverse_rate_bytes_per_s());
   gauge("dirty_bytes_per_second", "What VMs add to the remainder.", status.dirty_bytes_per_s());
   gauge("vms_lent", "VMs that run on the destination, on loan.", status.vms_lent());
   gauge("vms_throttled", "VMs that are being slowed.", status.vms_throttled());
+  for (const api::Migration::Obstacle obstacle :
+       {api::Migration::LINK, api::Migration::ETCD, api::Migration::OPERATOR}) {
+    Labels with_obstacle = labels;
+    with_obstacle.push_back({"waits_for", enum_name(obstacle)});
+    scrape.gauge("migration_suspended", "Whether it is suspended, and what it waits for.",
+                 status.waits_for() == obstacle ? 1 : 0, with_obstacle);
+  }
 }
 
 void add_migrations(Scrape& scrape, const std::string& host, const Migrations::History& history) {

@@ -217,6 +217,28 @@ grpc::Status Service::CancelMigration(Context* context, const api::Name* request
   return record(context, {"cancel", "the migration", request->name()}, outcome);
 }
 
+grpc::Status Service::PauseMigration(Context* context, const api::Name* request,
+                                     api::Migration* reply) {
+  const grpc::Status outcome =
+      serve(context, reply, [&] { return migrations_->pause(request->name(), caller(context)); });
+  return record(context, {"pause", "the migration", request->name()}, outcome);
+}
+
+grpc::Status Service::ResumeMigration(Context* context, const api::Name* request,
+                                      api::Migration* reply) {
+  const grpc::Status outcome =
+      serve(context, reply, [&] { return migrations_->resume(request->name()); });
+  return record(context, {"resume", "the migration", request->name()}, outcome);
+}
+
+grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequest* request,
+                                   api::Migration* reply) {
+  const grpc::Status outcome = serve(context, reply, [&] { return migrations_->set(*request); });
+  const std::string what =
+      fmt::format("the migration's bandwidth to {} bit/s", request->bandwidth_bits_per_s());
+  return record(context, {"set", what, request->id()}, outcome);
+}
+
 grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] { return revive_vm(*host_, *request); });
   return record(context, {"revive", "VM " + request->name()}, outcome);

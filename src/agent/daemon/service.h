@@ -51,6 +51,9 @@ class Service final : public api::Agent::Service {
                               api::Migration*) override;
   grpc::Status WatchMigration(Context*, const api::Name*, Writer<api::Migration>*) override;
   grpc::Status CancelMigration(Context*, const api::Name*, api::Migration*) override;
+  grpc::Status PauseMigration(Context*, const api::Name*, api::Migration*) override;
+  grpc::Status ResumeMigration(Context*, const api::Name*, api::Migration*) override;
+  grpc::Status SetMigration(Context*, const api::SetMigrationRequest*, api::Migration*) override;
   grpc::Status ReviveVm(Context*, const api::ReviveVmRequest*, api::Empty*) override;
   grpc::Status DiscardVm(Context*, const api::Name*, api::Empty*) override;
 

@@ -144,6 +144,8 @@ void Inbound::publish() {
   const MutexLock lock(mutex_);
   if (!status_) status_ = record_->status();
   status_->set_state(state());
+  status_->set_waits_for(state() == api::Migration::SUSPENDED ? api::Migration::LINK
+                                                              : api::Migration::NOTHING);
   status_->set_reason(destination_->reason());
   status_->set_in_doubt(destination_->in_doubt());
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {

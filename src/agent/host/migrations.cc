@@ -7,14 +7,17 @@ namespace caravan {
 namespace {
 
 constexpr size_t kRemembered = 64;
+constexpr uint64_t kLeastBandwidth = 1'000'000;
+
+Status check_bandwidth(uint64_t bits_per_s) {
+  if (bits_per_s == 0 || bits_per_s >= kLeastBandwidth) return ok();
+  return invalid("the bandwidth must be at least 1mbit");
+}
 
 Status check_options(const api::MigrationOptions& options) {
-  constexpr uint64_t kLeastBandwidth = 1'000'000;
   constexpr Duration kYear = 365 * 24h;
   if (!api::MigrationOptions::Mode_IsValid(options.mode())) return invalid("unknown mode");
-  if (options.bandwidth_bits_per_s() > 0 && options.bandwidth_bits_per_s() < kLeastBandwidth) {
-    return invalid("the bandwidth must be at least 1mbit");
-  }
+  RETURN_IF_ERROR(check_bandwidth(options.bandwidth_bits_per_s()));
   if (options.max_stall_us() > uint64_t{1h / 1us} ||
       std::max(options.timeout_ms(), options.resume_within_ms()) > uint64_t{kYear / 1ms}) {
     return invalid("the stall can be at most an hour, and the other times at most a year");
@@ -171,6 +174,25 @@ Result<api::Migration> Migrations::cancel(const std::string& id, const std::stri
     if (each == id || each.starts_with(id + ".")) outbound->stop_waiting();
   }
   return whole->status();
+}
+
+Result<api::Migration> Migrations::pause(const std::string& id,
+                                         const std::string& operator_name) const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
+  return outbound->steer([&](Source& source) { source.pause(tidy_text(operator_name)); });
+}
+
+Result<api::Migration> Migrations::resume(const std::string& id) const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(id));
+  return outbound->steer(&Source::resume);
+}
+
+Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) const {
+  if (!request.has_bandwidth_bits_per_s()) return invalid("say what to set, such as the bandwidth");
+  RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
+  ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(request.id()));
+  return outbound->steer(
+      [&](Source& source) { source.set_bandwidth(request.bandwidth_bits_per_s()); });
 }
 
 void Migrations::cancel_all(const std::string& reason) {

@@ -33,6 +33,9 @@ class Migrations {
                                const std::string& operator_name);
   // One from this host that is under way, or that ended lately. The host's lock may be held.
   Result<std::shared_ptr<Outbound>> find(const std::string& id) const;
+  Result<api::Migration> pause(const std::string& id, const std::string& operator_name) const;
+  Result<api::Migration> resume(const std::string& id) const;
+  Result<api::Migration> set(const api::SetMigrationRequest& request) const;
   History history() const;
   // Whether this host has anything of a migration, or of one of its rounds, left to settle.
   bool attending(const std::string& id) const;

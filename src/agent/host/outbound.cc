@@ -106,7 +106,10 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   hello.set_migration(id_);
   hello.set_source(host_.name());
   hello.set_compress(!options_.no_compression());
-  hello.set_bandwidth_bits_per_s(options_.bandwidth_bits_per_s());
+  {
+    const Locked locked(host_.lock);
+    hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
+  }
   auto link = host_.platform.dial({name, address}, hello, bulk_streams_for(record_));
   if (link.ok()) return link;
   return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
@@ -271,6 +274,17 @@ void Outbound::stop_waiting() {
   const Locked locked(host_.lock);
   if (source_ && source_->phase() == api::Migration::UNCONFIRMED && !source_->link_up())
     driver_.lose_patience();
+}
+
+Result<api::Migration> Outbound::steer(const std::function<void(Source&)>& change) {
+  const Locked locked(host_.lock);
+  if (dry_run()) return invalid("{} is a dry run, which can only be cancelled", id_);
+  if (!source_ || source_->finished())
+    return error(Code::kFailedPrecondition, "migration {} has ended", id_);
+  change(*source_);
+  published_at_ = {};
+  publish();
+  return status();
 }
 
 void Outbound::locate(const Vm& vm, api::Vm& description) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -31,6 +32,9 @@ class Outbound {
   void cancel(const std::string& reason);
   // Quarantines the copies that are kept only until a silent destination answers for its arrivals.
   void stop_waiting();
+  // Lets an operator change its course, and returns its status after that. It fails once the
+  // migration has ended.
+  Result<api::Migration> steer(const std::function<void(Source&)>& change);
 
   void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 

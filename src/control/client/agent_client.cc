@@ -228,4 +228,16 @@ Result<api::Migration> AgentClient::cancel_migration(const std::string& id) cons
   return work(&Stub::CancelMigration, to_request(id));
 }
 
+Result<api::Migration> AgentClient::pause_migration(const std::string& id) const {
+  return work(&Stub::PauseMigration, to_request(id));
+}
+
+Result<api::Migration> AgentClient::resume_migration(const std::string& id) const {
+  return work(&Stub::ResumeMigration, to_request(id));
+}
+
+Result<api::Migration> AgentClient::set_migration(const api::SetMigrationRequest& request) const {
+  return work(&Stub::SetMigration, request);
+}
+
 }  // namespace caravan

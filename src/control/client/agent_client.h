@@ -64,6 +64,9 @@ class AgentClient {
   // If the call is lost on the way, the error `is_unsettled`.
   Result<api::Migration> start_migration(const api::StartMigrationRequest& request) const;
   Result<api::Migration> cancel_migration(const std::string& id) const;
+  Result<api::Migration> pause_migration(const std::string& id) const;
+  Result<api::Migration> resume_migration(const std::string& id) const;
+  Result<api::Migration> set_migration(const api::SetMigrationRequest& request) const;
 
  private:
   using Stub = api::Agent::Stub;

@@ -31,6 +31,13 @@ void LinkGauge::start_again() {
   delivery_ = RateMeter(kDeliveryWindow);
 }
 
+void LinkGauge::set_bandwidth(uint64_t bits_per_s) {
+  bandwidth_bits_per_s_ = bits_per_s;
+  bytes_per_s_.reset();
+  early_bytes_per_s_ = 0;
+  start_again();
+}
+
 double LinkGauge::pages_per_s() const {
   if (!bytes_per_s_) return assumed_pages_per_s(bandwidth_bits_per_s_);
   return std::max(1.0, *bytes_per_s_ / kPageBytes);

@@ -28,6 +28,9 @@ class LinkGauge {
   void delivered(uint64_t bytes, Duration round_trip, Instant now);
   // There is a new link. Until that has been measured, it is taken to be like the last.
   void start_again();
+  // There is a new limit, so what has been measured no longer holds.
+  void set_bandwidth(uint64_t bits_per_s);
+  uint64_t bandwidth_bits_per_s() const { return bandwidth_bits_per_s_; }
 
   // Empty until it has been measured.
   std::optional<double> bytes_per_s() const { return bytes_per_s_; }
@@ -39,7 +42,7 @@ class LinkGauge {
   }
 
  private:
-  const uint64_t bandwidth_bits_per_s_;
+  uint64_t bandwidth_bits_per_s_;
   std::optional<Instant> loaded_since_;
   uint64_t bytes_delivered_ = 0;
   uint64_t bytes_on_earlier_links_ = 0;

@@ -101,8 +101,23 @@ bool Hypervisor::make_room() {
   // If the cap is not what stood in the way, then the arena's file system is full.
   const bool at_cap = store_->available() == 0;
   if (at_cap && std::ranges::any_of(reclaimables_, &Reclaimable::spare_frames)) return true;
-  if (!dismantling()) (void)std::ranges::any_of(reclaimables_, &Reclaimable::give_way);
+  if (!dismantling() && !reclaim_idle_frames())
+    (void)std::ranges::any_of(reclaimables_, &Reclaimable::give_way);
   return at_cap && store_->available() > 0;
+}
+
+uint64_t Hypervisor::idle_frames() const {
+  uint64_t frames = 0;
+  for (const Reclaimable* migration : reclaimables_) frames += migration->idle_frames();
+  return frames;
+}
+
+bool Hypervisor::reclaim_idle_frames() {
+  const auto idle = std::ranges::find_if(
+      reclaimables_, [](const Reclaimable* migration) { return migration->idle_frames() > 0; });
+  if (idle == reclaimables_.end()) return false;
+  (*idle)->give_way();
+  return true;
 }
 
 void Hypervisor::tick() {

@@ -22,6 +22,8 @@ class Reclaimable {
   virtual bool spare_frames() = 0;
   // Gives up all that it can. False if that frees nothing at once.
   virtual bool give_way() = 0;
+  // How many frames it holds only until somebody else wants them, as one without a link does.
+  virtual uint64_t idle_frames() const = 0;
 };
 
 // The VMs of one host and the frames under them. It does no I/O of its own.
@@ -72,10 +74,14 @@ class Hypervisor {
   // Does a slice of housekeeping, and returns whether more can be done right now.
   bool tidy_some();
 
-  // Inbound migrations. The newest gives way first.
+  // Inbound migrations. Those with idle frames give way first, and otherwise the newest.
   void add_reclaimable(Reclaimable& migration) { reclaimables_.push_front(&migration); }
   void remove_reclaimable(Reclaimable& migration) { reclaimables_.remove(&migration); }
   bool has_reclaimables() const { return !reclaimables_.empty(); }
+  uint64_t idle_frames() const;
+  // Has one migration give up its idle frames, which are then freed by and by. False if none has
+  // any.
+  bool reclaim_idle_frames();
 
  private:
   void serve_faults(Vm& vm);

@@ -85,33 +85,39 @@ bool Destination::work() {
   constexpr Duration kPatience = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kPatience) return false;
-    consider_offer();
-    return true;
+    tell(Offered{});
+    pending_ = importer_->link();
   }
-  return importer_->work();
+  return pending_ ? consider_offer() : importer_->work();
 }
 
-void Destination::consider_offer() {
-  tell(Offered{});
-  wire::Accept accept = importer_->link();
-  if (!is<Admitting>(protocol_.state().copy)) return;
+// Returns false if it must be called again later.
+bool Destination::consider_offer() {
+  wire::Accept accept = *std::exchange(pending_, std::nullopt);
+  if (!is<Admitting>(protocol_.state().copy)) return true;
 
+  const Result<bool> reserved = ticket_.refusal.empty()
+                                    ? importer_->admit(*accept.mutable_capacity())
+                                    : error(Code::kFailedPrecondition, "{}", ticket_.refusal);
+  if (reserved.ok() && !*reserved) {
+    pending_ = std::move(accept);
+    return false;
+  }
   const Status admitted = [&]() -> Status {
-    if (!ticket_.refusal.empty()) return error(Code::kFailedPrecondition, "{}", ticket_.refusal);
-    RETURN_IF_ERROR(importer_->admit(accept.capacity()));
-    if (importer_->offer().dry_run()) return ok();
+    if (!reserved.ok() || importer_->offer().dry_run()) return reserved.status();
     RETURN_IF_ERROR(create_guests());
     return importer_->place_shares();
   }();
-  if (at_end(protocol_.state().copy)) return;
+  if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {
     *send().mutable_accept() = accept_.emplace(std::move(accept));
-    return;
+    return true;
   }
   wire::Refuse& refuse = *send().mutable_refuse();
   *refuse.mutable_capacity() = accept.capacity();
   refuse.set_reason(message_of(admitted));
   give_up_unless(admitted);
+  return true;
 }
 
 Status Destination::create_guests() {
@@ -224,8 +230,21 @@ bool Destination::give_way() {
   if (!is<Building, Receiving>(protocol_.state().copy) || protocol_.state().facts.trouble)
     return false;
   if (std::ranges::all_of(protocol_.state().loans, destination_loan::stays)) return false;
-  tell(GiveUp{policy::reason_for_giving_way(ticket_.destination)});
+  frames_given_up_ = idle_frames();
+  tell(GiveUp{frames_given_up_ > 0
+                  ? fmt::format("{} needed the memory while the drain had no link to it",
+                                ticket_.destination)
+                  : policy::reason_for_giving_way(ticket_.destination)});
   return host().dismantling();
+}
+
+// They still count while they are being freed, so that nobody else is made to give way meanwhile.
+uint64_t Destination::idle_frames() const {
+  if (frames_given_up_ > 0)
+    return host().dismantling() || importer_->pins_shares() ? frames_given_up_ : 0;
+  const bool idle = suspended() && is<Building, Receiving>(protocol_.state().copy) &&
+                    is<destination_commit::Open>(protocol_.state().commit);
+  return idle ? importer_->frames_held() : 0;
 }
 
 // What the protocol orders.
@@ -369,6 +388,7 @@ bool Destination::finished() const {
 }
 
 void Destination::free_tables() {
+  frames_given_up_ = 0;
   if (importer_) importer_->free_tables();
 }
 

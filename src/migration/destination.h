@@ -16,7 +16,8 @@ namespace caravan {
 // its Borrower sends back what they write on loan.
 //
 // It gives way to its residents only until it has leave. From then on its guests may have no other
-// copy, so they stay, and a resident that finds no frame waits.
+// copy, so they stay, and a resident that finds no frame waits. While it has no link, it gives way
+// to other migrations too.
 class Destination final : public Participant, public Reclaimable {
  public:
   // What the registry says of the migration.
@@ -67,9 +68,10 @@ class Destination final : public Participant, public Reclaimable {
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;
+  uint64_t idle_frames() const override;
 
   Status on_offer(const wire::Offer& offer);
-  void consider_offer();
+  bool consider_offer();
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
   void watch_guests();
@@ -103,7 +105,9 @@ class Destination final : public Participant, public Reclaimable {
   std::set<GuestIndex> pinged_;                // Those that have yet to answer.
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
+  std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
+  uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
 };
 
 }  // namespace caravan

@@ -27,7 +27,9 @@ wire::Accept Importer::link() {
 }
 
 void Importer::describe_room(wire::Capacity& capacity) const {
-  capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames());
+  capacity.set_free_frames(uint64_t{host_.store().room()} + reservation_.frames() +
+                           host_.idle_frames());
+  capacity.clear_residents();
   for (const auto& [name, vm] : host_.vms()) {
     if (vm->metadata().standing != Standing::kResident) continue;
     if (const auto growth =
@@ -36,15 +38,16 @@ void Importer::describe_room(wire::Capacity& capacity) const {
   }
 }
 
-Status Importer::admit(const wire::Capacity& capacity) {
+Result<bool> Importer::admit(wire::Capacity& capacity) {
+  describe_room(capacity);
   const FrameStore& store = host_.store();
   const policy::StoreFigures figures{store.capacity(), store.reserved(), store.short_of_disk()};
   ASSIGN_OR_RETURN(const uint64_t frames,
                    policy::admit(offer(), capacity, figures, destination_.terms().destination));
   admitted_frames_ = offer().frames() - std::min(offer().frames(), capacity.linked_frames());
-  // Another migration may have taken frames since they were counted.
-  if (!offer().dry_run() && !reservation_.grow_to(frames)) return explain(out_of_frames());
-  return ok();
+  if (offer().dry_run() || reservation_.grow_to(frames)) return true;
+  if (host_.reclaim_idle_frames()) return false;
+  return explain(out_of_frames());  // Somebody has taken frames since they were counted.
 }
 
 Status Importer::place_shares() {
@@ -64,6 +67,17 @@ bool Importer::spare_frames() {
   return true;
 }
 
+uint64_t Importer::frames_held() const {
+  return reservation_.frames() +
+         (any_moved() ? 0 : std::min(admitted_frames_, reservation_.allocated()));
+}
+
+bool Importer::any_moved() const {
+  return std::ranges::any_of(protocol_.state().loans, [](const auto& loan) {
+    return protocol::is<protocol::destination_loan::Resident>(loan);
+  });
+}
+
 void Importer::tick(wire::Heartbeat& heartbeat) {
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
@@ -72,7 +86,8 @@ void Importer::tick(wire::Heartbeat& heartbeat) {
   if (!in<Receiving>() ||
       !protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
     return;
-  reservation_.grow_to(policy::headroom(offer().splits_per_s()));
+  if (!protocol_.state().facts.peer_present()) return;
+  if (!reservation_.grow_to(policy::headroom(offer().splits_per_s()))) host_.reclaim_idle_frames();
   if (now - room_reported_at_ < policy::kRoomInterval) return;
   room_reported_at_ = now;
   describe_room(*heartbeat.mutable_room());
@@ -272,10 +287,7 @@ void Importer::report_if_audited(GuestIndex guest) {
 void Importer::close() {
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);
-  const bool any_moved = std::ranges::any_of(protocol_.state().loans, [](const auto& loan) {
-    return protocol::is<protocol::destination_loan::Resident>(loan);
-  });
-  templates_ = any_moved ? Templates::kToIndex : Templates::kDone;
+  templates_ = any_moved() ? Templates::kToIndex : Templates::kDone;
 }
 
 bool Importer::tidy_some() {

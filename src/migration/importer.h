@@ -24,7 +24,9 @@ class Importer {
   // Admission, in this order. The guests are made before the last. `link` and `place_shares`
   // release the lock.
   wire::Accept link();
-  Status admit(const wire::Capacity& capacity);
+  // Brings the capacity up to date. False if the group fits only once another migration, which has
+  // been told to, has freed its idle frames: then call it again later.
+  Result<bool> admit(wire::Capacity& capacity);
   Status place_shares();
 
   // These two release the lock.
@@ -52,6 +54,9 @@ class Importer {
   void tick(wire::Heartbeat& heartbeat);
   // Gives back part of the reservation, if any can be spared.
   bool spare_frames();
+  // How many frames an abort is sure to free, as near as is known without a walk of the tables.
+  uint64_t frames_held() const;
+  bool pins_shares() const { return receiver_->pins_shares(); }
 
   // No more guests will move. There is `work` to do until it is `tidy`.
   void close();
@@ -68,6 +73,7 @@ class Importer {
   bool borrowed(GuestIndex guest) const {
     return protocol::is<protocol::destination_loan::Borrowed>(protocol_.loan(guest));
   }
+  bool any_moved() const;
   void describe_room(wire::Capacity& capacity) const;
   Status note_landed(uint32_t stamp);
   bool build_some();

@@ -105,8 +105,7 @@ void Report::tick() {
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
     asking_etcd_since_ = recording->since;
-  } else if (is<Abandoning>(state_.commit) ||
-      (copying != nullptr && copying->awaits_registry)) {
+  } else if (is<Abandoning>(state_.commit) || (copying != nullptr && copying->awaits_registry)) {
     asking_etcd_since_ = asking_etcd_since_.value_or(source_.now());
   } else {
     asking_etcd_since_.reset();

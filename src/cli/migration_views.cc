@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "cli/table.h"
 #include "control/client/unsettled.h"
+#include "registry/registry.h"
 
 namespace caravan {
 namespace {

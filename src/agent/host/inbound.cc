@@ -16,8 +16,9 @@ constexpr Duration kLongestWait = 365 * 24h;
 Inbound::Inbound(Host& host, std::string id, std::string source)
     : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
 
-void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
-  const bool known = hello.attempt() == 0;
+void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
+                  const std::optional<std::string>& ending) {
+  const bool known = !ending;
   if (known) {
     const MutexLock lock(mutex_);
     attempt_ = 0;
@@ -32,10 +33,7 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
   {
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
-    if (!known) {
-      destination_->tell(protocol::GiveUp{
-          fmt::format("{} has given the migration up, or its agent has restarted", host_.name())});
-    }
+    if (ending) destination_->tell(protocol::GiveUp{*ending});
   }
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   driver_.plug_in(std::move(link));

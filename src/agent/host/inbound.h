@@ -16,8 +16,10 @@ class Inbound {
 
   const std::string& id() const { return id_; }
 
-  // Each of these takes the migration to its end, in the calling thread.
-  void run(const wire::Hello& hello, std::shared_ptr<Carrier> link);
+  // Each of these takes the migration to its end, in the calling thread. With an `ending`, it is
+  // over already, and all that is left is to tell the source why.
+  void run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
+           const std::optional<std::string>& ending);
   // With the guests that an earlier agent left, which may be none.
   void recover(const Group& adopted);
 

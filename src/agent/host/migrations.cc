@@ -217,7 +217,20 @@ void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link
     }
   }
   const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
-  launch(inbound, [inbound, hello, link = std::move(link)] { inbound->run(hello, link); });
+  launch(inbound, [inbound, hello, link = std::move(link), ending = ending_of(hello)] {
+    inbound->run(hello, link, ending);
+  });
+}
+
+// What to tell a source that dials again for a migration that is not under way here.
+std::optional<std::string> Migrations::ending_of(const wire::Hello& hello) const {
+  if (hello.attempt() == 0) return std::nullopt;
+  for (const api::Migration& status : history().latest) {
+    if (status.id() == hello.migration() && status.source() == hello.source() &&
+        status.state() == api::Migration::ABORTED && !status.reason().empty())
+      return status.reason();
+  }
+  return fmt::format("{} has given the migration up, or its agent has restarted", host_.name());
 }
 
 }  // namespace caravan

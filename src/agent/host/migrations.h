@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,8 +15,8 @@
 
 namespace caravan {
 
-// Every migration that this host takes part in, each with a thread of its own. Thread-safe; unless
-// they say otherwise, call its methods without the lock.
+// Every migration that this host takes part in, each with a thread of its own. Thread-safe;
+// unless they say otherwise, call its methods without the lock.
 class Migrations {
  public:
   // Since the agent started. Dry runs are left out.
@@ -42,7 +43,8 @@ class Migrations {
 
   // Takes on a migration whose source has called.
   void receive(const wire::Hello& hello, std::shared_ptr<Carrier> link);
-  // Takes up the migrations of the host's previous agent, and ends the VMs that it left half made.
+  // Takes up the migrations of the host's previous agent, and ends the VMs that it left half
+  // made.
   Status recover();
   // At an operator's word.
   Result<api::Migration> cancel(const std::string& id, const std::string& reason);
@@ -50,6 +52,7 @@ class Migrations {
   void cancel_all(const std::string& reason);
 
  private:
+  std::optional<std::string> ending_of(const wire::Hello& hello) const;
   Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
   Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);

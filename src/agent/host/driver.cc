@@ -38,6 +38,7 @@ void Driver::start(std::function<void()> on_tick) {
       if (!link_) participant_->await_link();
       participant_->tick();
       on_tick();
+      follow_bandwidth();
       const std::shared_ptr<Carrier> link = link_;
       const bool failed = link && !participant_->link_up();
       locked.unlock();
@@ -50,6 +51,11 @@ void Driver::start(std::function<void()> on_tick) {
     threads_.emplace_back(host_.platform, "work", [this] { work(); });
   }
   work_wanted_->signal();
+}
+
+void Driver::follow_bandwidth() {
+  const std::optional<uint64_t> wanted = participant_->new_bandwidth();
+  if (link_ && wanted && std::exchange(bandwidth_, wanted) != wanted) link_->set_bandwidth(*wanted);
 }
 
 void Driver::work() {
@@ -82,6 +88,7 @@ void Driver::relink(const std::shared_ptr<Carrier>& link) {
   participant_->link_failed(error(Code::kDeadlineExceeded, "it was given up"));
   earlier_traffic_ = traffic().value_or(earlier_traffic_);
   link_ = link;
+  bandwidth_.reset();
   participant_->relinked();
   locked.unlock();
   connect_ports(*link);

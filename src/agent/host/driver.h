@@ -49,6 +49,7 @@ class Driver {
   Status insist(const std::function<Status()>& attempt) const;
 
  private:
+  void follow_bandwidth() REQUIRES(host_lock);
   void work();
   void connect_ports(Carrier& link);
   void relink(const std::shared_ptr<Carrier>& link);
@@ -58,7 +59,8 @@ class Driver {
   Host& host_;
   const std::string id_;
   Participant* participant_ PT_GUARDED_BY(host_lock) = nullptr;
-  std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);  // Null until it is plugged in.
+  std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);      // Null until it is plugged in.
+  std::optional<uint64_t> bandwidth_ GUARDED_BY(host_lock);  // As last set on that link.
   Carrier::Traffic earlier_traffic_ GUARDED_BY(host_lock){};
   std::function<void()> on_message_;
   const std::unique_ptr<Platform::Wakeup> relink_wanted_ = host_.platform.make_wakeup();

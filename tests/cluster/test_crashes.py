@@ -65,7 +65,8 @@ def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     wait_until(lambda: answer_to(send_ping(home)) == b"+PONG\r\n", "the guest to be back")
     connection.sendall(b"*1\r\n$4\r\nPING\r\n")
     b.thaw()
-    assert answer_to(connection) == b""
+    # An agent that wakes before the guest has hung up sends its clients home.
+    assert answer_to(connection) in (b"", f"-MOVED 0 {home}\r\n".encode())
     assert cluster.outcome(id)["state"] == "aborted"
     assert cluster.placement() == {("a", "running")}
 

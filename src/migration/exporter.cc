@@ -108,7 +108,6 @@ void Exporter::resume(const wire::Resumed& resumed) {
 void Exporter::set_paused(bool paused) {
   if (std::exchange(paused_, paused) == paused) return;
   for (const GuestIndex guest : group_.indexes()) follow(guest);
-  if (watching_since_) planner_.review(situation_);
   gauge_.start_again();
   source_.wake(Duty::kSendBulk);
 }

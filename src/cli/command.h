@@ -53,7 +53,7 @@ class Program {
   template <typename Flags = std::monostate, typename Function>
   Flags& on(CLI::App& command, Function function) {
     const auto flags = std::make_shared<Flags>();
-    choose_with(command, [this, flags, function]() -> Result<Report> {
+    choose_with(command, [&, flags, function]() -> Result<Report> {
       if constexpr (std::is_invocable_v<Function, Flags&>) {
         return function(*flags);
       } else {

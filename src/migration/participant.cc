@@ -35,7 +35,7 @@ void Participant::consume(Lane lane, const Message& message) {
   bytes_received_ += message.wire_bytes();
   give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
-  constexpr size_t kMostQueued = 50'000;
+  constexpr size_t kMostQueued = 10 * size_t{Group::kMaxGuests};
   if (control_.size() > kMostQueued)
     link_failed(protocol_error("it does not read what it is sent"));
 }

@@ -19,8 +19,7 @@ enum class ShareId : uint32_t {};
 
 enum class Lane { kControl, kBulk };
 
-// Bytes that travel behind aheader length: u32 | payload length: u32 | header, outside of protobuf.
-// It keeps its memory from use to use.
+// Bytes that travel behind a header, outside of protobuf. It keeps its memory from use to use.
 class Payload {
  public:
   // Old bytes are kept, and new ones are not cleared.
@@ -37,8 +36,9 @@ class Payload {
   size_t capacity_ = 0;
 };
 
-// On the wire:  |header length: u32 | payload length: u32 | header length: u32 | payload length:
-// u32 | message | payload | The top bit of the payload's length says that it is compressed.
+// On the wire:  | header length: u32 | payload length: u32 | header | payload |
+//
+// The top bit of the payload's length says that it is compressed.
 struct Message {
   static constexpr size_t kPrefixBytes = 8;
   static constexpr size_t kMaxPartBytes = 64 << 20;

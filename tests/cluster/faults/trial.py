@@ -232,6 +232,7 @@ class OneFault(Trial):
         self._strike = self._drain.strike(fault)
         self._release()
         self._endure([fault])
+        self._note_standstill()
         over = fault.ends if self._resumes else fault.severs
         if over and fault.mutes != DESTINATION and not self._in_doubt(DESTINATION):
             self._check_destination_frees(self._strike.at)
@@ -241,10 +242,17 @@ class OneFault(Trial):
         if fault.severs:
             self._check_destination_frees(healed_at)
 
+    def _note_standstill(self):
+        """A drain that resumes goes on afterwards, and what it does then excuses nothing before."""
+        drain = self._drain
+        self._passed = {role: points.passed() for role, points in drain.points.items()}
+        vms = drain.look() if self._resumes and self._fault.severs else {}
+        self._unmoved = [name for name, vm in vms.items() if vm["host"] == drain.hosts[SOURCE].name]
+
     def _in_doubt(self, role):
         """The one exception to the deadlines: leave was given, and there is nobody to ask."""
         leave = "committing" if role == SOURCE else "proposing"
-        return self._fault.isolates == role and leave in self._drain.points[role].passed()
+        return self._fault.isolates == role and leave in self._passed[role]
 
     def _check_outcome(self, status):
         super()._check_outcome(status)
@@ -264,7 +272,7 @@ class OneFault(Trial):
         if fault.lethal or fault.ends or fault.destroys:
             return True
         rounds = self._drain.commits_each and self._moment.name != "copying"
-        leave = rounds or "committing" in self._drain.points[SOURCE].passed()
+        leave = rounds or "committing" in self._passed[SOURCE]
         return fault.severs and (leave or not self._resumes)
 
     def _check_service(self, status):
@@ -278,7 +286,7 @@ class OneFault(Trial):
             return fault.stops and drain.hosts[fault.stops].name == drain.residents[name]
         if fault.victim and name == drain.victim and not fault.lethal:
             return True
-        if name in status["committed_vms"]:
+        if name in status["committed_vms"] and name not in self._unmoved:
             return fault.mutes == DESTINATION or self._in_doubt(DESTINATION)
         return fault.mutes == SOURCE or self._in_doubt(SOURCE)
 

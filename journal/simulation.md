@@ -56,7 +56,7 @@ switched off the moment that anybody first says `committed`.
 | | how |
 | --- | --- |
 | P1, P2 | Whenever a copy takes over, every page that is present equals the guest's twin and what its clients were told. Every read by a client is checked. Between honest hosts, a failed audit or a protocol error is a failure too. |
-| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, and a source frees only what was confirmed. A destination never ends a copy that has leave until etcd has ruled it out. A VM that was deleted never returns. |
+| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, or that a source gave before it lost a guest, and a source frees only what was confirmed. A destination never ends a copy that has leave until etcd has ruled it out. A VM that was deleted never returns. |
 | P4 | A lent guest is home within 5 s of a cancel, a timeout, a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link. That holds after an unconfirmed commit too. A group does not stand still for 5 s unless its memory is moving or a guest is stuck. The only excuse is a source that has given leave, cannot reach etcd, and says so. No leave is given once etcd has been away for 0.5 s, nor after a timeout or a cancel. |
 | P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
 | P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for a guest that has no leave, and for one that has, 2 s once etcd answers. |
@@ -69,7 +69,6 @@ A VM may be lost only in these ways (`ending.cc`):
 - A fault killed the resident copy, or killed the destination's after it had answered for a confirmation.
 - The source's copy was destroyed, and the destination's was too, or had no leave.
 - The source's copy was destroyed, and an abort or a take-back had been sent to etcd before that.
-- The source's copy was destroyed, and the group was aborted for the sake of others of which the source still had copies.
 
 An earlier judge ran the operator's `reclaim` before it looked, and took a hand-back for an injected fault.
 So it passed millions of seeds on a protocol that lost data. On that protocol (478b165), this judge's first
@@ -98,17 +97,18 @@ The nine planted bugs of the new rules are each caught by one of the first 3,400
 
 A seed takes about 40 ms of processor time, against 24 ms under the earlier judge.
 
-### What the judge still excuses
+### What the judge used to excuse
 
 An independent check of the judge made it stricter in three places. A loan's deadline no longer begins again when its commit wins,
 a group may be parted only if its link has failed, and no loss is excused by a commit that is still to be settled. CI's seeds passed.
-The check also found two excuses that hide defects, which are **not yet mended**.
+The check also found two excuses that hid defects. Both excuses are gone, and both defects are mended.
 
-- A source in doubt excuses all of its lent guests, and not only those that have leave. Without that excuse, 6 of CI's 10,000 seeds failed.
-  Each is a `--commit each` drain whose source gives up while one round is in doubt and etcd is away. The link is sound, so nothing
-  sends the other guests home. In five seeds the source had no frames for a loan, so they ran nowhere. In the sixth they stayed on loan after a cancel.
-- The last of the ways to be lost, above, gives up an only copy. If a source's agent and one lent guest's process both die after leave,
-  the next agent aborts to run the others. The destination then ends its whole copy of that guest.
+- A source in doubt excused all of its lent guests, and not only those that had leave. Without that excuse, 6 of CI's 10,000 seeds failed.
+  Each was a `--commit each` drain whose source gave up while one round was in doubt and etcd was away. The link was sound, so nothing
+  sent the other guests home. Now a source that gives up recalls every guest that has no leave.
+- A VM could be lost if its group was aborted for the sake of others. If a source's agent and one lent guest's process both died after leave,
+  the next agent aborted to run the others, and the destination then ended the only copy of that guest. Now that agent
+  [concedes the commit](conceding.md).
 
 ### Under the earlier judge
 

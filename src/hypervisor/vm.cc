@@ -29,6 +29,7 @@ void Vm::take_residence() {
   if (lending() != nullptr) lending()->end();
   execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
+  metadata_.has_leave = false;
   metadata_.standing = Standing::kResident;
   start();
 }

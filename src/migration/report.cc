@@ -129,7 +129,7 @@ Migration::State Report::phase() const {
   if (is<Unconfirmed, TakingBack>(state_.commit)) return Migration::UNCONFIRMED;
   // Rounds come and go in the shadow of the copy, unless one is stuck or is the last.
   const auto* in_doubt = std::get_if<InDoubt>(&state_.commit);
-  if (is<Aborting>(state_.commit) ||
+  if (is<Aborting, Conceding>(state_.commit) ||
       (in_doubt != nullptr && in_doubt->round.guests.size() + count<Gone>() == state_.loans.size()))
     return Migration::COMMITTING;
   if (obstacle() != Migration::NOTHING)
@@ -148,7 +148,7 @@ std::string Report::reason() const {
   const Terms& terms = source_.terms();
   if (const auto* over = std::get_if<Over>(&state_.commit)) return over->end.reason;
   const auto* const suspended = std::get_if<link::Suspended>(&state_.facts.link);
-  if (is<Aborting>(state_.commit)) {
+  if (is<Aborting, Conceding>(state_.commit)) {
     return fmt::format("in doubt until etcd answers, after: {}",
                        state_.facts.trouble   ? state_.facts.trouble->reason
                        : suspended != nullptr ? suspended->cause.reason
@@ -183,7 +183,7 @@ Migration Report::status() const {
   Migration status = heard_;
   status.set_state(phase());
   status.set_reason(reason());
-  status.set_in_doubt(is<Aborting>(state_.commit));
+  status.set_in_doubt(is<Aborting, Conceding>(state_.commit));
   status.set_seconds(to_seconds(ended_at_.value_or(source_.now()) - source_.terms().started_at));
   status.set_wire_bytes(source_.bytes_sent());
   status.set_reverse_wire_bytes(source_.bytes_received());

@@ -44,7 +44,7 @@ SourceProtocol Source::begin(const Order& order, const Group& group) {
   if (!order.recovered) return SourceProtocol(terms());
   link_up_ = false;
   const auto lent = [](const auto& vm) { return vm->metadata().standing == Standing::kLent; };
-  return recover_source(terms(), group.where(lent), now());
+  return recover_source(terms(), group.where(lent), order.concede, now());
 }
 
 // What the operator asks for.
@@ -233,7 +233,9 @@ void Source::carry_out(Redirect redirect) {
 }
 
 void Source::carry_out(NoteRound noted) {
-  group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
+  Metadata& metadata = group()[noted.guest]->metadata();
+  metadata.migration = round_id(id_, noted.round);
+  metadata.has_leave = true;
 }
 
 void Source::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().committed = true; }

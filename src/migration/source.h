@@ -24,6 +24,7 @@ class Source final : public Participant {
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
     bool recovered = false;  // To carry on for an agent that died, with the guests that it left.
+    bool concede = false;    // Those are only some of a round that has leave.
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);

@@ -119,17 +119,27 @@ Transaction proposal_of(const std::string& id, const char* outcome) {
           .reads = {{key}, {KeyRange::only(keys::group(id))}}};
 }
 
+// Only the latest agent of the host that is at that `end` of an open migration can make it.
+Transaction commit_by(const Incarnation& self, const char* end, const std::string& id) {
+  Transaction commit = proposal_of(id, keys::kCommit);
+  commit.conditions.push_back(is_current(self));
+  commit.conditions.push_back(Condition::equals(keys::open(self.host, id), end));
+  commit.writes.push_back({keys::moving(id), ""});
+  commit.urgent = true;
+  return commit;
+}
+
+Status forgotten(const Incarnation& self, const std::string& id) {
+  return error(Code::kDataLoss, "etcd has forgotten migration {}; restart the agent on {}", id,
+               self.host);
+}
+
 // The reply has an outcome.
 Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::string& id,
                              Outcome proposal) {
   RETURN_IF_ERROR(check_name("migration", id));
   if (proposal == Outcome::kCommit) {
-    Transaction commit = proposal_of(id, keys::kCommit);
-    commit.conditions.push_back(is_current(self));
-    commit.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kDestination));
-    commit.writes.push_back({keys::moving(id), ""});
-    commit.urgent = true;
-    ASSIGN_OR_RETURN(const auto after, store.transact(commit));
+    ASSIGN_OR_RETURN(const auto after, store.transact(commit_by(self, keys::kDestination, id)));
     if (outcome_in(after, id)) return after;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
@@ -204,8 +214,14 @@ Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::strin
                                        Outcome proposal) {
   ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
   if (after.has(keys::group(id))) return *outcome_in(after, id);
-  return error(Code::kDataLoss, "etcd has forgotten migration {}; restart the agent on {}", id,
-               self.host);
+  return forgotten(self, id);
+}
+
+Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id) {
+  ASSIGN_OR_RETURN(const auto after, store_->transact(commit_by(self, keys::kSource, id)));
+  if (!after.has(keys::group(id))) return forgotten(self, id);
+  if (const std::optional<Outcome> outcome = outcome_in(after, id)) return *outcome;
+  return error(Code::kAborted, "this agent is no longer the source of migration {}", id);
 }
 
 Status Registry::transfer_ownership(const records::Migration& record) {

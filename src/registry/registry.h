@@ -141,6 +141,8 @@ class Registry {
   // The same for a host that holds guests of the migration, and so knows that it had a record.
   // DATA_LOSS if there is none: a commit may have been lost with it.
   Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal);
+  // The same for a source that has given leave and then lost some of the VMs: it proposes `commit`.
+  Result<Outcome> concede(const Incarnation& self, const std::string& id);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
   Status transfer_ownership(const records::Migration& record);

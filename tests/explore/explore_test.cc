@@ -59,11 +59,11 @@ class Search {
 };
 
 // CARAVAN_EXPLORE_FAULTS allows so many more. Each multiplies the time by about ten.
-std::set<std::string> explore(uint32_t guests, bool commit_each, int faults) {
+std::set<std::string> explore(uint32_t guests, bool commit_each, Budget budget) {
   const char* const more = std::getenv("CARAVAN_EXPLORE_FAULTS");
+  if (more != nullptr) budget.faults += std::stoi(more);
   Search search;
-  search.from(World(guests, commit_each, {faults + (more != nullptr ? std::stoi(more) : 0)}),
-              "the start");
+  search.from(World(guests, commit_each, budget), "the start");
   std::cout << search.seen.size() << " worlds\n";
   return search.endings;
 }
@@ -71,16 +71,18 @@ std::set<std::string> explore(uint32_t guests, bool commit_each, int faults) {
 using testing::IsSupersetOf;
 
 TEST(Exploration, OneGuest) {
-  EXPECT_THAT(explore(1, false, 2),
+  EXPECT_THAT(explore(1, false, {.faults = 2}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "aborted alone"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {
-  EXPECT_THAT(explore(2, false, 1), IsSupersetOf({"committed", "taken back"}));
+  EXPECT_THAT(explore(2, false, {.faults = 1}), IsSupersetOf({"committed", "taken back"}));
 }
 
+// Rounds multiply the worlds, so a client's write is left to the other two.
 TEST(Exploration, TwoGuestsThatCommitEach) {
-  EXPECT_THAT(explore(2, true, 1), IsSupersetOf({"committed", "split", "taken back"}));
+  EXPECT_THAT(explore(2, true, {.faults = 1, .writes = 0}),
+              IsSupersetOf({"committed", "split", "taken back"}));
 }
 
 }  // namespace

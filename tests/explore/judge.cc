@@ -67,7 +67,7 @@ uint64_t World::fingerprint() const {
     number(at == kNever ? 1 : std::max(at - now_, Duration::zero()).count());
   };
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
-  all(budget_, source_, destination_, link_, etcd_, acknowledged_, may_split_);
+  all(budget_, source_, destination_, link_, etcd_, acknowledged_, may_split_, ping_overdue_);
   return hash;
 }
 
@@ -134,8 +134,10 @@ const char* World::unsettled() const {
   if (!std::ranges::all_of(destination_.parties, finished)) return "the destination never finishes";
 
   const bool source_died = source_.life == Host<SourceProtocol>::Life::kDead;
-  for (const Keys& keys : etcd_.rounds) {
-    if (keys.outcome == Outcome::kCommit && !keys.arrivals && !source_died)
+  for (uint32_t round = 0; round < etcd_.rounds.size(); ++round) {
+    const Keys& keys = etcd_.rounds[round];
+    if (keys.outcome == Outcome::kCommit && !keys.arrivals && !source_died &&
+        lost_from_round(round).empty())
       return "a commit stays unconfirmed";
   }
   const Guests all = terms_->all_guests();
@@ -143,7 +145,9 @@ const char* World::unsettled() const {
     const Copy& here = source_.copies[raw(guest)];
     const Copy& there = destination_.copies[raw(guest)];
     const Copy& owned = arrived(guest) ? there : here;
-    if (!owned.killed && (owned.standing != Standing::kResident || !executes(owned)))
+    // Whether a guest that has no copy left could have been kept is judged when it loses the last.
+    const bool lost = owned.killed || (here.killed && there.standing == Standing::kNone);
+    if (!lost && (owned.standing != Standing::kResident || !executes(owned)))
       return "a guest runs nowhere, though its owner lives";
     if ((arrived(guest) ? here : there).standing != Standing::kNone)
       return "P5: a copy is left on the host that has lost it";

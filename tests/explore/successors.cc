@@ -29,6 +29,9 @@ class World::Explorer {
     for (const auto& [protocol, members, recovered_round, call] : world.destination_.parties) {
       world.may_split_ |= is<destination_commit::Confirming>(protocol.state().commit) &&
                           !protocol.state().facts.peer_present();
+      const auto* const pinging =
+          std::get_if<destination_commit::Pinging>(&protocol.state().commit);
+      world.ping_overdue_ |= pinging != nullptr && world.now_ > pinging->until;
     }
     world.crash_after_.reset();
     world.arriving_.reset();
@@ -130,7 +133,12 @@ class World::Explorer {
                      *request));
       // What changes nothing in etcd is answered at once, since an answer may wait for any time.
       if (!is<Probe, CheckPeer, Record, ReadArrivals>(*request))
-        return may("a request leaves", [&](World& next) { party(next).call = {*request, round}; });
+        return may("a request leaves", [&](World& next) {
+          const bool excused =
+              is<Confirm>(*request) && (next.destination_.linked || next.ping_overdue_);
+          party(next).call = {*request, round, std::nullopt, std::same_as<P, DestinationProtocol>,
+                              excused ? Guests{} : next.lost_at_home()};
+        });
       may("etcd is read", [&](World& next) {
         next.step(next.*side, index, next.serve({*request, round}, now.members));
       });
@@ -158,6 +166,16 @@ class World::Explorer {
     for (size_t i = 0; i < host.local.size(); ++i)
       may("a guest pauses",
           [=](World& next) { tell(next, next.source_, pop(next.source_.local, i)); });
+    for (size_t guest = 0; guest < host.copies.size(); ++guest) {
+      // Without leave it is simply lost.
+      if (host.copies[guest].killed || !host.copies[guest].round) continue;
+      may_fail("a lent guest's process dies with the source's agent", [=](World& next) {
+        next.crash_agent(next.source_);
+        Copy& copy = next.source_.copies[guest];
+        copy = {.round = copy.round, .killed = true};
+        next.may_split_ = true;
+      });
+    }
     if (!host.linked) return;
     source_policy(host.parties.front().protocol);
     for (std::vector<Message> Link::*lane : {&Link::back, &Link::bulk_back}) {

@@ -14,8 +14,11 @@ using Standing = Copy::Standing;
 
 const Terms& terms_for(size_t guests, bool commit_each) {
   static std::map<std::pair<size_t, bool>, Terms> all;
-  Terms fresh{"h1", "h2", std::vector<std::string>(guests, "vm"), commit_each};
-  fresh.resume_within = kDefaultResumeWithin;
+  const Terms fresh{.source = "h1",
+                    .destination = "h2",
+                    .vms = std::vector<std::string>(guests, "vm"),
+                    .commit_each = commit_each,
+                    .resume_within = kDefaultResumeWithin};
   return all.try_emplace({guests, commit_each}, fresh).first->second;
 }
 
@@ -28,7 +31,7 @@ std::map<uint32_t, Guests> by_round(const std::vector<Copy>& copies, Standing st
   std::map<uint32_t, Guests> rounds;
   for (uint32_t guest = 0; guest < copies.size(); ++guest) {
     if (copies[guest].standing == standing)
-      rounds[copies[guest].round].push_back(GuestIndex{guest});
+      rounds[copies[guest].round.value_or(0)].push_back(GuestIndex{guest});
   }
   return rounds;
 }
@@ -81,7 +84,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
           [&](Resend) { memory.differs |= arriving_.has_value(); },
           [&](NoteRound noted) { copy.round = noted.round; },
           [&](Resume) {
-            copy = {Standing::kResident, true, kNever, 0, memory};
+            copy = {Standing::kResident, true, kNever, std::nullopt, memory};
             std::erase_if(host.local,
                           [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
           },
@@ -104,64 +107,68 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
     });
     host.local.push_back(event);
   };
-  std::visit(
-      Cases{
-          [&](const Send& sent) {
-            Message message{as_event(sent.message)};
-            if (const auto* returned = std::get_if<Returned>(&sent.message)) {
-              if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
-            }
-            // The exploration asks for leases itself, when one would make a difference.
-            if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
-          },
-          [&](Borrow borrow) {
-            memory = {.version = arriving_.value_or(memory.version), .loan = borrow.loan};
-            const Copy& lent = source_.copies[raw(guest)];
-            if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
-                lent.memory.version != memory.version && !copy.killed)
-              violation_ = "P1: a guest is handed over with other memory than the source's";
-            copy.running = !copy.killed;
-            report(Audited{guest});
-          },
-          [&](SetLease lease) { copy.lease_end = lease.until; },
-          [&](ReleaseOutput output) {
-            if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
-            acknowledged_[raw(guest)] = memory.version;
-            memory.reply_awaits = 0;
-            memory.differs = false;
-          },
-          [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
-          [&](RepeatCheckpoints) { report(Checkpoint{guest}); },
-          [&](Pause) { report(Paused{guest}); },
-          [&](RollBack) {
-            if (copy.running) violation_ = "a guest is rolled back while it executes";
-            memory.reply_awaits = 0;
-            std::erase_if(host.local, [&](const Event& event) {
-              return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
-            });
-          },
-          [&](NoteRound noted) {
-            copy.round = noted.round;
-            if (!copy.killed) copy.standing = Standing::kInDoubt;
-          },
-          [&](Ping) { report(copy.killed ? Event(Died{guest}) : Answered{guest}); },
-          [&](Resume) {
-            if (copy.killed) return;
-            copy = {Standing::kResident, true, kNever, 0, {memory.version}};
-            acknowledged_[raw(guest)] = memory.version;
-          },
-          [&](Destroy) {
-            const Keys keys = copy.round < etcd_.rounds.size() ? etcd_.rounds[copy.round] : Keys{};
-            const bool may_win = !keys.outcome || (*keys.outcome == Outcome::kCommit &&
-                                                   (!keys.arrivals || arrived(guest)));
-            if (copy.standing == Standing::kInDoubt && may_win)
-              violation_ = "the destination gives up a copy that may be the only one";
-            copy.standing = Standing::kNone;  // It may execute until it says that it has stopped.
-            report(Paused{guest});
-          },
-          [](const auto&) {},
-      },
-      effect);
+  std::visit(Cases{
+                 [&](const Send& sent) {
+                   Message message{as_event(sent.message)};
+                   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
+                     if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
+                   }
+                   // The exploration asks for leases itself, when one would make a difference.
+                   if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
+                 },
+                 [&](Borrow borrow) {
+                   memory = {.version = arriving_.value_or(memory.version), .loan = borrow.loan};
+                   const Copy& lent = source_.copies[raw(guest)];
+                   if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
+                       lent.memory.version != memory.version && !copy.killed)
+                     violation_ = "P1: a guest is handed over with other memory than the source's";
+                   copy.running = !copy.killed;
+                   report(Audited{guest});
+                 },
+                 [&](SetLease lease) { copy.lease_end = lease.until; },
+                 [&](ReleaseOutput output) {
+                   if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
+                   acknowledged_[raw(guest)] = memory.version;
+                   memory.reply_awaits = 0;
+                   memory.differs = false;
+                 },
+                 [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
+                 [&](RepeatCheckpoints) { report(Checkpoint{guest}); },
+                 [&](Pause) { report(Paused{guest}); },
+                 [&](RollBack) {
+                   if (copy.running) violation_ = "a guest is rolled back while it executes";
+                   memory.reply_awaits = 0;
+                   std::erase_if(host.local, [&](const Event& event) {
+                     return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
+                   });
+                 },
+                 [&](NoteRound noted) {
+                   copy.round = noted.round;
+                   if (!copy.killed) copy.standing = Standing::kInDoubt;
+                 },
+                 [&](Ping) { report(copy.killed ? Event(Died{guest}) : Answered{guest}); },
+                 [&](Resume) {
+                   if (copy.killed) return;
+                   copy = {Standing::kResident, true, kNever, std::nullopt, {memory.version}};
+                   acknowledged_[raw(guest)] = memory.version;
+                 },
+                 [&](Destroy) {
+                   const uint32_t round = copy.round.value_or(0);
+                   const Keys keys = round < etcd_.rounds.size() ? etcd_.rounds[round] : Keys{};
+                   const bool may_win = !keys.outcome || (*keys.outcome == Outcome::kCommit &&
+                                                          (!keys.arrivals || arrived(guest)));
+                   if (copy.standing == Standing::kInDoubt && may_win)
+                     violation_ = "the destination gives up a copy that may be the only one";
+                   if (copy.standing == Standing::kInDoubt &&
+                       std::ranges::count(keys.only_there, guest) > 0)
+                     violation_ = "P3: a guest's only copy is given up";
+                   copy.standing =
+                       Standing::kNone;  // It may execute until it says that it has stopped.
+                   report(Paused{guest});
+                 },
+                 [](const auto&) {},
+             },
+             effect);
 }
 
 void World::take_checkpoint(GuestIndex guest, bool last) {
@@ -174,11 +181,27 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
   step(destination_, 0, checkpoint);
 }
 
+Guests World::lost_at_home() const {
+  Guests lost = terms_->all_guests();
+  std::erase_if(lost, [&](GuestIndex guest) { return !source_.copies[raw(guest)].killed; });
+  return lost;
+}
+
+Guests World::lost_from_round(uint32_t round) const {
+  Guests lost = lost_at_home();
+  std::erase_if(lost, [&](GuestIndex guest) { return source_.copies[raw(guest)].round != round; });
+  return lost;
+}
+
 void World::restart_source() {
   source_.life = Host<SourceProtocol>::Life::kUp;
   for (const auto& [round, members] : by_round(source_.copies, Standing::kLent)) {
     const Terms& terms = terms_for(members.size(), false);
-    source_.parties.push_back({recover_source(terms, terms.all_guests(), now_), members, round});
+    const auto has_leave = [](const Copy& copy) { return copy.killed || copy.round; };
+    const bool concede = !lost_from_round(round).empty() &&
+                         (terms_->commit_each || std::ranges::all_of(source_.copies, has_leave));
+    source_.parties.push_back(
+        {recover_source(terms, terms.all_guests(), concede, now_), members, round});
   }
 }
 
@@ -195,7 +218,10 @@ void World::restart_destination() {
   // Writes of the last incarnation fail from here on, and its `commit` is taken for an `abort`.
   std::erase_if(etcd_.orphans, [](const Call& call) { return is<Confirm>(call.request); });
   for (Call& call : etcd_.orphans) {
-    if (auto* const decide = std::get_if<Decide>(&call.request)) decide->proposal = Outcome::kAbort;
+    auto* const decide = std::get_if<Decide>(&call.request);
+    if (decide == nullptr || !call.by_destination) continue;
+    if (std::exchange(decide->proposal, Outcome::kAbort) == Outcome::kCommit)
+      call.only_there.clear();
   }
 }
 
@@ -221,12 +247,15 @@ Event World::serve(const Call& call, const Guests& members) {
             return Decided{abandon.round.number, Outcome::kAbort};
           },
           [&](const Decide& decide) -> Event {
+            if (!keys.outcome && decide.proposal == Outcome::kAbort)
+              keys.only_there = call.only_there;
             keys.outcome = keys.outcome.value_or(decide.proposal);
             return Decided{decide.round.number, *keys.outcome};
           },
           [&](const Confirm& confirm) -> Event {
             if (!keys.arrivals) {
               keys.arrivals.emplace();
+              keys.only_there = call.only_there;
               for (const GuestIndex guest : confirm.alive)
                 keys.arrivals->push_back(members[raw(guest)]);
             }
@@ -237,7 +266,7 @@ Event World::serve(const Call& call, const Guests& members) {
           },
           [&](const TakeBack& take_back) -> Event {
             if (keys.outcome != Outcome::kCommit) violation_ = "a take-back without a commit";
-            keys.arrivals = keys.arrivals.value_or(Guests{});
+            keys.arrivals = keys.arrivals.value_or(lost_from_round(call.round));  // They are ceded.
             keys.taken_back = true;
             TakenBack back{take_back.round.number, listed()};
             for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};

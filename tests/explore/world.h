@@ -32,7 +32,7 @@ struct Copy {
   Standing standing = Standing::kNone;
   bool running = false;  // Whether anything but its lease would let it execute.
   Instant lease_end = kNever;
-  uint32_t round = 0;
+  std::optional<uint32_t> round;  // Once it has leave.
   Memory memory;
   bool killed = false;
 };
@@ -42,6 +42,8 @@ struct Call {
   Request request;
   uint32_t round = 0;
   std::optional<Event> answer;
+  bool by_destination = false;
+  Guests only_there;  // Those that it must not rule out, since the source had lost them.
 };
 
 // A protocol, and what its agent keeps for it. After a restart there is one for each round.
@@ -67,6 +69,7 @@ struct Keys {
   std::optional<Outcome> outcome;
   std::optional<Guests> arrivals;
   bool taken_back = false;
+  Guests only_there;  // Of the write that ruled guests out: an `abort`, or the arrivals.
 };
 
 struct Etcd {
@@ -131,6 +134,8 @@ class World {
 
   bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
   bool arrived(GuestIndex guest) const;
+  Guests lost_at_home() const;
+  Guests lost_from_round(uint32_t round) const;
 
   const Terms* terms_;
   Instant now_{1h};
@@ -143,6 +148,7 @@ class World {
   const char* violation_ = nullptr;
   // Data comes before P8: a destination that has lost its source confirms whichever guests it has.
   bool may_split_ = false;
+  bool ping_overdue_ = false;  // A guest that is silent for so long may be taken for dead.
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.
   // The agent dies once it has carried out this many more effects.

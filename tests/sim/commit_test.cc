@@ -136,6 +136,30 @@ TEST_F(Commit, ASourceThatComesBackEmptyDoesNotAbortWhatMayBeTheOnlyCopy) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
+TEST_F(Commit, ASourceThatComesBackWithPartOfTheGroupDoesNotAbortTheOnlyCopyOfTheRest) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  source.kill_agent();
+  world.kill(copy(vms[0], source));
+  source.restart();
+  world.scheduler.sleep(1s);
+  --etcd_cuts(destination);
+  EXPECT_TRUE(live_on(destination, {vms[0]}, 10s));
+}
+
+TEST_F(Commit, ASourceThatComesBackWithPartOfTheGroupRunsThatThoughTheDestinationIsDead) {
+  start_and_hold_leave();
+  destination.crash();
+  source.kill_agent();
+  world.kill(copy(vms[0], source));
+  source.restart();
+  EXPECT_TRUE(live_on(source, {vms[1]}, 2s));
+  destination.restart();
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+}
+
 TEST_F(Commit, ANewAgentOnTheDestinationDoesNotAbortWhatMayBeTheOnlyCopy) {
   start_and_hold_leave();
   ++etcd_cuts(destination);

@@ -144,8 +144,13 @@ void Deadlines::watch_move(const Move& move) {
     }
   }
   if (away.empty()) return watch_ending(move);
-  if (source_in_doubt(move))
-    return world_.chronicle.reach("a source in doubt had to wait for etcd");
+  if (source_in_doubt(move)) {
+    world_.chronicle.reach("a source in doubt had to wait for etcd");
+    // Only the guests that have leave may wait, but a new agent cannot know which those are.
+    if (move.started_by != &move.source->agent()) return;
+    std::erase_if(away, [](const Move::Member* member) { return !member->round.empty(); });
+    if (away.empty()) return;
+  }
   for (const Move::Member* const member : away) watch_lent(*member, *circuit, unwanted);
 
   // However sound the link, guests that execute nowhere may wait only for memory that is moving.

@@ -87,14 +87,7 @@ bool loss_is_excused(const Life& life) {
   if (member.struck_there || !member.leave_accepted) return true;
   // The destination had a whole copy, and leave. A write that was sent while the source had one too
   // may take that from it.
-  if (member.pending()) return false;
-  if (member.fate_proposed_at <= *member.lost_at_home) return true;
-  // So may an abort for the sake of the rest of the group, which the destination may not have.
-  const auto kept = [&](const Move::Member& other) {
-    return other.round == member.round &&
-           other.lost_at_home.value_or(kForever) >= member.fate_proposed_at;
-  };
-  return member.fate == Move::Fate::kAborted && std::ranges::any_of(life.move->members, kept);
+  return !member.pending() && member.fate_proposed_at <= *member.lost_at_home;
 }
 
 void check_fate(World& world, Life& life) {

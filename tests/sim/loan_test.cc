@@ -58,6 +58,21 @@ TEST_F(Loan, AGuestWithoutLeaveDoesNotWaitForTheTakeBackOfAnothersRound) {
   --etcd_cuts(destination);
 }
 
+TEST_F(Loan, AGuestWithoutLeaveComesHomeOnACancelThoughAnothersRoundIsInDoubt) {
+  const std::string later = make_guests(1, 0.5).front();
+  options.set_commit_each(true);
+  held = [](const Crossing& crossing) { return crossing.header.digests().guest() == 1; };
+  start({vms[0], later}, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  cut_etcd(1);
+  ASSERT_TRUE(copy(later, source).is(Standing::kLent));
+  release();
+
+  ASSERT_TRUE(cancel(*move).ok());
+  EXPECT_TRUE(live_on(source, {later}, 5s));
+  cut_etcd(0);
+}
+
 TEST_F(Loan, HeartbeatsThatACutHeldUpRenewNoLeaseOnceAStreamHasStalledTooLong) {
   start(vms, Options::POSTCOPY);
   AWAIT(count(Kind::kRunning) == 1);

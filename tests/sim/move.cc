@@ -18,6 +18,19 @@ const Move::Member& Move::member(const std::string& name) const {
   return const_cast<Move&>(*this).member(name);
 }
 
+void Move::Member::give_leave(const std::string& in_round) {
+  if (std::exchange(round, in_round) == in_round) return;
+  fate = Fate::kOpen;  // Its last round was abandoned.
+  leave_heard = false;
+}
+
+bool Move::may_commit(const Member& member) const {
+  const auto lost = [&](const Member& each) {
+    return each.round == member.round && each.lost_at_home;
+  };
+  return member.leave_heard || (!member.round.empty() && std::ranges::any_of(members, lost));
+}
+
 bool Move::leave_sent() const {
   return std::ranges::any_of(members, [](const Member& member) { return !member.round.empty(); });
 }

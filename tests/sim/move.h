@@ -33,11 +33,12 @@ struct Move {
     bool pending() const {
       return fate == Fate::kOpen || fate == Fate::kUnconfirmed || fate == Fate::kCeded;
     }
+    void give_leave(const std::string& in_round);
 
     Life* life;
     std::vector<FrameId> frames;  // On the source, at the start.
 
-    std::string round;  // Its id, once leave has been sent.
+    std::string round;  // Its id, once leave has been sent, or noted by an agent that died.
     bool leave_heard = false;
     bool leave_accepted = false;
     Fate fate = Fate::kOpen;
@@ -51,6 +52,8 @@ struct Move {
   Member& member(const std::string& name);
   const Member& member(const std::string& name) const;
   bool leave_sent() const;
+  // The destination has heard its leave, or the source gave it and then lost a guest of its round.
+  bool may_commit(const Member& member) const;
   // How the sharing among the members that live on `machine` has changed other than by their own
   // writes. Empty if it has not.
   std::string find_change_of_structure(const Machine& machine) const;

@@ -51,7 +51,11 @@ void Oracle::agent_dies(const Machine& machine) {
       const Copy& copy = member.life->latest_on(machine);
       if (!copy.alive() && copy.metadata().standing != Standing::kGone && !member.lost_at_home)
         member.lost_at_home = world_.scheduler.now();
+      // Its successor goes by the notes, though the leave may not have reached the wire.
+      if (member.life->move == &move && copy.metadata().has_leave)
+        member.give_leave(copy.metadata().migration.str());
     }
+    follow_fates(move, {});
   }
 }
 
@@ -192,7 +196,8 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
       move->member(name).fate == Move::Fate::kLeftOut) {
     return chronicle.reach("a source took back a guest whose commit had won");
   }
-  if (move == nullptr || owner != move->destination->name() || !move->member(name).leave_heard) {
+  if (move == nullptr || owner != move->destination->name() ||
+      !move->may_commit(move->member(name))) {
     return chronicle.violation("P3: etcd gives {} to {} without the source's leave", name, owner);
   }
 

@@ -101,12 +101,7 @@ void Oracle::sent(const Crossing& crossing) {
   if (header.has_abort()) check_reason(move, header.abort().reason());
   if (!header.has_leave()) return;
   const std::string round = round_id(move.id, header.leave().round());
-  for (const uint32_t guest : header.leave().guests()) {
-    Move::Member& member = move.members.at(guest);
-    if (std::exchange(member.round, round) == round) continue;
-    member.fate = Move::Fate::kOpen;  // Its last round was abandoned.
-    member.leave_heard = false;
-  }
+  for (const uint32_t guest : header.leave().guests()) move.members.at(guest).give_leave(round);
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
 

@@ -19,7 +19,9 @@ std::string_view find_falsehood(const api::Migration& status, const Move::Member
   if (listed && member.fate != Fate::kConfirmed)
     return "is listed, though the destination has not confirmed it";
   if (!is_final(status)) return "";
-  if (member.fate > Fate::kAborted && member.pending()) return "has yet to be settled";
+  // A source may concede a round whose leave the destination never took. None of that can arrive.
+  if (member.fate > Fate::kAborted && member.pending() && member.leave_accepted)
+    return "has yet to be settled";
   if (!listed && member.fate == Fate::kConfirmed) return "has moved, and is not listed";
   return "";
 }

@@ -15,6 +15,10 @@ bool awaits_outcome(const Vm& vm) {
   return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
 }
 
+bool is_lent_with_leave(const std::shared_ptr<Vm>& vm) {
+  return vm->metadata().standing == Standing::kLent && vm->metadata().has_leave;
+}
+
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
   return entry.record.vms().empty() ||
@@ -71,12 +75,17 @@ void Migrations::take_up(const MigrationEntry& entry) {
     api::Migration fresh = status;
     fresh.clear_unshared_bytes();
     fresh.clear_committed_vms();
-    const bool has_copies =
-        std::ranges::any_of(status.vms(), [&](const std::string& name) REQUIRES(host_lock) {
+    const auto copies =
+        std::ranges::count_if(status.vms(), [&](const std::string& name) REQUIRES(host_lock) {
           return host_.hypervisor.find(name) != nullptr;
         });
+    const auto with_leave = std::ranges::count_if(members, is_lent_with_leave);
+    const bool has_copies = copies > 0;
+    // If one has come home, the leave is void.
+    const bool concede = has_copies && copies < status.vms_size() && with_leave == copies;
     const auto outbound = std::make_shared<Outbound>(
-        host_, Source::Order{.status = fresh, .recovered = true}, group, /*drain=*/false);
+        host_, Source::Order{.status = fresh, .recovered = true, .concede = concede}, group,
+        /*drain=*/false);
     launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());

@@ -53,6 +53,11 @@ class Answerer {
 
   Result<Event> operator()(const Decide& decide) const {
     const bool committing = decide.proposal == Outcome::kCommit;
+    if (committing && host_.name() == terms_.source) {
+      ASSIGN_OR_RETURN(const Outcome outcome,
+                       host_.registry.concede(host_.self, id_of(decide.round)));
+      return Decided{decide.round.number, outcome};
+    }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
     ASSIGN_OR_RETURN(const Outcome outcome,

@@ -173,7 +173,7 @@ Next on(const In<InDoubt, Aborting> auto& state, const Abort&, Turn& turn) {
   return Over{abort(state.progress, turn)};
 }
 
-Next on(const Aborting& state, Decided decided, Turn& turn) {
+Next on(const In<Aborting, Conceding> auto& state, const Decided& decided, Turn& turn) {
   // A new agent may have found none of the round's copies, and then has no say in their fate.
   if (decided.outcome == Outcome::kAbort || state.round.guests.empty())
     return Over{abort(state.progress, turn)};
@@ -230,6 +230,7 @@ std::optional<Request> request(const State& state) {
   if (const auto* s = std::get_if<Recording>(&state)) return Record{s->round};
   if (const auto* s = std::get_if<Abandoning>(&state)) return Abandon{s->round};
   if (const auto* s = std::get_if<Aborting>(&state)) return Decide{s->round, Outcome::kAbort};
+  if (const auto* s = std::get_if<Conceding>(&state)) return Decide{s->round, Outcome::kCommit};
   if (const auto* s = std::get_if<Unconfirmed>(&state)) return ReadArrivals{s->round};
   if (const auto* s = std::get_if<TakingBack>(&state)) return TakeBack{s->round};
   return std::nullopt;

@@ -2,9 +2,9 @@
 
 // The commit: whose the guests are. Two keys in etcd, each written once, settle a round.
 //
-// The *outcome* is `commit` or `abort`. Only the destination writes `commit`, and only with the
-// source's leave. So until leave is given either end aborts by itself, and that is final. After
-// that an end does only what etcd or its peer says, however long that takes.
+// The *outcome* is `commit` or `abort`. Nobody writes `commit` before the source has given leave.
+// So until then either end aborts by itself, and that is final. After that an end does only what
+// etcd or its peer says, however long that takes.
 //
 // After a commit, the *arrivals* list the guests that the destination takes over. The destination
 // writes those that have shown life. If it is slow to, the source writes an empty list. The source
@@ -30,8 +30,8 @@ struct Progress {
 //     ┌───────────────────────┬───────────┬────────────┬──────────────┐  the round has arrived
 //     ▼                       │           │            │              │
 //   Open ─▶ Recording ─▶ InDoubt ─▶ Aborting ─▶ Unconfirmed ─▶ TakingBack
-//     ▲         ▼             │
-//     └─── Abandoning ◀───────┘                  Any state leads to Over.
+//     ▲         ▼             │                    ▲
+//     └─── Abandoning ◀───────┘      Conceding ────┘        Any state leads to Over.
 namespace source_commit {
 
 struct Open { Progress progress; };
@@ -41,13 +41,16 @@ struct Recording { Progress progress; Round round; Instant since; };
 struct Abandoning { Progress progress; Round round; };
 struct InDoubt { Progress progress; Round round; };
 struct Aborting { Progress progress; Round round; };  // In doubt, and proposing `abort`.
+// A new agent lacks some of the round's guests, and an `abort` would end their only copies. So it
+// proposes `commit`, after which each guest can go to whichever host has it.
+struct Conceding { Progress progress; Round round; };
 // The commit has won. From here on the round has only the guests that are still kept.
 struct Unconfirmed { Progress progress; Round round; Instant take_back_at; };
 struct TakingBack { Progress progress; Round round; };
 struct Over { Ended end; };
 
-using State =
-    std::variant<Open, Recording, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack, Over>;
+using State = std::variant<
+    Open, Recording, Abandoning, InDoubt, Aborting, Conceding, Unconfirmed, TakingBack, Over>;
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state);
 inline bool at_end(const State& state) { return is<Over>(state); }

@@ -55,6 +55,9 @@ TEST(SourceCommit, Aborting) {
       {Aborting{{}, kBoth}, Declined{0}, kAborted},
       {Aborting{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
       {Aborting{}, Decided{0, Outcome::kCommit}, kAborted},
+      {Conceding{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
+      {Conceding{{}, kBoth}, Decided{0, Outcome::kCommit},
+       "Unconfirmed(Progress(0 0 [] - -) Round(0 [0 1]) 11500ms), NoteCommit(0), NoteCommit(1)"},
       {Aborting{{}, kBoth}, Decided{0, Outcome::kCommit},
        "Unconfirmed(Progress(0 0 [] - -) Round(0 [0 1]) 11500ms), NoteCommit(0), NoteCommit(1)"},
   }));
@@ -116,6 +119,7 @@ TEST(SourceCommit, Requests) {
   EXPECT_EQ(describe(request(Abandoning{{}, kFirst})), "Abandon(Round(1 [0]))");
   EXPECT_EQ(describe(request(InDoubt{{}, kFirst})), "-");
   EXPECT_EQ(describe(request(Aborting{{}, kFirst})), "Decide(Round(1 [0]) abort)");
+  EXPECT_EQ(describe(request(Conceding{{}, kFirst})), "Decide(Round(1 [0]) commit)");
   EXPECT_EQ(describe(request(Unconfirmed{{}, kFirst})), "ReadArrivals(Round(1 [0]))");
   EXPECT_EQ(describe(request(TakingBack{{}, kFirst})), "TakeBack(Round(1 [0]))");
 }

@@ -75,12 +75,13 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
   return just_seen ? Readiness::kForAny : Readiness::kForLoans;
 }
 
-SourceProtocol recover_source(const Terms& terms, const Guests& lent, Instant now) {
+SourceProtocol recover_source(const Terms& terms, const Guests& lent, bool concede, Instant now) {
   std::vector<source_loan::State> loans(terms.vms.size());
   for (const GuestIndex guest : lent) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
+  source_commit::State commit = source_commit::Aborting{.round = {.guests = lent}};
+  if (concede) commit = source_commit::Conceding{.round = {.guests = lent}};
   return {terms,
-          {source_copy::Closed{}, loans, source_commit::Aborting{.round = {.guests = lent}},
-           after_restart(terms.source, now + kLeaseWait)}};
+          {source_copy::Closed{}, loans, commit, after_restart(terms.source, now + kLeaseWait)}};
 }
 
 DestinationProtocol recover_destination(const Terms& terms) {

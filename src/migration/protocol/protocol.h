@@ -72,9 +72,10 @@ enum class Readiness { kNone, kForLoans, kForAny };
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 
 // These carry on for an agent that died, from what was noted beside its guests. Each takes up one
-// round, and has no link. The source cannot tell whether it gave leave, so it proposes `abort`.
+// round, and has no link. The source proposes `abort`, unless it must `concede`: the round has
+// leave, and has guests besides those that are `lent`, whose copies here are lost.
 // The destination's guests all have leave and may have no other copy, so it proposes `commit`.
-SourceProtocol recover_source(const Terms& terms, const Guests& lent, Instant now);
+SourceProtocol recover_source(const Terms& terms, const Guests& lent, bool concede, Instant now);
 DestinationProtocol recover_destination(const Terms& terms);
 
 }  // namespace caravan::protocol

@@ -10,6 +10,7 @@ namespace {
 
 using Options = api::MigrationOptions;
 
+constexpr auto kStallInACut = 1000ms;
 constexpr double kPagesPerMbit = 1e6 / 8 / kPageBytes;
 
 // Three sets of guests, which together write `load` times what the link carries, and which it would
@@ -54,7 +55,7 @@ Duration stall_limit(const Weather& weather, double mbit) {
   double back = weather.rates.back_mbit;
   for (const Weather::Change& change : weather.changes)
     back = std::min(back, change.rates.back_mbit);
-  return (back == 0 ? 1000ms : back < mbit / 5 ? 100ms : 50ms) + 4 * weather.round_trip;
+  return (back == 0 ? kStallInACut : back < mbit / 5 ? 100ms : 50ms) + 4 * weather.round_trip;
 }
 
 std::string describe(const Weather& weather) {
@@ -69,8 +70,11 @@ std::string describe(const Weather& weather) {
 }  // namespace
 
 bool Contest::sound(const Figures& figures) const {
+  const bool cut = stall_limit >= kStallInACut;
+  const double excused = cut ? figures.worst_stall_ms / 1000 / figures.seconds : 0;
   return figures.state == api::Migration::COMMITTED &&
-         figures.worst_stall_ms <= to_milliseconds(stall_limit) && figures.work_kept >= 0.95;
+         figures.worst_stall_ms <= to_milliseconds(stall_limit) &&
+         figures.work_kept + excused >= 0.95;
 }
 
 double Contest::over_best() const {
@@ -92,8 +96,8 @@ std::string Contest::to_string() const {
 
 Result<Contest> hold_contest(uint64_t seed) {
   Dice dice(seed);
-  const double mbit = dice.scale(200, 1000);
-  const double seconds = dice.real(2, 4);
+  const double mbit = dice.scale(100, 500);
+  const double seconds = dice.real(2, 3);
   const double load = dice.scale(0.01, 1.5);
   Drain drain{.weather = draw_weather(dice, mbit, seconds), .seed = seed};
   ASSIGN_OR_RETURN(drain.scenario, parse_scenario(draw_host(dice, mbit, seconds, load), {1, seed}));

@@ -16,7 +16,8 @@ struct Contest {
   Figures precopy;
   Figures relay;
 
-  // Whether a drain committed within the stall limit, and with 95% of the work.
+  // Whether a drain committed within the stall limit, and with 95% of the work apart from what a
+  // cut costs.
   bool sound(const Figures& figures) const;
   // The default's time over that of the quicker fixed mode that is sound, or 0 if neither is.
   double over_best() const;

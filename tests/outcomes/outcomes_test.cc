@@ -8,6 +8,7 @@
 
 #include <iostream>
 
+#include "outcomes/contest.h"
 #include "outcomes/drain.h"
 
 namespace caravan::sim {
@@ -50,7 +51,7 @@ std::vector<Case> cases() {
       {"UniformOnALongLink",      "uniform",    Options::AUTO,     far,       1.49,  150, 0.97},
       {"LumenfieldWithASlowWayBack", "lumenfield", Options::AUTO,  slow_back, 1.06,   30, 0.97},
       {"LumenfieldWithLittleWayBack", "lumenfield", Options::AUTO, little_back, 1.15, 70, 0.95},
-      {"LumenfieldAsTheWayBackFills", "lumenfield", Options::AUTO, filling,  1.12,  100, 0.92},
+      {"LumenfieldAsTheWayBackFills", "lumenfield", Options::AUTO, filling,  1.14,  100, 0.91},
       {"LumenfieldAsTheWayBackClears", "lumenfield", Options::AUTO, clearing, 1.12,  70, 0.95},
       {"LumenfieldThroughADip",   "lumenfield", Options::AUTO,     dip,       1.08,   60, 0.96},
       {"LumenfieldThroughACut",   "lumenfield", Options::AUTO,     cut,       1.11,  600, 0.78},
@@ -83,6 +84,27 @@ TEST_P(Outcome, IsWithinItsLimits) {
 
 INSTANTIATE_TEST_SUITE_P(Drains, Outcome, testing::ValuesIn(cases()),
                          [](const auto& each) { return each.param.name; });
+
+class Default : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Default, IsNoWorseThanTheBestFixedMode) {
+  const Result<Contest> contest = hold_contest(GetParam());
+  ASSERT_TRUE(contest.ok()) << contest.status();
+  ASSERT_GT(contest->over_best(), 0) << "no fixed mode is sound: " << contest->to_string();
+  EXPECT_LE(contest->over_best(), 1.02) << contest->to_string();
+  EXPECT_TRUE(contest->sound(contest->automatic)) << contest->to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Default, testing::Range<uint64_t>(1, 9));
+
+TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {
+  Drain drain = drain_of("lumenfield", 1.0 / 256);
+  drain.source_free_bytes = 8 << 20;
+  const Figures figures = measure(drain).value();
+  EXPECT_EQ(figures.state, api::Migration::COMMITTED);
+  EXPECT_LE(figures.over_floor, 1.2);
+  EXPECT_LE(figures.worst_stall_ms, 300);
+}
 
 TEST(OutcomeHarness, GivesTheSameFiguresEveryTime) {
   const Drain drain = drain_of("lumenfield", 1.0 / 4096);

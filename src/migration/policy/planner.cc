@@ -191,8 +191,6 @@ Guests Planner::due(const Situation& now) {
   const bool at_once = mode_ == Options::POSTCOPY;
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
   if (!at_once && now.shares_left > 0) return {};
-  cold_first_ &= coldest_heat(now, now.at(Place::kHome)) == 0;
-  if (cold_first_ && mode_ == Options::RELAY && !commit_each_) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
   if (holds_back(now)) {
     wave_.insert(wave_.end(), ready_.begin(), ready_.end());  // Their copy must be kept up.
@@ -259,8 +257,7 @@ double Planner::negligible_pages(const Situation& now) const {
 
 PageSources Planner::next_pages(const Situation& now, size_t room) {
   // Only every other message follows a fault, so that the copy gets on elsewhere too.
-  const Guests& copied = cold_first_ && wave_.empty() ? now.at(Place::kHome) : wave_;
-  PageSources sources = policy::next_pages(now, copied, room, /*follow_fault=*/!followed_fault_);
+  PageSources sources = policy::next_pages(now, wave_, room, /*follow_fault=*/!followed_fault_);
   followed_fault_ = std::ranges::any_of(
       sources, [](const PageSource& source) { return std::holds_alternative<Fault>(source); });
   return sources;

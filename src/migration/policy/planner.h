@@ -89,7 +89,6 @@ class Planner {
 
   Guests wave_;                   // Being copied.
   std::deque<GuestIndex> ready_;  // Copied, and leaving one after another.
-  bool cold_first_ = true;        // Nobody is lent before every guest's cold pages have gone.
   bool last_wave_ = false;
   Convergence convergence_;
   int overloaded_reviews_ = 0;  // In a row.

@@ -95,6 +95,9 @@ Status Trial::create(const GuestSet& set, const Image& image) {
 void Trial::serve(Guest& guest) {
   Client client(world_, guest.life.spec.name);
   client.connect([](const Copy&) { return true; });
+  // The first write to a page needs a frame, for which it would wait on a full source in any mode.
+  for (uint32_t page = 0; drain_.source_free_bytes && page < kClientPages; ++page)
+    client.write(page, drain_.limit);
   while (!over_) {
     const uint32_t page = world_.dice.between(0, kClientPages - 1);
     const bool writes = world_.dice.chance(0.5);

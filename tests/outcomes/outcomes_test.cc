@@ -99,7 +99,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Default, testing::Range<uint64_t>(1, 9));
 
 TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {
   Drain drain = drain_of("lumenfield", 1.0 / 256);
-  drain.source_free_bytes = 8 << 20;
+  drain.source_free_bytes = 4 << 20;
   const Figures figures = measure(drain).value();
   EXPECT_EQ(figures.state, api::Migration::COMMITTED);
   EXPECT_LE(figures.over_floor, 1.2);

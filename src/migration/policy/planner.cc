@@ -56,7 +56,8 @@ bool starved(const Situation& now) {
 }
 
 bool can_lend_early(const Situation& now) {
-  return now.staging == Staging::kAmple && !starved(now);
+  return now.staging == Staging::kAmple && !starved(now) &&
+         now.back.pages_per_s >= kLeastReturnPagesPerS;
 }
 
 double share_left(const Situation& now, const Guests& guests) {
@@ -65,7 +66,7 @@ double share_left(const Situation& now, const Guests& guests) {
 }
 
 bool affordable(const Situation& now, const Guests& wave) {
-  const bool outrun = writes_of(now, now.guests.all()) > now.link.pages_per_s;
+  const bool outrun = writes_of(now, now.guests.all()) > kOutrunning * now.link.pages_per_s;
   return work_at_stake(now, wave) <= (outrun ? kMostWorkAtStakeIfOutrun : kMostWorkAtStake);
 }
 
@@ -233,7 +234,7 @@ bool Planner::wave_is_ready(const Situation& now) const {
 
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
 bool Planner::must_converge(const Situation& now) const {
-  if (mode_ == Options::PRECOPY) return true;
+  if (mode_ == Options::PRECOPY || (last_wave_ && !can_lend_early(now))) return true;
   return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
          !affordable(now, wave_);
 }

@@ -68,6 +68,8 @@ inline constexpr double kWasteForLoan = 0.02;
 inline constexpr double kWasteForFaults = 0.008;
 // What lent guests may write in all. The rest of the way back keeps its queue short.
 inline constexpr double kLendableLoad = 0.88;
+// On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
+inline constexpr double kLeastReturnPagesPerS = 600;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.
 // Those are counted and not timed, so that a source that has stood still recalls nobody.
 inline constexpr int kReviewsBeforeRecall = 5;
@@ -82,10 +84,11 @@ inline constexpr Duration kPatienceWhileStarved = 1min;
 inline constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
 inline constexpr double kCrawlShare = 0.035;
-// Guests are promised 95% of their work, or 80% if they outrun the link. While more than this is at
-// stake, pages are worth copying even if most of them will have to be copied again.
+// Guests are promised 95% of their work, or 80% if they outrun the link so many times. While more
+// than this is at stake, pages are worth copying even if most of them will have to be copied again.
 inline constexpr double kMostWorkAtStake = 0.025;
 inline constexpr double kMostWorkAtStakeIfOutrun = 0.2;
+inline constexpr double kOutrunning = 2;
 // A backlog is gone before anybody has waited for it if it takes the link this part of the stall
 // budget, and at most this long.
 inline constexpr int kNegligiblePartOfStall = 10;

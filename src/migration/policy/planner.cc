@@ -56,8 +56,7 @@ bool starved(const Situation& now) {
 }
 
 bool can_lend_early(const Situation& now) {
-  return now.staging == Staging::kAmple && !starved(now) &&
-         now.back.pages_per_s >= kLeastReturnPagesPerS;
+  return now.staging == Staging::kAmple && !starved(now);
 }
 
 double share_left(const Situation& now, const Guests& guests) {
@@ -144,14 +143,19 @@ Guests Planner::recalls(const Situation& now) {
   const bool ending = in_last_wave() && wave_.empty();
   const bool worth_it = mode_ != Options::POSTCOPY && !commit_each_ && !ending &&
                         share_left(now, now.at(Place::kHome)) > kMostWorkAtStake;
-  Guests guests = worth_it ? excess(now) : Guests{};
+  Guests guests;
+  if (worth_it) guests = falls_back(now) ? now.at(Place::kAway) : excess(now);
   overloaded_reviews_ = guests.empty() ? 0 : overloaded_reviews_ + 1;
   return overloaded_reviews_ >= kReviewsBeforeRecall ? guests : Guests{};
 }
 
+bool Planner::falls_back(const Situation& now) const {
+  return asked_ == Options::AUTO && now.back.pages_per_s < kLeastReturnPagesPerS;
+}
+
 void Planner::choose_mode(const Situation& now) {
   Mode mode = asked_;
-  if (!lends(now) || (asked_ == Options::POSTCOPY && starved(now))) {
+  if (!lends(now) || falls_back(now)) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
     const bool wasteful =

@@ -39,7 +39,8 @@ Duration rest_after(uint32_t loans);
 //   postcopy   one wave, handed over at once
 //   relay      a wave for each guest, so that only one guest at a time has writes to resend; then
 //              one last wave of the guests whose writes the way back could not carry
-//   auto       precopy while the guests write too little for it to matter, and otherwise relay
+//   auto       precopy while the guests write too little for it to matter, or the way back is
+//              too slow for loans, and otherwise relay
 //
 // Relay lends what the way back carries at present, and recalls guests when that shrinks. With no
 // way back to speak of, all are in its last wave, and it is a pre-copy.
@@ -70,6 +71,7 @@ class Planner {
 
  private:
   void forget_those_who_left(const Situation& now);
+  bool falls_back(const Situation& now) const;
   void choose_mode(const Situation& now);
   Guests recalls(const Situation& now);
   void form_wave(const Situation& now);

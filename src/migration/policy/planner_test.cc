@@ -39,7 +39,7 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
       {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
       {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
       {"a busy one", situation({writing(500), writing(600), lent(8000)}), guests({0})},
-      {"a very slow one", situation({writing(1)}), {}, {599}},
+      {"a starved one", situation({writing(1)}), {}, {7}},
   };
   for (auto [what, now, expected, back] : kCases) {
     now.back = back;
@@ -170,6 +170,16 @@ TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   now.watched += 1min;
   EXPECT_EQ(plan(planner, now), guests({0}));
   EXPECT_FALSE(planner.lends(now));
+}
+
+TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
+  Situation now = situation({writing(500), writing(500)});
+  Planner planner = planner_for(Options::AUTO);
+  for (const double back : {600, 599, 10'000}) {
+    now.back = {back};
+    plan(planner, now);
+    EXPECT_EQ(planner.mode(), back < 600 ? Options::PRECOPY : Options::RELAY);
+  }
 }
 
 TEST(Planner, LendsAGuestAgainThatHasComeHome) {

@@ -67,6 +67,8 @@ def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     b.thaw()
     # An agent that wakes before the guest has hung up sends its clients home.
     assert answer_to(connection) in (b"", f"-MOVED 0 {home}\r\n".encode())
+    if fault != "kill_agent":  # So short a freeze has ended the loans, but not the migration.
+        assert "cancelled by" in cluster.cli("migration", "cancel", id)["reason"]
     assert cluster.outcome(id)["state"] == "aborted"
     assert cluster.placement() == {("a", "running")}
 

@@ -337,11 +337,18 @@ Next on(Pinging state, Tick, Turn& turn) {
   return confirm_if_answered(state, turn);
 }
 
-// A list may have been written already, and only writing another will tell.
+// A list may have been written already, and only writing another will tell. That one may be empty
+// only once the link has outlived the death by so much that the source must have too.
 Next on(Confirming state, Died died, Turn& turn) {
   std::erase(state.alive, died.guest);
-  if (should_go_back(state.round, state.alive, turn)) state.alive.clear();
+  if (should_go_back(state.round, state.alive, turn)) state.not_before = turn.now + kSilenceLimit;
   return state;
+}
+
+Next on(Confirming state, Tick, Turn& turn) {
+  const bool linked = turn.facts.peer_present();
+  if (!state.not_before || (linked && turn.now <= *state.not_before)) return kStay;
+  return Confirming{state.progress, state.round, linked ? Guests{} : state.alive};
 }
 
 Next on(Confirming state, const Arrived& arrived, Turn& turn) {
@@ -377,7 +384,8 @@ Next react(const State& state, const Event& event, Turn& turn) {
 
 std::optional<Request> request(const State& state) {
   if (const auto* s = std::get_if<Proposing>(&state)) return Decide{s->round, Outcome::kCommit};
-  if (const auto* s = std::get_if<Confirming>(&state)) return Confirm{s->round, s->alive};
+  if (const auto* s = std::get_if<Confirming>(&state); s != nullptr && !s->not_before)
+    return Confirm{s->round, s->alive};
   return std::nullopt;
 }
 

@@ -67,7 +67,7 @@ struct Open { Progress progress; };
 struct Proposing { Progress progress; Round round; };
 // The commit has won. A process that was killed can look alive for seconds, so each must answer.
 struct Pinging { Progress progress; Round round; Guests silent; Guests alive; Instant until; };
-struct Confirming { Progress progress; Round round; Guests alive; };
+struct Confirming { Progress progress; Round round; Guests alive; std::optional<Instant> not_before; };
 struct Over { Ended end; };
 
 using State = std::variant<Open, Proposing, Pinging, Confirming, Over>;

@@ -149,7 +149,7 @@ TEST(DestinationCommit, TakingLeave) {
        "Proposing(Progress(1 0 [] - Leave(Round(2 [1]))) Round(1 [0]))"},
       {proposing, Audited{kB}, "Proposing(Progress(1 0 [1] - -) Round(1 [0]))"},
       {Confirming{{1, 0, {kB}}, kFirst}, LoanEnded{kB},
-       "Confirming(Progress(1 0 [] - -) Round(1 [0]) [])"},
+       "Confirming(Progress(1 0 [] - -) Round(1 [0]) [] -)"},
   }));
 }
 
@@ -174,17 +174,22 @@ TEST(DestinationCommit, Proposing) {
 TEST(DestinationCommit, Confirming) {
   using namespace destination_commit;
   const Pinging b_silent{{}, kBoth, {kB}, {kA}, at(11s)};
-  const std::string none = "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [])";
+  const std::string none = "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [] -)";
   EXPECT_EQ("", failures<State>({
-      {b_silent, Answered{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0 1])"},
+      {b_silent, Answered{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0 1] -)"},
       {b_silent, Tick{}, ""},
       {Pinging{{}, kBoth, {kB}, {kA}, at(9s)}, Tick{},
        "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 9000ms), !GiveUp(aborted)"},
       {b_silent, Died{kB}, "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 11000ms)"},
-      {Pinging{{}, kBoth, {}, {kA}}, Tick{}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0])",
+      {Pinging{{}, kBoth, {}, {kA}}, Tick{}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)",
        kSuspended},
-      {b_silent, Died{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0])", kAlone},
-      {Confirming{{}, kBoth, {kA, kB}}, Died{kB}, none},
+      {b_silent, Died{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)", kAlone},
+      {Confirming{{}, kBoth, {kA, kB}}, Died{kB},
+       "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] 13000ms)"},
+      {Confirming{{}, kBoth, {kA}, at(11s)}, Tick{}, ""},
+      {Confirming{{}, kBoth, {kA}, at(9s)}, Tick{}, none},
+      {Confirming{{}, kBoth, {kA}, at(11s)}, Tick{},
+       "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)", kSuspended},
 
       {Confirming{{}, kBoth}, Arrived{0, {kA, kB}, {kB}},
        "Over(Ended(committed)), Send(Confirmed(0 [0 1])), !Moved(0), !Deleted(1), "

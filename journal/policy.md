@@ -15,13 +15,13 @@ and filled the sender's messages itself, and the credit was a few fields of the 
 
 | part | takes | gives |
 | --- | --- | --- |
-| `planner` | a `Situation`: the link's rates, and each guest's place, backlog and rates | the guests to hand over, and pre-copy's ration |
+| `planner` | a `Situation`: the link's rates, and each guest's place, backlog and rates | the guests to hand over and to recall, and pre-copy's ration |
 | `page_order` | the same, and the guests that are being copied | where the next message takes its pages from, and its size |
 | `throttle` | the ration, and what each guest has added to the backlog | what each may still write |
 | `credit` | how long checkpoints wait in line | what each lent guest may owe |
-| `checkpoints` | what a guest has done since its last checkpoint | whether one is due, when a message is full, the warm-up, and the frames for staging |
+| `checkpoints` | what a guest has done since its last checkpoint | whether one is due, when a message is full, and the frames for staging |
 | `admission`, `growth_watch` | frames, and rates of growth | whether the group fits |
-| `link_gauge` | counts of bytes | the link's rates |
+| `link_gauge`, `return_gauge` | counts of bytes | the link's rates |
 
 The planner used to pass each guest through four lists, in one direction. Now it remembers only the wave that
 it has chosen, and reads where each guest is from the `Situation`. So a guest that comes home from a loan
@@ -75,10 +75,10 @@ from [relay.md](relay.md) and [credit.md](credit.md).
 
 **Where they differ.** Computing takes no simulated time, and of TCP there are only its queues: no loss, no slow
 start and no windows. In particular one direction's acknowledgements never wait behind the other's data. With
-400 Mbit/s on the way back, simulated lumenfield takes 1.024 times the floor and keeps 77% of its work, while a
+400 Mbit/s on the way back, simulated lumenfield took 1.024 times the floor and kept 77% of its work, while a
 real drain on such a link is known to take much longer. So the harness can judge a planner, but not the transport.
 
-CI runs fourteen drains at 1/512, which take about 50 seconds of one core. Each limit lies a little beyond
+CI runs seventeen drains at 1/512, and those of [way-back.md](way-back.md). Each limit lies a little beyond
 what three seeds gave.
 
 ## Bugs that only outcomes catch

@@ -175,10 +175,10 @@ TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
 TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
   Situation now = situation({writing(500), writing(500)});
   Planner planner = planner_for(Options::AUTO);
-  for (const double back : {600, 599, 10'000}) {
+  for (const double back : {300, 299, 10'000}) {
     now.back = {back};
     plan(planner, now);
-    EXPECT_EQ(planner.mode(), back < 600 ? Options::PRECOPY : Options::RELAY);
+    EXPECT_EQ(planner.mode(), back < 300 ? Options::PRECOPY : Options::RELAY);
   }
 }
 

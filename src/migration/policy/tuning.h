@@ -69,7 +69,7 @@ inline constexpr double kWasteForFaults = 0.008;
 // What lent guests may write in all. The rest of the way back keeps its queue short.
 inline constexpr double kLendableLoad = 0.88;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
-inline constexpr double kLeastReturnPagesPerS = 600;
+inline constexpr double kLeastReturnPagesPerS = 300;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.
 // Those are counted and not timed, so that a source that has stood still recalls nobody.
 inline constexpr int kReviewsBeforeRecall = 5;

@@ -128,12 +128,14 @@ bool Borrower::pack_checkpoints(Message& message) {
     stops_asked_at.push_back(guests_[guest].stop_asked_at);
     wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
     if (const Status taken = take(guest, checkpoint, pages); !taken.ok()) {
+      // The others must still go: a guest with leave runs on, and its next would leave a gap.
+      checkpoints.mutable_checkpoints()->RemoveLast();
       destination_.give_up_unless(taken);
-      return false;
+      break;
     }
     gathered = {pages.size(), gathered.reads + checkpoint.read_size()};
   }
-  if (stops.empty()) return false;
+  if (checkpoints.checkpoints().empty()) return false;
   set_polled(true);
   message.can_gather = policy::worth_a_pause(gathered, credit_pages);
 
@@ -171,7 +173,6 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
   for (const PageNumber page : taken.written) written.add_pages(raw(page));
-  pages.add(vm.memory(), taken.written);
   if (taken.reads) {
     for (const PageNumber page : taken.reads->pages) checkpoint.add_read(raw(page));
     *checkpoint.mutable_found() = to_wire(taken.reads->found);
@@ -179,6 +180,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
+  pages.add(vm.memory(), taken.written);
   const bool holds_reply = vm.output().waiting();
   vm.output().seal();
   checkpoint.set_loan(state.loan);

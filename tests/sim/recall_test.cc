@@ -141,6 +141,49 @@ TEST_F(Recall, ALastWordDoesNotOvertakeAConfirmationThatWasLost) {
   EXPECT_EQ(move->ending->committed_vms_size(), 1);
 }
 
+TEST_F(Recall, AnAgentThatIsKnownToBeDeadIsNotWaitedFor) {
+  lend();
+  source.kill_agent();
+  EXPECT_TRUE(world.await([&] { return Deadlines::find_leftovers(destination).empty(); }, 10s));
+  source.restart();
+}
+
+TEST_F(Recall, NorIsADestinationThatIsKnownToBeDead) {
+  lend();
+  destination.kill_agent();
+  release();
+  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 10s));
+  destination.restart();
+}
+
+// The source takes a gap in a guest's checkpoints for one that the next has made good.
+TEST_F(Stage, ACheckpointIsSentThoughAnotherInItsMessageCannotBeTaken) {
+  violation_expected = true;
+  image.pages = 600;
+  bandwidth_bits_per_s = 100'000'000;
+  const Names vms = make_guests(2);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[1], destination).is(Standing::kInDoubt));
+
+  const auto dirty = [&](const std::string& vm, uint32_t pages) {
+    Copy& lent = copy(vm, destination);
+    for (uint32_t page = 0; page < pages; ++page) lent.region().dirty_log().mark(PageNumber{page});
+    lent.control().pages_dirtied += pages;
+    lent.control().checkpoint_wanted = lent.control().checkpoints_taken + 1;
+  };
+  const int before = count(Kind::kCheckpoints);
+  dirty(vms[0], 1);
+  dirty(vms[1], image.pages);  // As if its throttle had failed.
+  AWAIT(count(Kind::kFailing) == 1);
+  world.scheduler.sleep(10ms);
+  EXPECT_EQ(count(Kind::kCheckpoints), before + 1);
+  cut_etcd(0);
+}
+
 // Each message of the conversation is lost with its link in turn.
 class Resumption : public Recall, public testing::WithParamInterface<wire::Header::KindCase> {};
 

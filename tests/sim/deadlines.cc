@@ -49,8 +49,10 @@ bool source_in_doubt(const Move& move) {
 // An end waits for a new link, unless etcd can tell it that the migration is over.
 bool may_await_peer(const Move& move, Machine& end) {
   if (&end != move.source && &end != move.destination) return false;
+  const bool source_restarted = move.started_by != &move.source->agent();
+  if (&end == move.source) return !move.ending && !source_restarted;
   if (!end.world().etcd.reliable_for(end.name())) return true;
-  if (&end == move.source) return !move.ending;
+  if (source_restarted && move.source->healthy()) return false;
   const Result<MigrationEntry> entry = end.world().etcd.truth().migration(move.id);
   return entry.ok() && entry->open && !entry->outcome;
 }

@@ -101,7 +101,12 @@ void Oracle::sent(const Crossing& crossing) {
   if (header.has_abort()) check_reason(move, header.abort().reason());
   if (!header.has_leave()) return;
   const std::string round = round_id(move.id, header.leave().round());
-  for (const uint32_t guest : header.leave().guests()) move.members.at(guest).give_leave(round);
+  for (const uint32_t guest : header.leave().guests()) {
+    Move::Member& member = move.members.at(guest);
+    if (member.round != round && (member.fate > Move::Fate::kAborted || member.leave_accepted))
+      chronicle.violation("P3: {} gives a second leave for {}", move.id, member.life->spec.name);
+    member.give_leave(round);
+  }
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
 
@@ -140,7 +145,8 @@ void Oracle::consumed(const Crossing& crossing) {
   for (const uint32_t guest : crossing.header.leave().guests()) {
     Move& move = this->move(crossing.migration);
     Move::Member& member = move.members.at(guest);
-    member.leave_accepted = member.life->latest_on(*move.destination).is(Standing::kInDoubt);
+    // A leave that is said again may find the guest a resident by now.
+    member.leave_accepted |= member.life->latest_on(*move.destination).is(Standing::kInDoubt);
   }
 }
 

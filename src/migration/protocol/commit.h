@@ -1,6 +1,7 @@
 #pragma once
 
-// The commit: whose the guests are. Two keys in etcd, each written once, settle a round.
+// The commit: whose the guests are. Two keys in etcd settle a round, and the first to write each
+// wins.
 //
 // The *outcome* is `commit` or `abort`. Nobody writes `commit` before the source has given leave.
 // So until then either end aborts by itself, and that is final. After that an end does only what

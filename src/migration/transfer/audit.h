@@ -76,7 +76,7 @@ class Audit {
     mutable Mutex mutex;
     Bitmap captured GUARDED_BY(mutex);
     std::vector<Digest> blocks GUARDED_BY(mutex);
-    // These change only with the mutex.
+    // These change only with the mutex, except that `begin` sets a `loan` that is 0.
     std::atomic<uint32_t> next_page = 0;
     std::atomic<bool> complete = false;
     std::atomic<uint32_t> loan = 0;

@@ -141,6 +141,21 @@ TEST_F(Recall, ALastWordDoesNotOvertakeAConfirmationThatWasLost) {
   EXPECT_EQ(move->ending->committed_vms_size(), 1);
 }
 
+TEST_F(Recall, ASourceThatHasReconnectedIsNotTakenForDeadOnALateAnswerFromEtcd) {
+  lend();
+  ++etcd_cuts(source);
+  ASSERT_TRUE(world.await([&] { return !*world.etcd.truth().is_alive(source.name()); }, 20s, 10ms));
+  world.etcd.latency = 100ms;
+  reset();
+  AWAIT(count(Kind::kResumed) == 1);
+  world.scheduler.sleep(1s);
+
+  world.etcd.latency = 1ms;
+  --etcd_cuts(source);
+  ASSERT_TRUE(world.await([&] { return *world.etcd.truth().is_alive(source.name()); }, 5s, 10ms));
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 TEST_F(Recall, AnAgentThatIsKnownToBeDeadIsNotWaitedFor) {
   lend();
   source.kill_agent();

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kRelinkInterval = 50ms;
 
+bool checks_peer(const std::optional<protocol::Request>& request) {
+  return request && std::holds_alternative<protocol::CheckPeer>(*request);
+}
+
 }  // namespace
 
 Participant::Wake Driver::wake() {
@@ -155,6 +159,7 @@ void Driver::ask_registry(const records::Migration& record) {
   const std::optional<protocol::Request> request = participant_->registry_request();
   if (!request) return;
   const protocol::Terms& terms = participant_->terms();  // They never change.
+  const std::shared_ptr<Carrier> link = link_;
   locked.unlock();
   if (const auto* opening = std::get_if<protocol::Record>(&*request))
     rounds_opened_ = opening->round.number;
@@ -163,6 +168,9 @@ void Driver::ask_registry(const records::Migration& record) {
   Result<protocol::Event> event = answer(*request, host_, record, terms, patient_);
   if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
   locked.lock();
+  // What etcd said of the peer is out of date if the peer has been reached since.
+  if (checks_peer(request) && (link_ != link || !checks_peer(participant_->registry_request())))
+    return;
   participant_->tell(*std::move(event));
 }
 

@@ -33,6 +33,8 @@ struct Metadata {
   std::atomic<bool> committed;
   // While it is kLent: its round has been given leave to commit, or was about to be.
   std::atomic<bool> has_leave;
+  // While it is kLent: its round is over, and has left this copy in quarantine.
+  std::atomic<bool> quarantined;
 };
 
 }  // namespace caravan

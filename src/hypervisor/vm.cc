@@ -30,6 +30,7 @@ void Vm::take_residence() {
   execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
   metadata_.has_leave = false;
+  metadata_.quarantined = false;
   metadata_.standing = Standing::kResident;
   start();
 }

@@ -256,6 +256,7 @@ void Source::carry_out(Resume resume) {
 void Source::carry_out(Quarantine quarantine) {
   Vm& vm = *group()[quarantine.guest];
   vm.observer = nullptr;
+  vm.metadata().quarantined = true;
   vm.activity = Activity::kQuarantined;
   report_.note_quarantine(vm.name());
 }

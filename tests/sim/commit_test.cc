@@ -85,6 +85,31 @@ TEST_F(Commit, TheSourceKeepsItsCopiesIfTheDestinationDiesWithItsConfirmation) {
   for (const std::string& vm : vms) EXPECT_TRUE(copy(vm, source).is(Standing::kLent));
 }
 
+TEST_F(Commit, ARestartOfTheSourceUndoesNeitherAQuarantineNorItsLastWord) {
+  start_and_hold_leave();
+  release();
+  held = every(Kind::kConfirmed);
+  ASSERT_TRUE(world.await([&] { return world.etcd.arrivals(move->id).has_value(); }, 1s, 10us));
+  destination.crash();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(source
+                  .call([&](Agent& agent) {
+                    return agent.migrations().cancel(move->id, "cancelled").status();
+                  })
+                  .ok());
+  ASSERT_EQ(finish(), api::Migration::COMMITTED);
+
+  source.kill_agent();
+  source.restart();
+  ASSERT_TRUE(world.await([&] { return !move->outbounds().empty(); }, 5s, 10us));
+  const auto retracted = [&] {
+    return report().state() != api::Migration::COMMITTED ||
+           report().quarantined_vms_size() != std::ssize(vms);
+  };
+  EXPECT_FALSE(world.await(retracted, 20s, 1ms));
+  destination.restart();
+}
+
 TEST_F(Commit, ADestinationThatFreezesAsItWinsRunsNothingWhenItThaws) {
   start(vms, Options::POSTCOPY);
   ASSERT_TRUE(await_commit());

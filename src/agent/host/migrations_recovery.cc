@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <set>
+#include <utility>
 
 #include "agent/host/migrations.h"
 #include "agent/host/quarantine.h"
@@ -23,6 +24,31 @@ bool is_lent_with_leave(const std::shared_ptr<Vm>& vm) {
 bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
   return entry.record.vms().empty() ||
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
+}
+
+// The copies that a migration and its rounds have left in quarantine, if they have left no others.
+std::vector<std::string> quarantined_by(const Host& host, const std::string& id)
+    REQUIRES(host_lock) {
+  std::vector<std::string> names;
+  for (const auto& [name, vm] : host.hypervisor.vms()) {
+    const std::string round = vm->metadata().migration.str();
+    if (round != id && !round.starts_with(id + ".")) continue;
+    if (!vm->metadata().quarantined) return {};
+    names.push_back(name);
+  }
+  return names;
+}
+
+// What the last agent said, if it kept the record open only for the sake of a quarantine.
+std::optional<api::Migration> ending_in_quarantine(const Host& host, const MigrationEntry& entry)
+    REQUIRES(host_lock) {
+  api::Migration ending = entry.record.status();
+  const std::vector<std::string> names = quarantined_by(host, ending.id());
+  ending.mutable_quarantined_vms()->Assign(names.begin(), names.end());
+  ending.set_state(api::Migration::ABORTED);
+  entry.account.apply_to(ending);
+  if (names.empty() || entry.account.undecided_round || !is_final(ending)) return std::nullopt;
+  return ending;
 }
 
 }  // namespace
@@ -64,10 +90,14 @@ void Migrations::take_up(const MigrationEntry& entry) {
   const api::Migration& status = entry.record.status();
   const std::string& id = status.id();
   spdlog::info("migration={} was under way when the last agent ended", id);
-  const std::vector<std::shared_ptr<Vm>> members =
+  std::vector<std::shared_ptr<Vm>> members =
       host_.hypervisor.select([&](const Vm& vm) { return vm.metadata().migration.str() == id; });
   const auto forgotten = [&](const auto& vm) { return has_forgotten(entry, *vm); };
   if (std::ranges::any_of(members, forgotten)) return;
+  const std::optional<api::Migration> ending = ending_in_quarantine(host_, entry);
+  if (ending) {
+    for (const auto& vm : std::exchange(members, {})) quarantine(*vm);
+  }
   Group group(members.begin(), members.end());
   for (const auto& vm : group) vm->activity = Activity::kMigrating;
 
@@ -86,6 +116,7 @@ void Migrations::take_up(const MigrationEntry& entry) {
     const auto outbound = std::make_shared<Outbound>(
         host_, Source::Order{.status = fresh, .recovered = true, .concede = concede}, group,
         /*drain=*/false);
+    if (ending) outbound->stand_by(*ending);
     launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
   } else {
     const auto inbound = std::make_shared<Inbound>(host_, id, status.source());

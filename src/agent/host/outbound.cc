@@ -61,6 +61,11 @@ void Outbound::recover(bool has_copies) {
   finish();
 }
 
+void Outbound::stand_by(const api::Migration& ending) {
+  const MutexLock lock(mutex_);
+  status_ = ending;
+}
+
 // The destination may have leave, and then its copies are the only ones, which an abort would end.
 // If it has not, it aborts by itself, unless it never heard of the migration. That is taken to be
 // so once it has been in touch with etcd for longer than a sign of life lasts.
@@ -230,6 +235,7 @@ void Outbound::publish() {
   // Heartbeats still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
   const MutexLock lock(mutex_);
+  if (recovered_ && is_final(status_)) return;
   if (state == status_.state() && !source_->finished() &&
       host_.lock.now() - published_at_ < kPublishInterval)
     return;

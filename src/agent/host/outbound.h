@@ -23,6 +23,8 @@ class Outbound {
   // Each of these takes the migration to its end, in the calling thread.
   void run(const HostEntry& destination);
   void recover(bool has_copies);
+  // Before `recover`, with or without the lock: the last agent had reported this final status.
+  void stand_by(const api::Migration& ending);
 
   bool dry_run() const { return options_.dry_run(); }
   api::Migration status() const;

@@ -40,7 +40,7 @@ def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(clu
 
 def test_a_vm_deleted_by_force_in_a_migration_is_ended_after_it(cluster, herd, mode):
     a, doomed = cluster.hosts["a"], cluster.vms()["web-0"]
-    id = cluster.begin_slow_drain(*mode)
+    id = cluster.begin_slow_drain(*mode, "--resume-within", "0")
     delete_behind_its_back(cluster, a, "web-0")
     a.thaw()
 

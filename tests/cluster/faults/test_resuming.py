@@ -166,12 +166,13 @@ def test_a_suspended_drain_ends_as_soon_as_either_agent_is_known_to_be_dead(drai
     drain.finish()
 
 
-@pytest.mark.parametrize("mode", ["postcopy", "auto"])
+@pytest.mark.parametrize("mode", ["postcopy", "relay", "auto"])
 @pytest.mark.parametrize("rate", ["200kbit", "2mbit"])
 def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mode, rate):
     """They write 20 Mbit/s between them, all of which a loan must send back."""
     with Drain(rig, MODES[mode], request.node.name, SLOW) as drain:
-        assert drain.run_to(MOMENTS["lent"])
+        # On so slow a link the default lends nothing before the end.
+        assert drain.run_to(MOMENTS["copying" if mode == "auto" else "lent"])
         drain.points[SOURCE].release()
         since = time.monotonic()
         rig.network.narrow(drain.hosts[DESTINATION].name, drain.hosts[SOURCE].name, rate)

@@ -38,5 +38,6 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
+| [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the earlier independent checks ran, and what they found |
 | [bugs.md](bugs.md) | Each bug that was found |

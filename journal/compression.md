@@ -5,7 +5,7 @@
 zstd at level 1, on each bulk message by itself, in the link (61d399a). The design's figures for a real
 heap were 2.4 times for LZ4 and 5.0 for zstd, and the goal needs over 2.1, so LZ4 was not built. On
 an image of compiled programs, lumenfield at 1/32 took 0.455 times the floor, with about one core on
-each host. The run on real programs' memory is in [bench/README.md](../bench/README.md).
+each host. The run on real programs' memory is in [figures.md](figures.md).
 
 It turns itself off in two ways. After a message that does not shrink by a sixteenth, it lets twice as
 many go by untried, up to 64. And it compresses only while bytes are waiting for the link: if the

@@ -36,4 +36,4 @@ once, for every mode, because a stop-and-commit path would have been thrown away
 Its first run, lumenfield at 1/64 on a busy machine, took 1.20 times the floor with a worst stall of
 29 ms, and verified every page. At 1/16, over three runs on a crowded machine, lumenfield took
 1.21 to 1.22 times the floor with worst stalls of 45 to 135 ms, uniform 1.75 to 1.76, lineage 1.25 and
-storm 1.80 to 1.82. The rest is in [bench/README.md](../bench/README.md).
+storm 1.80 to 1.82. The rest is in [figures.md](figures.md).

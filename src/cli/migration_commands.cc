@@ -200,8 +200,9 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
   ASSIGN_OR_RETURN(Report report, flags.destination.empty() ? move_to_neighbours(client, flags)
                                                             : move(client, flags, /*drain=*/true));
   (*report.json)["source_empty"] = false;
-  if ((*report.json)["state"] == enum_name(Migration::COMMITTED))
-    add_remains(report, look_for_remains(client, flags.source, source), flags);
+  if ((*report.json)["state"] != enum_name(Migration::COMMITTED)) return report;
+  const std::vector<std::string> moved = (*report.json)["committed_vms"];
+  add_remains(report, look_for_remains(client, flags.source, source, moved), flags);
   return report;
 }
 

@@ -130,6 +130,22 @@ def test_copies_are_kept_if_the_destination_dies_with_its_confirmation(cluster, 
     assert cluster.placement() == {("a", "running")}
 
 
+def test_a_silent_source_is_not_called_empty_once_its_destination_has_died(cluster, hosts):
+    a, b = hosts
+    reached = stop_at(b, "confirmed")
+    command, result = in_background(cluster, *DRAIN)
+    reached()
+    a.freeze()
+    command.send_signal(signal.SIGSTOP)
+    b.thaw()
+    id = cluster.cli("migration", "list")[-1]["id"]
+    cluster.wait_for_migration(id, lambda status: status["state"] == "committed")
+    b.kill()
+    command.send_signal(signal.SIGCONT)
+    code, status = result()
+    assert (code, status["state"], status["source_empty"]) == (UNSETTLED, "committed", False)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_cancel_ends_the_wait_for_a_destination_that_is_gone_for_good(cluster, hosts, restarts):
     a, b = hosts

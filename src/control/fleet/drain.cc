@@ -11,6 +11,7 @@
 #include "control/client/migrations.h"
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
+#include "control/client/vms.h"
 #include "control/fleet/placement.h"
 
 namespace caravan {
@@ -157,8 +158,24 @@ bool lags_a_commit(const Client& client, const AgentClient::Vms& held) {
 
 // Whatever is on its way in is looked for first, so that it cannot arrive between the two looks.
 // It gives nothing while the agent has copies that it is about to free, or else to take back.
+// What etcd says of a destination may be seconds old, and a silent source may still have copies.
+Status check_arrivals(const Client& client, std::vector<std::string> moved) {
+  std::erase_if(moved, [&](const std::string& vm) {
+    return absl::IsNotFound(client.registry().vm(vm).status());  // It has been deleted.
+  });
+  if (moved.empty()) return ok();
+  ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, show_vms(client, moved));
+  for (const api::Vm& vm : vms) {
+    if (vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN) continue;
+    return error(Code::kUnavailable, "it does not answer, and {} is not known to run on {}",
+                 vm.name(), vm.host());
+  }
+  return ok();
+}
+
 Result<std::optional<Remains>> look_once(const Client& client, const std::string& source,
-                                         const AgentClient& agent) {
+                                         const AgentClient& agent,
+                                         const std::vector<std::string>& moved) {
   const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
   Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
   const Result<std::vector<std::string>> recorded =
@@ -168,6 +185,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   const Result<api::Host> host = held.ok() ? agent.get_host() : held.status();
   if (!host.ok()) {
     ASSIGN_OR_RETURN(remains.vms, recorded);
+    RETURN_IF_ERROR(check_arrivals(client, moved));
     return remains;
   }
   for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
@@ -241,10 +259,10 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
 }
 
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
-                                 const AgentClient& agent) {
+                                 const AgentClient& agent, const std::vector<std::string>& moved) {
   constexpr Duration kCatchUpTime = 5s;
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
-    ASSIGN_OR_RETURN(const std::optional<Remains> remains, look_once(client, source, agent));
+    ASSIGN_OR_RETURN(const std::optional<Remains> remains, look_once(client, source, agent, moved));
     if (remains) return *remains;
     if (Clock::now() - began > kCatchUpTime)
       return error(Code::kUnavailable, "it has yet to free its copies of VMs that have moved");

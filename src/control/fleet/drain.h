@@ -42,8 +42,10 @@ struct Remains {
 };
 
 // From the agent, from the registry, or from both. It fails if neither answers. An agent that has
-// yet to act on a commit is waited for, and it fails too if that takes more than a few seconds.
+// yet to act on a commit is waited for, and it fails too if that takes more than a few seconds. If
+// the agent is silent, it fails unless the VMs that have `moved` are seen to run.
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
-                                 const AgentClient& agent);
+                                 const AgentClient& agent,
+                                 const std::vector<std::string>& moved = {});
 
 }  // namespace caravan

@@ -266,8 +266,12 @@ class Drain:
             watch = self.rig.cli.run("migration", "watch", status["id"], "-o", "json", expect=None)
             endings.append((watch.returncode, json.loads(watch.stdout)))
             assert endings[-1][1]["state"] == status["state"]
+        faults = [strike.fault for strike in self.strikes]
+        both_struck = any(fault.mutes == SOURCE for fault in faults) and any(
+            DESTINATION in (fault.mutes, fault.victim, *fault.deprives) for fault in faults
+        )
         for code, report in endings:
-            assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms)
+            assert_exit_true(code, report, self.hosts[SOURCE].name, self.movers, vms, both_struck)
         statuses = list(filter(None, [*self._operator.statuses, status]))
         for each in statuses:
             assert_status_true(each, vms)

@@ -1,7 +1,7 @@
 # Independent checks
 
 In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md), which also gives the latest result. This entry keeps the
-earlier ones. Each says something only of the commit that it names. In particular, all of these came before P9, and before the tests had
+earlier ones. Each says something only of the commit that it names. In particular, all in the table below came before P9, and before the tests had
 [a stricter judge](simulation.md), which found bugs that they had passed over. The bugs that they did find are in [bugs.md](bugs.md).
 
 A *soak* is a long run of the fault suite. The last column counts drains between hosts on separate machines that were made to fail.
@@ -77,3 +77,22 @@ In all but the 1,152, the clients' records were linearizable, and no frame was l
 ## Checking the checker
 
 A VM that was built to release its replies early failed three trials of three in the fault suite.
+
+## With a judge of its own, at `d3c40a5` and `64ff5e0`
+
+The checks above reran our own suite, and shared its blind spots. These two wrote their own clients and their own judge.
+
+At `d3c40a5`, 906 trials with 8.5 million requests found seven broken promises:
+
+| what it found | what became of it |
+| --- | --- |
+| With a full or read-only state folder, restarts gave out the same ports, and clients reached other VMs. | Ports are reserved in etcd ([addresses.md](addresses.md)). |
+| A bit that flipped between a lent guest's write and its checkpoint reached the source. | It stands, since it cannot be told from a write. |
+| A destination that died between its two confirmations cost every VM, and the drain exited with 0. | The source waits for an answer ([commit-point.md](commit-point.md)). |
+| With `--commit each`, a guest outside a stuck round ran nowhere. | It is recalled ([recall.md](recall.md)). |
+| Leave was given although etcd was at its quota. | The probe is a write. |
+| `vm list` called VMs `lost` that answered later. | It looks at the record before and after the denial. |
+| A way back that only trickled kept guests silent for 6 to 13 s. | They are recalled, in up to 1.7 s. |
+
+At `64ff5e0`, 384 trials with 5.0 million requests found no lost write. They did find that a suspended migration's frames did not give way to
+another drain, that a destination waited 30 s after a cancel, and that a restart of the source took back a final status. All three were mended by `72d7f76`.

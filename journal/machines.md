@@ -49,3 +49,11 @@ on can be read, and explored, alone.
 Two endings changed, because the old ones were accidents of the flags. A guest without leave goes home
 without waiting for another guest's round. A group that loses a guest at its commit goes back whole, if
 the source is there to take it.
+
+The redesign as a whole, with the [boundary](boundary.md) and the [finer locks](locks.md), also cost something on a fast link. These are three
+alternating runs of the case `25g`. We have not found the cause.
+
+| commit | over floor | median guest's stall, ms | p99 reply, ms | source's cores |
+| --- | --- | --- | --- | --- |
+| d3c40a5, before it | 1.169–1.223 | 16–23 | 10–11 | 6.6–7.3 |
+| 412c2ad, after it | 1.183–1.220 | 25–31 | 16–18 | 7.4–7.8 |

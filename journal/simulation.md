@@ -157,3 +157,8 @@ whether a scripted test fails too.
 | audit-after-the-write | 2 | the audit fails | yes |
 | confirmed-unanswered | 475 | P4: a VM is lost | yes |
 | deleted-guest-arrives | 57 | a deleted VM lives on | yes |
+
+## A planted bug that is no longer caught
+
+At 89a9d5f, neither 10,000 seeds, the scripted tests nor the exploration catch `timeout-only-while-copying`, which seeds caught before
+guests could be recalled. We have not yet found whether the bug has become harmless or the judge has a gap.

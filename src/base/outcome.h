@@ -15,6 +15,7 @@ enum class Outcome { kCommit, kAbort };
 inline std::string round_id(const std::string& migration, uint32_t round) {
   return round == 0 ? migration : fmt::format("{}.{}", migration, round);
 }
+inline std::string migration_of(const std::string& id) { return id.substr(0, id.find('.')); }
 inline bool is_round(const std::string& id) { return id.find('.') != std::string::npos; }
 
 }  // namespace caravan

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
@@ -11,6 +12,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <optional>
 
 #include "base/check.h"
@@ -122,6 +124,24 @@ Result<Fd> watch_process(pid_t process) {
   Fd pidfd(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
   if (!pidfd) return os_error("cannot watch process {}", process);
   return pidfd;
+}
+
+bool is_dying(pid_t process) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line);
+  const std::vector<std::string> after_name = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
+  const auto field = [&](size_t number) -> uint64_t {  // As proc(5) numbers them.
+    if (number - 2 >= after_name.size()) return 0;
+    return parse_number<uint64_t>(after_name[number - 2]).value_or(0);
+  };
+  // The kernel turns any fatal signal into a pending SIGKILL. When the process takes that, it is
+  // marked as signalled and then as exiting. Between the two, only its exit code shows.
+  constexpr size_t kFlags = 9;
+  constexpr size_t kPendingSignals = 31;
+  constexpr size_t kExitCode = 52;
+  constexpr uint64_t kSignalledOrExiting = 0x400 | 0x4;
+  return (field(kPendingSignals) & 1U << (SIGKILL - 1)) != 0 || field(kExitCode) == SIGKILL ||
+         (field(kFlags) & kSignalledOrExiting) != 0;
 }
 
 std::vector<pid_t> all_processes() {

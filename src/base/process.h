@@ -44,6 +44,10 @@ Result<std::string> output_of(const std::vector<std::string>& command);
 // A pidfd, which becomes readable when the process ends.
 Result<Fd> watch_process(pid_t process);
 
+// Whether the process has begun to exit, or has been sent a signal that will end it. That shows as
+// soon as `kill` has returned. False if /proc does not say.
+bool is_dying(pid_t process);
+
 // The processes that /proc shows just now.
 std::vector<pid_t> all_processes();
 

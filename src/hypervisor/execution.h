@@ -26,6 +26,8 @@ class Execution {
   virtual std::string_view boot() const = 0;
   // From its launch until its exit has been reported.
   virtual bool alive() const = 0;
+  // One that was killed can take seconds to exit, and is alive meanwhile. This asks the system.
+  virtual bool dying() const = 0;
   virtual bool booted() const = 0;  // Its latest process got that far.
   virtual int pid() const = 0;      // While it is alive.
   virtual void kill() = 0;
@@ -63,15 +65,6 @@ class Execution {
   // it starts to.
   virtual void set_dirty_limit(uint64_t limit) = 0;
   virtual uint64_t dirty_limit() const = 0;
-
-  // Liveness. A process that was killed can take seconds to exit, and looks alive meanwhile.
-
-  enum class PingResult { kPending, kAnswered, kDead };
-  // It answers even while it is paused.
-  virtual void ping() = 0;
-  virtual PingResult ping_result() const = 0;
-  // One that is frozen cannot answer, but the system vouches for it. This costs a few system calls.
-  virtual void answer_if_frozen() = 0;
 };
 
 }  // namespace caravan

@@ -78,12 +78,12 @@ void Hypervisor::guest_signalled(Vm& vm) {
 
 void Hypervisor::guest_exited(Vm& vm) {
   if (vm.observer != nullptr) vm.observer->guest_exited(vm);
-  // A lent copy was not executing, so it is whole, and it must be there to go back to. Only
-  // processes that keep dying before they have booted are not replaced for ever.
-  constexpr uint32_t kMostFailedBoots = 5;
-  if (vm.metadata().standing != Standing::kLent) return;
+  if (!vm.outlives_process()) return;
   vm.failed_boots = vm.execution().booted() ? 0 : vm.failed_boots + 1;
-  if (vm.failed_boots < kMostFailedBoots) launch(find(vm.name())).IgnoreError();
+  if (!vm.outlives_process()) return;
+  const std::shared_ptr<Vm> whole = find(vm.name());
+  if (!launch(whole).ok()) whole->failed_boots = Vm::kMostFailedBoots;
+  whole->awaits_process = false;
 }
 
 void Hypervisor::serve_faults(Vm& vm) {
@@ -126,7 +126,9 @@ void Hypervisor::tick() {
     store_->free_list().age();
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
-  for (const auto& vm : select([](const Vm& vm) { return !vm.alive() && vm.idle(); })) destroy(*vm);
+  for (const auto& vm :
+       select([](const Vm& vm) { return !vm.alive() && !vm.outlives_process() && vm.idle(); }))
+    destroy(*vm);
   serve_starved();
 }
 

@@ -31,9 +31,7 @@ struct Metadata {
 
   // While it is kLent or kInDoubt: this host has seen the commit, whatever etcd may say later.
   std::atomic<bool> committed;
-  // While it is kLent: its round has been given leave to commit, or was about to be.
-  std::atomic<bool> has_leave;
-  // While it is kLent: its round is over, and has left this copy in quarantine.
+  // And its round is over, and has left this copy in quarantine.
   std::atomic<bool> quarantined;
 };
 

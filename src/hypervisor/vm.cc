@@ -1,5 +1,7 @@
 #include "hypervisor/vm.h"
 
+#include "base/outcome.h"
+
 namespace caravan {
 
 Vm::Stop::Stop(Vm& vm) : vm_(vm) {
@@ -20,8 +22,11 @@ void Vm::start() {
 }
 
 void Vm::take_residence() {
-  // They are from before the handover, and serving them now could split a page for nothing.
-  if (metadata_.standing == Standing::kLent) memory_.drop_faults();
+  if (metadata_.standing == Standing::kLent) {
+    // They are from before the handover, and serving them now could split a page for nothing.
+    memory_.drop_faults();
+    awaits_process = !alive() || execution_.dying();
+  }
   execution_.set_expiry(kNever);
   output_.redirect(std::nullopt);
   execution_.set_dirty_limit(Execution::kUnlimited);
@@ -29,10 +34,23 @@ void Vm::take_residence() {
   if (lending() != nullptr) lending()->end();
   execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
-  metadata_.has_leave = false;
   metadata_.quarantined = false;
   metadata_.standing = Standing::kResident;
   start();
+}
+
+void Vm::quarantine() {
+  metadata_.quarantined = true;
+  activity = Activity::kQuarantined;
+  observer = nullptr;
+  execution_.set_lease(Instant{}, Instant{});
+  pause_or_resume();
+}
+
+void Vm::leave_migration() {
+  observer = nullptr;
+  activity = Activity::kNone;
+  metadata_.migration = "";
 }
 
 void Vm::set_paused(bool paused) {
@@ -43,7 +61,8 @@ void Vm::set_paused(bool paused) {
 void Vm::pause_or_resume() {
   // A copy that is lent or gone stays stopped whoever lets go of it, an agent that exits included.
   const Standing standing = metadata_.standing;
-  if (stops_ > 0 || paused() || standing == Standing::kLent || standing == Standing::kGone) {
+  if (stops_ > 0 || paused() || metadata_.quarantined || standing == Standing::kLent ||
+      standing == Standing::kGone) {
     execution_.pause();
   } else if (started_) {
     execution_.resume();
@@ -74,12 +93,10 @@ std::string Vm::describe_activity() const {
       return "being dumped";
     case Activity::kDeleting:
       return "being deleted";
-    case Activity::kMigrating: {
-      const std::string round = metadata_.migration.str();
-      return fmt::format("in migration {}", round.substr(0, round.find('.')));
-    }
+    case Activity::kMigrating:
+      return fmt::format("in migration {}", migration_of(metadata_.migration.str()));
     case Activity::kQuarantined:
-      return "quarantined from a migration that etcd has forgotten, or whose destination failed "
+      return "quarantined from a migration that etcd has forgotten, or whose other host failed "
              "(see `caravan vm revive`)";
     case Activity::kReviving:
       return "being revived";

@@ -16,7 +16,7 @@ class GuestObserver {
  public:
   virtual ~GuestObserver() = default;
 
-  // It may have booted, faulted, paused, answered a ping, or have output waiting.
+  // It may have booted, faulted, paused, or have output waiting.
   virtual void guest_signalled(Vm& vm) = 0;
   virtual void guest_exited(Vm& vm) = 0;
 };
@@ -72,7 +72,18 @@ class Vm {
   void start();
   // Makes this the copy that runs, free of whatever a migration had imposed on it.
   void take_residence();
+  // Keeps it stopped for an operator's decision, also under a later agent.
+  void quarantine();
   bool alive() const { return execution_.alive(); }
+  // It has a process that nothing has killed, or is whole without one and will be given another.
+  bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
+  // A copy that was not executing when its process died is whole. Only processes that keep dying
+  // before they have booted are not replaced for ever.
+  static constexpr uint32_t kMostFailedBoots = 5;
+  bool outlives_process() const {
+    return (metadata_.standing == Standing::kLent || awaits_process) &&
+           failed_boots < kMostFailedBoots;
+  }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -101,7 +112,9 @@ class Vm {
 
   // The migration that it is in, while that is under way.
   GuestObserver* observer = nullptr;
-  uint32_t failed_boots = 0;  // In a row.
+  void leave_migration();
+  uint32_t failed_boots = 0;    // In a row.
+  bool awaits_process = false;  // It came home while its last one was dying.
   // Called when nothing stops it any longer, since its faults may have been waiting.
   std::function<void(Vm&)> on_resume;
 

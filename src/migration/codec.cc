@@ -70,14 +70,15 @@ void put(const protocol::Leave& leave, wire::Header& out) {
   add(leave.round.guests, *out.mutable_leave()->mutable_guests());
 }
 
-void put(const protocol::Confirmed& confirmed, wire::Header& out) {
-  out.mutable_confirmed()->set_round(confirmed.round);
-  add(confirmed.guests, *out.mutable_confirmed()->mutable_guests());
+void put(const protocol::Word& word, wire::Header& out) {
+  out.mutable_word()->set_round(word.round);
+  add(word.alive, *out.mutable_word()->mutable_alive());
+  add(word.refused, *out.mutable_word()->mutable_refused());
 }
 
 void put(const protocol::Abort& abort, wire::Header& out) {
   out.mutable_abort()->set_reason(abort.reason);
-  out.mutable_abort()->set_guests_moved(abort.guests_moved);
+  if (abort.won) out.mutable_abort()->set_won(*abort.won);
 }
 
 }  // namespace
@@ -112,12 +113,14 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
       ASSIGN_OR_RETURN(protocol::Guests listed, check(in.leave().guests(), guests));
       return protocol::Leave{{in.leave().round(), std::move(listed)}};
     }
-    case wire::Header::kConfirmed: {
-      ASSIGN_OR_RETURN(protocol::Guests listed, check(in.confirmed().guests(), guests));
-      return protocol::Confirmed{in.confirmed().round(), std::move(listed)};
+    case wire::Header::kWord: {
+      ASSIGN_OR_RETURN(protocol::Guests alive, check(in.word().alive(), guests));
+      ASSIGN_OR_RETURN(protocol::Guests refused, check(in.word().refused(), guests));
+      return protocol::Word{in.word().round(), std::move(alive), std::move(refused)};
     }
     case wire::Header::kAbort:
-      return protocol::Abort{tidy_text(in.abort().reason()), in.abort().guests_moved()};
+      return protocol::Abort{tidy_text(in.abort().reason()),
+                             in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt};
     default:
       return std::nullopt;
   }

@@ -11,28 +11,22 @@ namespace {
 using namespace protocol;
 using namespace protocol::destination_copy;
 
-Terms terms_of(const Destination::Ticket& ticket, const Group& adopted) {
+Terms terms_of(const Destination::Ticket& ticket) {
   Terms terms{.source = ticket.source,
               .destination = ticket.destination,
               .peer_incarnation = ticket.source_incarnation,
               .resume_within = ticket.resume_within};
   for (const auto& guest : ticket.guests) terms.vms.push_back(guest.name);
-  for (const auto& vm : adopted) terms.vms.push_back(vm->name());
   return terms;
 }
 
 }  // namespace
 
-Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group& adopted)
-    : Participant(host, ticket.id, terms_of(ticket, adopted), std::move(wake)),
+Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
+    : Participant(host, ticket.id, terms_of(ticket), std::move(wake)),
       ticket_(std::move(ticket)),
-      protocol_(adopted.empty() ? DestinationProtocol(terms()) : recover_destination(terms())) {
+      protocol_(terms()) {
   host.add_reclaimable(*this);
-  link_up_ = adopted.empty();
-  for (const auto& vm : adopted) {
-    enlist(vm);
-    vm->execution().set_expiry(kNever);
-  }
 }
 
 // What happens.
@@ -161,7 +155,6 @@ bool Destination::produce_more(Lane lane, Message& message) {
 }
 
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
-  for (const GuestIndex guest : pinged_) group()[guest]->execution().answer_if_frozen();
   watch_guests();
   report_overdue();
   tally(*heartbeat.mutable_tally());
@@ -196,22 +189,15 @@ void Destination::report_overdue() {
 
 void Destination::guest_signalled(Vm& vm) {
   const GuestIndex guest = index_of(vm);
-  if (pinged_.contains(guest) || stopping_.contains(guest)) watch_guests();
+  if (stopping_.contains(guest)) watch_guests();
   if (!borrower_) return;
   importer_->guest_signalled(guest);
   borrower_->review(guest);
 }
 
-// Tells the protocol of the answers that it is waiting for.
+// Tells the protocol of the guests that have stopped.
 void Destination::watch_guests() {
   std::vector<Event> news;
-  std::erase_if(pinged_, [&](GuestIndex guest) {
-    using enum Execution::PingResult;
-    const Execution::PingResult result = group()[guest]->execution().ping_result();
-    if (result == kPending) return false;
-    news.push_back(result == kAnswered ? Event(Answered{guest}) : Died{guest});
-    return true;
-  });
   std::erase_if(stopping_, [&](GuestIndex guest) {
     if (group()[guest]->inert()) news.emplace_back(Paused{guest});
     return group()[guest]->inert();
@@ -250,11 +236,11 @@ uint64_t Destination::idle_frames() const {
 // What the protocol orders.
 
 void Destination::step(const Event& event) {
-  const size_t awaited = pinged_.size() + stopping_.size();
+  const size_t awaited = stopping_.size();
   for (const Effect& effect : advance(protocol_, event))
     std::visit([this](const auto& each) { carry_out(each); }, effect);
   if (importer_ && at_end(protocol_.state().copy)) importer_->close();
-  if (pinged_.size() + stopping_.size() > awaited) watch_guests();
+  if (stopping_.size() > awaited) watch_guests();
 }
 
 void Destination::carry_out(const Send& sent) {
@@ -265,11 +251,11 @@ void Destination::carry_out(const Send& sent) {
     for (const PageNumber page : borrower_->rolled_back(returned->guest))
       header.mutable_returned()->mutable_written()->add_pages(raw(page));
   }
-  if (!header.has_confirmed()) return;
-  wire::Confirmed& confirmed = *header.mutable_confirmed();
-  tally(*confirmed.mutable_tally());
-  for (const uint32_t guest : confirmed.guests())
-    confirmed.add_longest_hold_us(borrower_->longest_hold(GuestIndex{guest}) / 1us);
+  if (!header.has_word()) return;
+  wire::Word& word = *header.mutable_word();
+  tally(*word.mutable_tally());
+  for (const uint32_t guest : word.alive())
+    (*word.mutable_longest_hold_us())[guest] = borrower_->longest_hold(GuestIndex{guest}) / 1us;
 }
 
 void Destination::carry_out(Borrow borrow) {
@@ -325,30 +311,14 @@ void Destination::carry_out(NoteRound noted) {
   metadata.standing = Standing::kInDoubt;
 }
 
-void Destination::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().committed = true; }
-
-void Destination::carry_out(Ping ping) {
-  group()[ping.guest]->execution().ping();
-  pinged_.insert(ping.guest);
-}
-
 void Destination::carry_out(Resume resume) {
-  Vm& vm = *group()[resume.guest];
-  if (importer_) importer_->finish(resume.guest);
-  vm.take_residence();
-  dismiss(vm);
   let_go(resume.guest);
-}
-
-void Destination::carry_out(Destroy destroy) {
-  host().destroy(*group()[destroy.guest]);
-  if (importer_) importer_->finish(destroy.guest);
-  let_go(destroy.guest);
-  stopping_.insert(destroy.guest);
+  obey(resume);
+  dismiss(*group()[resume.guest]);
 }
 
 void Destination::let_go(GuestIndex guest) {
-  pinged_.erase(guest);
+  if (importer_) importer_->finish(guest);
   held_still_.erase(guest);
   if (borrower_) borrower_->end(guest);
 }

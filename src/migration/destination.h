@@ -37,17 +37,17 @@ class Destination final : public Participant, public Reclaimable {
     Duration resume_within{};
   };
 
-  // With guests that are `adopted`, it carries on for an agent that died in doubt.
-  Destination(Hypervisor& host, Ticket ticket, Wake wake, const Group& adopted = {});
+  Destination(Hypervisor& host, Ticket ticket, Wake wake);
   ~Destination() override { host().remove_reclaimable(*this); }
 
   bool work() override;
   std::optional<protocol::Request> registry_request() const override {
-    return protocol_.registry_request();
+    return protocol_.registry_request(look());
   }
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
+  const protocol::DestinationProtocol& rules() const { return protocol_; }
   bool suspended() const { return protocol_.suspended(); }
   bool in_doubt() const;
   bool committed() const;
@@ -88,11 +88,15 @@ class Destination final : public Participant, public Reclaimable {
   void carry_out(protocol::Pause pause);
   void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
-  void carry_out(protocol::NoteCommit noted);
-  void carry_out(protocol::Ping ping);
   void carry_out(protocol::Resume resume);
-  void carry_out(protocol::Destroy destroy);
-  void carry_out(const auto&) { CHECK(!"an effect of the source's"); }
+  void carry_out(protocol::Destroy destroy) { give_up_copy(destroy); }
+  void carry_out(protocol::Quarantine quarantine) { give_up_copy(quarantine); }
+  void carry_out(const auto& order) { obey(order); }
+  void give_up_copy(const auto& order) {
+    obey(order);
+    let_go(order.guest);
+    stopping_.insert(order.guest);
+  }
   void hold_still(GuestIndex guest);
   void send_clients_home(GuestIndex guest);
   void let_go(GuestIndex guest);
@@ -102,7 +106,6 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Importer> importer_;  // From the offer on.
   std::optional<Borrower> borrower_;  // From the admission on.
   Instant offered_at_{};
-  std::set<GuestIndex> pinged_;                // Those that have yet to answer.
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.

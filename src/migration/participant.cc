@@ -20,11 +20,21 @@ bool Participant::produce(Lane lane, Message& message) {
   if (std::deque<wire::Header>& queued = outbox(lane); !queued.empty()) {
     message.header = std::move(queued.front());
     queued.pop_front();
+    if (message.header.has_word()) strike_out_dead(*message.header.mutable_word());
   } else if (!produce_more(lane, message)) {
     return false;
   }
   bytes_sent_ += message.wire_bytes();
   return true;
+}
+
+// A word must be true when it is sent, and may have waited for the link.
+void Participant::strike_out_dead(wire::Word& word) const {
+  const auto dead = [&](uint32_t guest) {
+    return look()(GuestIndex{guest}) != protocol::Holding::kRunnable;
+  };
+  auto& alive = *word.mutable_alive();
+  alive.erase(std::remove_if(alive.begin(), alive.end(), dead), alive.end());
 }
 
 void Participant::consume(Lane lane, const Message& message) {
@@ -116,10 +126,7 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
 }
 
 void Participant::dismiss(Vm& vm) {
-  if (vm.observer != this) return;
-  vm.observer = nullptr;
-  vm.activity = Activity::kNone;
-  vm.metadata().migration = "";
+  if (vm.observer == this) vm.leave_migration();
 }
 
 GuestIndex Participant::index_of(const Vm& vm) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "hypervisor/hypervisor.h"
+#include "migration/custody.h"
 #include "migration/liveness.h"
 #include "migration/protocol/protocol.h"
 #include "migration/transfer/group.h"
@@ -91,6 +92,9 @@ class Participant : public GuestObserver {
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
 
+  auto look() const {
+    return [this](GuestIndex guest) { return holding_of(*group_[guest]); };
+  }
   // Steps a protocol, and wakes every duty if that has come to a new phase.
   template <typename Protocol>
   std::vector<protocol::Effect> advance(Protocol& protocol, const protocol::Event& event) {
@@ -99,11 +103,20 @@ class Participant : public GuestObserver {
                         protocol.state().facts.link.index(), protocol.finished());
     };
     const auto before = phase();
-    std::vector<protocol::Effect> effects = protocol.step(event, now());
+    std::vector<protocol::Effect> effects = protocol.step(event, now(), look());
     if (phase() != before) {
       for (const Duty duty : {Duty::kSendBulk, Duty::kWork, Duty::kAttend}) wake(duty);
     }
     return effects;
+  }
+
+  // Carries out an order that needs no more than the guest.
+  void obey(const auto& order) {
+    if constexpr (requires { caravan::obey(order, *group_.front(), host_); }) {
+      caravan::obey(order, *group_[order.guest], host_);
+    } else {
+      CHECK(!"an effect of the other end's");
+    }
   }
 
   // From `enlist` to `dismiss` the guest reports to this migration, and takes no commands.
@@ -118,6 +131,7 @@ class Participant : public GuestObserver {
  private:
   Status receive(Lane lane, const Message& message);
   void check_liveness();
+  void strike_out_dead(wire::Word& word) const;
   const std::string& peer() const { return sends_memory() ? terms_.destination : terms_.source; }
   std::deque<wire::Header>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
 

@@ -42,6 +42,29 @@ void name_suspects(Migration& status) {
 
 }  // namespace
 
+std::optional<std::string> reason_of_commit(const SourceProtocol& protocol) {
+  const Terms& terms = protocol.terms();
+  const auto& [copy, loans, commit, word, facts] = protocol.state();
+  if (const auto* over = std::get_if<Over>(&commit)) return over->end.reason;
+  if (is<Unconfirmed, Settling>(commit)) {
+    return fmt::format(
+        "{1} has not confirmed that it runs all of the VMs, so {0} keeps their copies, which may "
+        "be the only ones, and takes back those that etcd does not list as arrived",
+        terms.source, terms.destination);
+  }
+  const auto* const deciding = std::get_if<Deciding>(&commit);
+  if (deciding == nullptr) return std::nullopt;
+  if (!deciding->proposal) {
+    return fmt::format("{} has lost the VMs, and waits to hear whether {} has them", terms.source,
+                       terms.destination);
+  }
+  const auto* const suspended = std::get_if<link::Suspended>(&facts.link);
+  return fmt::format("in doubt until etcd answers, after: {}", facts.trouble ? facts.trouble->reason
+                                                               : suspended != nullptr
+                                                                   ? suspended->cause.reason
+                                                                   : "the lease ran out");
+}
+
 Report::Report(const Participant& source, const SourceProtocol& protocol, const Exporter& exporter,
                const Lender& lender, Migration start)
     : source_(source),
@@ -62,14 +85,13 @@ void Report::hear(const wire::Header& header) {
     Stall& stall = stalls_.at(header.running().guest());
     stall.longest = std::max(stall.longest.value_or(0s), source_.now() - stall.paused_at);
   }
-  if (!header.has_confirmed()) return;
-  const wire::Confirmed& confirmed = header.confirmed();
-  note(confirmed.tally());
-  for (int i = 0; i < std::min(confirmed.guests_size(), confirmed.longest_hold_us_size()); ++i) {
-    if (confirmed.guests(i) >= stalls_.size()) continue;
-    Stall& stall = stalls_.at(confirmed.guests(i));
-    stall.longest = std::max<Duration>(stall.longest.value_or(source_.now() - stall.paused_at),
-                                       confirmed.longest_hold_us(i) * 1us);
+  if (!header.has_word()) return;
+  note(header.word().tally());
+  for (const auto& [guest, hold_us] : header.word().longest_hold_us()) {
+    if (guest >= stalls_.size()) continue;
+    Stall& stall = stalls_.at(guest);
+    stall.longest =
+        std::max<Duration>(stall.longest.value_or(source_.now() - stall.paused_at), hold_us * 1us);
   }
 }
 
@@ -126,10 +148,10 @@ Migration::State Report::phase() const {
     const bool began = exporter_.admitted() && !source_.terms().dry_run;
     return began || count<Recalling>() > 0 ? Migration::RELEASING : Migration::ADMITTING;
   }
-  if (is<Unconfirmed, TakingBack>(state_.commit)) return Migration::UNCONFIRMED;
+  if (is<Unconfirmed, Settling>(state_.commit)) return Migration::UNCONFIRMED;
   // Rounds come and go in the shadow of the copy, unless one is stuck or is the last.
   const auto* in_doubt = std::get_if<InDoubt>(&state_.commit);
-  if (is<Aborting, Conceding>(state_.commit) ||
+  if (is<Deciding>(state_.commit) ||
       (in_doubt != nullptr && in_doubt->round.guests.size() + count<Gone>() == state_.loans.size()))
     return Migration::COMMITTING;
   if (obstacle() != Migration::NOTHING)
@@ -142,25 +164,6 @@ Migration::State Report::phase_of_copy() const {
   if (count<Lent, Gone>() == state_.loans.size() && exporter_.sender().frames_left() == 0)
     return Migration::AUDITING;
   return exporter_.lends() && count<Lent>() > 0 ? Migration::LENT : Migration::COPYING;
-}
-
-std::string Report::reason() const {
-  const Terms& terms = source_.terms();
-  if (const auto* over = std::get_if<Over>(&state_.commit)) return over->end.reason;
-  const auto* const suspended = std::get_if<link::Suspended>(&state_.facts.link);
-  if (is<Aborting, Conceding>(state_.commit)) {
-    return fmt::format("in doubt until etcd answers, after: {}",
-                       state_.facts.trouble   ? state_.facts.trouble->reason
-                       : suspended != nullptr ? suspended->cause.reason
-                                              : "the lease ran out");
-  }
-  if (is<Unconfirmed, TakingBack>(state_.commit)) {
-    return fmt::format(
-        "{1} has not confirmed that it runs all of the VMs, so {0} keeps their copies, which may "
-        "be the only ones, and takes back those that etcd does not list as arrived",
-        terms.source, terms.destination);
-  }
-  return reason_for_waiting();
 }
 
 std::string Report::reason_for_waiting() const {
@@ -182,8 +185,8 @@ std::string Report::reason_for_waiting() const {
 Migration Report::status() const {
   Migration status = heard_;
   status.set_state(phase());
-  status.set_reason(reason());
-  status.set_in_doubt(is<Aborting, Conceding>(state_.commit));
+  status.set_reason(reason_of_commit(protocol_).value_or(reason_for_waiting()));
+  status.set_in_doubt(is<Deciding>(state_.commit));
   status.set_seconds(to_seconds(ended_at_.value_or(source_.now()) - source_.terms().started_at));
   status.set_wire_bytes(source_.bytes_sent());
   status.set_reverse_wire_bytes(source_.bytes_received());
@@ -207,11 +210,13 @@ Migration Report::status() const {
 
 void Report::describe_guests(Migration& status) const {
   using Shown = Migration::Guest;
-  const bool unconfirmed = is<Unconfirmed, TakingBack>(state_.commit);
+  const bool unconfirmed = is<Unconfirmed, Settling>(state_.commit);
   for (const GuestIndex guest : source_.group().indexes()) {
     const source_loan::State& loan = state_.loans[raw(guest)];
     const auto* const gone = std::get_if<Gone>(&loan);
     if (gone != nullptr && gone->moved) status.add_committed_vms(source_.terms().name(guest));
+    if (source_.group()[guest]->metadata().quarantined)
+      status.add_quarantined_vms(source_.terms().name(guest));
     if (lender_.audited(guest))
       status.set_pages_verified(status.pages_verified() + source_.group()[guest]->memory().pages());
     if (source_.finished() || (!exporter_.admitted() && !unconfirmed)) continue;

@@ -9,6 +9,9 @@
 
 namespace caravan {
 
+// Why it has ended, or what its commit waits for. Empty before it has come to either.
+std::optional<std::string> reason_of_commit(const protocol::SourceProtocol& protocol);
+
 // A migration as an operator sees it at the source. It only looks on.
 class Report {
  public:
@@ -21,7 +24,6 @@ class Report {
   void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
   // While the guests' tables still show which pages they share.
   void note_mismatches();
-  void note_quarantine(const std::string& vm) { heard_.add_quarantined_vms(vm); }
   // Who has paused the migration, if anybody has.
   void note_operator(std::optional<std::string> name) { paused_by_ = std::move(name); }
   void tick();
@@ -43,7 +45,6 @@ class Report {
   }
   api::Migration::State phase_of_copy() const;
   api::Migration::Obstacle obstacle() const;
-  std::string reason() const;
   std::string reason_for_waiting() const;
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;

@@ -34,17 +34,14 @@ Duration resume_within(const api::MigrationOptions& options) {
 Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wake)
     : Participant(host, order.status.id(), terms_of(order, group, host.environment().now()),
                   std::move(wake)),
-      protocol_(begin(order, group)),
+      protocol_(begin(group)),
       exporter_(*this, protocol_, order.options, order.seed),
       lender_(*this, protocol_, order.seed),
       report_(*this, protocol_, exporter_, lender_, order.status) {}
 
-SourceProtocol Source::begin(const Order& order, const Group& group) {
+SourceProtocol Source::begin(const Group& group) {
   for (const auto& vm : group) enlist(vm);
-  if (!order.recovered) return SourceProtocol(terms());
-  link_up_ = false;
-  const auto lent = [](const auto& vm) { return vm->metadata().standing == Standing::kLent; };
-  return recover_source(terms(), group.where(lent), order.concede, now());
+  return SourceProtocol(terms());
 }
 
 // What the operator asks for.
@@ -197,9 +194,9 @@ void Source::step(const Event& event) {
         },
         effect);
   }
-  // The wait for the destination's answer may be long, and no checkpoint comes without a link.
+  // The wait for the destination's word may be long, and no checkpoint comes without a link.
   const source_commit::State& commit = protocol_.state().commit;
-  if (at_end(commit) || (is<source_commit::TakingBack>(commit) && !link_up_)) lender_.close();
+  if (at_end(commit) || (is<source_commit::Settling>(commit) && !link_up_)) lender_.close();
   if (!finished()) return;
   report_.note_end();
   for (const auto& vm : group()) dismiss(*vm);
@@ -233,40 +230,19 @@ void Source::carry_out(Redirect redirect) {
 }
 
 void Source::carry_out(NoteRound noted) {
-  Metadata& metadata = group()[noted.guest]->metadata();
-  metadata.migration = round_id(id_, noted.round);
-  metadata.has_leave = true;
+  group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
 }
-
-void Source::carry_out(NoteCommit noted) { group()[noted.guest]->metadata().committed = true; }
-
-void Source::carry_out(NoteEpoch noted) { group()[noted.guest]->metadata().epoch = noted.epoch; }
 
 void Source::carry_out(HoldClients hold) {
   lender_.end_audit(hold.guest);
-  group()[hold.guest]->output().redirect(std::nullopt);
+  obey(hold);
 }
 
 void Source::carry_out(Resume resume) {
   pausing_.erase(resume.guest);
   lender_.end_audit(resume.guest);
-  group()[resume.guest]->take_residence();
+  obey(resume);
 }
-
-void Source::carry_out(Quarantine quarantine) {
-  Vm& vm = *group()[quarantine.guest];
-  vm.observer = nullptr;
-  vm.metadata().quarantined = true;
-  vm.activity = Activity::kQuarantined;
-  report_.note_quarantine(vm.name());
-}
-
-void Source::carry_out(Retire retire) {
-  Vm& vm = *group()[retire.guest];
-  if (vm.observer == this) host().retire(vm);
-}
-
-void Source::carry_out(Destroy destroy) { host().destroy(*group()[destroy.guest]); }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {
   if (!vm.output().redirected() || there_.guests().empty()) return;

@@ -23,19 +23,18 @@ class Source final : public Participant {
     api::MigrationOptions options;
     uint64_t seed = 0;
     uint64_t destination_incarnation = 0;
-    bool recovered = false;  // To carry on for an agent that died, with the guests that it left.
-    bool concede = false;    // Those are only some of a round that has leave.
   };
 
   Source(Hypervisor& host, const Order& order, const Group& group, Wake wake);
 
   bool work() override;
   std::optional<protocol::Request> registry_request() const override {
-    return protocol_.registry_request();
+    return protocol_.registry_request(look());
   }
   bool finished() const override { return protocol_.finished(); }
   bool sends_memory() const override { return true; }
 
+  const protocol::SourceProtocol& rules() const { return protocol_; }
   bool wants_link() const { return protocol_.suspended() && !link_up(); }
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
@@ -56,7 +55,7 @@ class Source final : public Participant {
 
  private:
   // Enlists the group, which the members below rely on.
-  protocol::SourceProtocol begin(const Order& order, const Group& group);
+  protocol::SourceProtocol begin(const Group& group);
 
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
@@ -78,14 +77,9 @@ class Source final : public Participant {
   void carry_out(protocol::Resend resend) { exporter_.take_back(resend.guest, returned_); }
   void carry_out(protocol::ApplyCheckpoint) { lender_.apply_staged(); }
   void carry_out(protocol::NoteRound noted);
-  void carry_out(protocol::NoteCommit noted);
-  void carry_out(protocol::NoteEpoch noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
-  void carry_out(protocol::Quarantine quarantine);
-  void carry_out(protocol::Retire retire);
-  void carry_out(protocol::Destroy destroy);
-  void carry_out(const auto&) { CHECK(!"an effect of the destination's"); }
+  void carry_out(const auto& order) { obey(order); }
 
   protocol::SourceProtocol protocol_;
   Exporter exporter_;

@@ -3,6 +3,7 @@
 // What etcd alone says of a migration. Every report that cannot come from a live source is made
 // from this, so that none of them takes a commit for an arrival.
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,27 +17,31 @@ namespace caravan {
 // One decision and what followed it: that of a whole migration, or of one of its rounds.
 struct Decision {
   records::Migration record;
+  bool leave = false;  // The source may have given it.
   std::optional<Outcome> outcome;
   std::optional<records::Arrivals> arrivals;
+  std::map<std::string, records::Word> words;  // By host.
+  // Deleted, revived or moved on since the list of arrivals. Only an operator's order does those.
+  std::vector<std::string> gone;
 };
 
 struct Account {
   // COMMITTED, UNCONFIRMED or ABORTED. Empty while etcd can tell none of those.
   std::optional<api::Migration::State> state;
-  // The VMs of the commits that have won, each in one of these lists or else known to be gone.
-  std::vector<std::string> confirmed;    // The destination has said that it runs them.
+  // The VMs of the commits that have won, each in one of these lists or else known to be lost.
+  std::vector<std::string> confirmed;    // The destination has taken them over.
   std::vector<std::string> unconfirmed;  // It has not had its say.
   std::vector<std::string> left_out;     // It never will run them. They are the source's to take.
-  // The migration or the rounds that `unconfirmed` is of.
-  std::vector<records::Migration> unconfirmed_commits;
-  // Those of `confirmed` that the destination has not answered for, or has lost. Unless the source
-  // had its word over the link, the source still has their copies, which may be the only ones.
+  // Those that their new host has not said that it has alive. The `keeper` may have the only
+  // copies, so the record stays open until that host closes it.
   std::vector<std::string> at_risk;
-  std::optional<records::Migration> unanswered_commit;
-  // The id of a round that may yet commit, whatever has been decided of the whole.
-  std::optional<std::string> undecided_round;
+  std::string keeper;
+  bool awaits_source = false;  // It has yet to give its word on those that were left out.
+  std::optional<std::string> last_round;
+  bool undecided_round = false;  // That one may yet commit, whatever has been decided of the whole.
 
-  // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none.
+  // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its
+  // `quarantined_vms` count as confirmed, since the source has stopped waiting for them.
   void apply_to(api::Migration& status) const;
 };
 

@@ -1,10 +1,5 @@
-// What follows a commit: the destination takes its guests over, or the source takes them back.
-//
-// The list of arrivals is written once. The destination runs a guest beyond its loan only if the
-// guest is on it, and the source may reclaim only those that are not, so never both.
-//
-// The destination may die with the list on its way. So a source that has not had its word over the
-// link frees a listed guest only once the destination has answered for the list.
+// What follows a commit: the list of arrivals, each host's word, and the way back for what the list
+// leaves out. migration/protocol/commit.h says who writes what, and when.
 
 #include <algorithm>
 
@@ -16,120 +11,109 @@
 namespace caravan {
 namespace {
 
-// The destination's say on a list that the source wrote. Returns the answer that stands.
-Result<records::Arrivals> answer_for_ceded(Store& store, const Incarnation& self,
-                                           const std::string& key, const records::Arrivals& ceded,
-                                           std::span<const std::string> alive) {
-  records::Arrivals answered = ceded;
-  answered.set_ceded(false);
-  for (const std::string& vm : ceded.vms()) {
-    if (std::ranges::count(alive, vm) == 0) answered.add_missing(vm);
-  }
-  ASSIGN_OR_RETURN(
-      const auto after,
-      store.transact(
-          {.conditions = {is_current(self), Condition::equals(key, ceded.SerializeAsString())},
-           .writes = {{key, answered.SerializeAsString()}},
-           .reads = {{KeyRange::only(key)}}}));
-  return decode<records::Arrivals>(after, key);
+records::Vm after_return(records::Vm vm) {
+  vm.set_epoch(vm.epoch() + 2);
+  return vm;
 }
 
-// Proposes a list, and returns the one that stands. The VMs' own keys are up to date afterwards.
-Result<Arrivals> settle_arrivals(Store& store, const Incarnation& self,
-                                 const records::Migration& move,
-                                 std::span<const std::string> names) {
-  const std::string& id = move.status().id();
-  const std::string& destination = move.status().destination();
-  RETURN_IF_ERROR(transfer(store, move));
-  records::Arrivals proposal;
-  proposal.mutable_vms()->Add(names.begin(), names.end());
-  proposal.set_ceded(self.host != destination && !names.empty());
-  const KeyRange key = KeyRange::only(keys::arrivals(id));
-  ASSIGN_OR_RETURN(const auto after,
-                   store.transact({.conditions = {is_current(self), Condition::absent(key)},
-                                   .writes = {{key.begin, proposal.SerializeAsString()}},
-                                   .reads = {{key},
-                                             {KeyRange::only(keys::incarnation(self.host))},
-                                             {KeyRange::under(keys::vm_on(destination))}}}));
-  RETURN_IF_ERROR(check_current(self, after));
-  ASSIGN_OR_RETURN(auto standing, decode<records::Arrivals>(after, key.begin));
-  if (standing.ceded() && self.host == destination) {
-    ASSIGN_OR_RETURN(standing, answer_for_ceded(store, self, key.begin, standing, names));
-  }
+bool stands(const Snapshot& snapshot, const records::Vm& vm) {
+  return snapshot.has(keys::vm_on(vm.host(), vm.name()), vm.SerializeAsString());
+}
 
-  // The word of a deletion before the commit went to the source, so the destination learns of it
-  // here.
-  Arrivals arrivals{.listed = {standing.vms().begin(), standing.vms().end()},
-                    .missing = {standing.missing().begin(), standing.missing().end()}};
+Result<Decision> decision_after(Store& store, Transaction write, const records::Migration& move) {
+  const std::string& id = move.status().id();
+  write.ordered = true;
+  write.reads = {{KeyRange::only(keys::outcome(id))},
+                 {KeyRange::only(keys::arrivals(id))},
+                 {KeyRange::under(keys::word(id))},
+                 {KeyRange::only(keys::group(id))},
+                 {KeyRange::under(keys::vm_on(move.status().source()))},
+                 {KeyRange::under(keys::vm_on(move.status().destination()))}};
+  ASSIGN_OR_RETURN(const auto after, store.transact(write));
+  if (!after.has(keys::group(id)))
+    return error(Code::kDataLoss, "etcd has forgotten migration {}", id);
+  ASSIGN_OR_RETURN(Decision decision, decision_in(after, id));
   for (const records::Vm& vm : move.vms()) {
-    if (std::ranges::count(arrivals.listed, vm.name()) > 0 &&
-        !after.has(keys::vm_on(destination, vm.name()), after_move(vm, move).SerializeAsString()))
-      arrivals.deleted.push_back(vm.name());
+    if (decision.arrivals && !stands(after, after_move(vm, move)) &&
+        !stands(after, after_return(vm)))
+      decision.gone.push_back(vm.name());
   }
-  return arrivals;
+  return decision;
 }
 
 }  // namespace
 
-Result<Arrivals> Registry::confirm_arrivals(const Incarnation& self, const records::Migration& move,
-                                            std::span<const std::string> alive) {
-  return settle_arrivals(*store_, self, move, alive);
+std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id) {
+  if (!snapshot.has(keys::outcome(id))) return std::nullopt;
+  return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
 }
 
-Status Registry::answer_for_arrivals(const Incarnation& self, const records::Migration& move,
-                                     std::span<const std::string> present) {
+Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
+  Decision decision{.leave = is_round(id) || snapshot.has(keys::leave(id)),
+                    .outcome = outcome_in(snapshot, id)};
+  if (snapshot.has(keys::arrivals(id))) {
+    ASSIGN_OR_RETURN(decision.arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
+  }
+  for (const std::string& host : names_under(snapshot, keys::word(id))) {
+    ASSIGN_OR_RETURN(decision.words[host], decode<records::Word>(snapshot, keys::word(id, host)));
+  }
+  return decision;
+}
+
+Result<Decision> Registry::list_arrivals(const Incarnation& self, const records::Migration& move,
+                                         std::span<const std::string> arrivals) {
+  RETURN_IF_ERROR(transfer(*store_, move));
+  records::Arrivals list;
+  list.mutable_vms()->Add(arrivals.begin(), arrivals.end());
+  list.set_by_source(self.host == move.status().source());
   const std::string key = keys::arrivals(move.status().id());
-  ASSIGN_OR_RETURN(const Snapshot before,
-                   store_->read({KeyRange::only(key), KeyRange::under(keys::vm_on(self.host))}));
-  ASSIGN_OR_RETURN(auto arrivals, decode<records::Arrivals>(before, key));
-  if (arrivals.answered()) return ok();
-  arrivals.set_answered(true);
-  for (const records::Vm& vm : move.vms()) {
-    // One that has been deleted, or has moved on, is not lost.
-    if (std::ranges::count(arrivals.vms(), vm.name()) > 0 &&
-        std::ranges::count(present, vm.name()) == 0 &&
-        before.has(keys::vm_on(self.host, vm.name()), after_move(vm, move).SerializeAsString()))
-      arrivals.add_lost(vm.name());
-  }
-  return store_
-      ->transact({.conditions = {is_current(self), Condition::equals(key, before.find(key)->value)},
-                  .writes = {{key, arrivals.SerializeAsString()}}})
-      .status();
+  ASSIGN_OR_RETURN(
+      Decision decision,
+      decision_after(*store_,
+                     {.conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
+                      .writes = {{key, list.SerializeAsString()}}},
+                     move));
+  if (decision.arrivals) return decision;
+  return error(Code::kAborted, "another agent has taken the name {}", self.host);
 }
 
-Result<std::vector<records::Vm>> Registry::reclaim(const Incarnation& self, const std::string& id,
-                                                   std::span<const std::string> kept) {
-  ASSIGN_OR_RETURN(const MigrationEntry entry, migration(id));
-  const records::Migration& move = entry.record;
-  // A guest of which the source has no copy can live only on the destination.
-  std::vector<std::string> ceded;
-  for (const records::Vm& vm : move.vms()) {
-    if (std::ranges::count(kept, vm.name()) == 0) ceded.push_back(vm.name());
-  }
-  ASSIGN_OR_RETURN(const Arrivals arrivals, settle_arrivals(*store_, self, move, ceded));
+Result<Decision> Registry::decision(const records::Migration& move) {
+  return decision_after(*store_, {}, move);
+}
 
-  std::vector<records::Vm> wanted;
+Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
+                                                     const records::Migration& move,
+                                                     std::span<const std::string> names) {
+  std::vector<records::Vm> returned;
   std::vector<Transaction> parts;
-  for (const records::Vm& before : move.vms()) {
-    if (std::ranges::count(kept, before.name()) == 0 ||
-        std::ranges::count(arrivals.listed, before.name()) > 0)
-      continue;
-    const records::Vm there = after_move(before, move);
-    records::Vm& back = wanted.emplace_back(before);
-    back.set_epoch(there.epoch() + 1);
-    parts.push_back(plan_replacement(there, back));
+  for (const records::Vm& vm : move.vms()) {
+    if (std::ranges::count(names, vm.name()) > 0)
+      parts.push_back(
+          plan_replacement(after_move(vm, move), returned.emplace_back(after_return(vm))));
   }
   Transaction all{.conditions = {is_current(self)}};
   all.add_parts(std::move(parts));
   RETURN_IF_ERROR(store_->transact(all).status());
 
-  // One that an operator has deleted meanwhile stays deleted.
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, vms_on(self.host));
-  std::erase_if(wanted, [&](const records::Vm& vm) {
-    return std::ranges::none_of(owned,
-                                [&](const records::Vm& mine) { return same_place(mine, vm); });
-  });
-  return wanted;
+  ASSIGN_OR_RETURN(const Snapshot owned,
+                   read_as(*store_, self,
+                           {KeyRange::under(keys::vm_on(self.host)),
+                            KeyRange::only(keys::arrivals(move.status().id()))}));
+  if (!owned.has(keys::arrivals(move.status().id())))
+    return error(Code::kDataLoss, "etcd has forgotten migration {}", move.status().id());
+  std::erase_if(returned, [&](const records::Vm& vm) { return !stands(owned, vm); });
+  return returned;
+}
+
+Status Registry::give_word(const Incarnation& self, const std::string& id,
+                           const records::Word& word) {
+  const std::string key = keys::word(id, self.host);
+  return store_
+      ->transact(
+          {.conditions = {is_current(self), Condition::equals(keys::outcome(id), keys::kCommit),
+                          Condition::absent(KeyRange::only(key))},
+           .writes = {{key, word.SerializeAsString()}}})
+      .status();
 }
 
 }  // namespace caravan

@@ -18,10 +18,12 @@ Transaction plan_release(const Incarnation& self, const api::Migration& status) 
   const std::string& id = status.id();
   const std::string& other = self.host == status.source() ? status.destination() : status.source();
   Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
-  for (const auto key :
-       {keys::migration_record, keys::group, keys::outcome, keys::arrivals, keys::final_status}) {
+  for (const auto key : {keys::migration_record, keys::group, keys::leave, keys::outcome,
+                         keys::arrivals, keys::final_status}) {
     erasure.writes.push_back(Write::erase(key(id)));
   }
+  for (const std::string& host : {self.host, other})
+    erasure.writes.push_back(Write::erase(keys::word(id, host)));
   return {.conditions = {is_current(self), Condition::absent(KeyRange::only(keys::moving(id)))},
           .writes = {Write::erase(keys::claim(self.host, id))},
           .parts = {std::move(erasure)}};

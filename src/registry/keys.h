@@ -22,8 +22,10 @@
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
+//   migrations/ID/leave       there before the source gives leave for the whole group
 //   migrations/ID/outcome     "commit" or "abort", written once
-//   migrations/ID/arrivals    records::Arrivals, whose list is written once after a commit
+//   migrations/ID/arrivals    records::Arrivals, written once after a commit
+//   migrations/ID/word/HOST   records::Word, written once after those
 //   migrations/ID/final       api::Migration, once it is closed
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
@@ -72,8 +74,10 @@ inline std::string migration(Name id) { return migrations() + id + "/"; }
 inline std::string rounds(Name id) { return migrations() + id + "."; }
 inline std::string migration_record(Name id) { return migration(id) + "record"; }
 inline std::string group(Name id) { return migration(id) + "group"; }
+inline std::string leave(Name id) { return migration(id) + "leave"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
+inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string open() { return "/caravan/open/"; }
 inline std::string open(Name host, Name id = "") { return open() + host + "/" + id; }

@@ -16,19 +16,11 @@ namespace {
 
 KeyRange keys_of(const std::string& id) { return KeyRange::under(keys::migration(id)); }
 
-std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id) {
-  if (!snapshot.has(keys::outcome(id))) return std::nullopt;
-  return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
-}
-
-Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
-  Decision decision{.outcome = outcome_in(snapshot, id)};
+Result<Decision> recorded_decision(const Snapshot& snapshot, const std::string& id) {
+  ASSIGN_OR_RETURN(Decision decision, decision_in(snapshot, id));
   if (snapshot.has(keys::migration_record(id))) {
     ASSIGN_OR_RETURN(decision.record,
                      decode<records::Migration>(snapshot, keys::migration_record(id)));
-  }
-  if (snapshot.has(keys::arrivals(id))) {
-    ASSIGN_OR_RETURN(decision.arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
   }
   return decision;
 }
@@ -36,7 +28,7 @@ Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
 Result<std::vector<Decision>> rounds_in(const Snapshot& snapshot, const std::string& id) {
   std::vector<Decision> rounds;
   for (uint32_t number = 1; snapshot.has(keys::migration_record(round_id(id, number))); ++number) {
-    ASSIGN_OR_RETURN(rounds.emplace_back(), decision_in(snapshot, round_id(id, number)));
+    ASSIGN_OR_RETURN(rounds.emplace_back(), recorded_decision(snapshot, round_id(id, number)));
   }
   return rounds;
 }
@@ -48,11 +40,8 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
   if (!closed && !snapshot.has(keys::migration_record(id))) {
     return error(Code::kNotFound, "no migration has the id '{}'; see `caravan migration list`", id);
   }
-  ASSIGN_OR_RETURN(const Decision whole, decision_in(snapshot, id));
-  MigrationEntry entry{.record = whole.record,
-                       .outcome = whole.outcome,
-                       .arrivals = whole.arrivals,
-                       .open = !closed};
+  ASSIGN_OR_RETURN(const Decision whole, recorded_decision(snapshot, id));
+  MigrationEntry entry{whole, !closed};
   if (closed) {
     api::Migration& last = *entry.record.mutable_status();
     ASSIGN_OR_RETURN(last, decode<api::Migration>(snapshot, keys::final_status(id)));
@@ -148,6 +137,13 @@ Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::s
   return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
 
+Status write_for(Store& store, const std::string& id, Transaction write) {
+  write.reads = {{KeyRange::only(keys::group(id))}};
+  ASSIGN_OR_RETURN(const auto after, store.transact(write));
+  if (after.has(keys::group(id))) return ok();
+  return error(Code::kNotFound, "etcd has forgotten migration {}", id);
+}
+
 Write claim_on(const api::Migration& status, const std::string& host) {
   return {keys::claim(host, status.id()), std::to_string(status.started_unix_ms())};
 }
@@ -182,27 +178,36 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   RETURN_IF_ERROR(confirm_owner(*store_, source.host, vms));
 
   const std::string value = record.SerializeAsString();
-  const Transaction opening{.conditions = {is_current(source), Condition::absent(keys_of(id))},
-                            .writes = {{keys::migration_record(id), value},
-                                       {keys::group(id), group_digest(record)},
-                                       {keys::open(source.host, id), keys::kSource},
-                                       {keys::open(destination, id), keys::kDestination},
-                                       claim_on(record.status(), source.host),
-                                       claim_on(record.status(), destination)},
-                            .reads = {{KeyRange::only(keys::incarnation(source.host))},
-                                      {KeyRange::only(keys::migration_record(id))}}};
+  Transaction opening{.conditions = {is_current(source), Condition::absent(keys_of(id))},
+                      .writes = {{keys::migration_record(id), value},
+                                 {keys::group(id), group_digest(record)},
+                                 {keys::open(source.host, id), keys::kSource},
+                                 {keys::open(destination, id), keys::kDestination},
+                                 claim_on(record.status(), source.host),
+                                 claim_on(record.status(), destination)},
+                      .reads = {{KeyRange::only(keys::incarnation(source.host))},
+                                {KeyRange::only(keys::migration_record(id))}}};
+  const std::string& whole = record.status().round_of();
+  if (!whole.empty()) {
+    opening.conditions.push_back(Condition::absent(KeyRange::only(keys::outcome(whole))));
+    opening.reads.push_back({KeyRange::only(keys::outcome(whole))});
+  }
   ASSIGN_OR_RETURN(const auto after, store_->transact(opening));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
+  if (outcome_in(after, whole))
+    return error(Code::kFailedPrecondition, "{} has aborted", destination);
   return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
 }
 
 Status Registry::probe(const Incarnation& self, const std::string& id) {
-  ASSIGN_OR_RETURN(const auto after,
-                   store_->transact({.writes = {{keys::probed(self.host), ""}},
-                                     .reads = {{KeyRange::only(keys::group(id))}}}));
-  if (after.has(keys::group(id))) return ok();
-  return error(Code::kNotFound, "etcd has forgotten migration {}", id);
+  return write_for(*store_, id, {.writes = {{keys::probed(self.host), ""}}});
+}
+
+Status Registry::record_leave(const Incarnation& self, const std::string& id) {
+  return write_for(*store_, id,
+                   {.conditions = {Condition::equals(keys::open(self.host, id), keys::kSource)},
+                    .writes = {{keys::leave(id), ""}}});
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {

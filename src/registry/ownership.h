@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "proto/records.pb.h"
+#include "registry/account.h"
 #include "registry/store.h"
 
 namespace caravan {
@@ -52,6 +53,10 @@ Status check_group(const std::string& host, std::span<const records::Vm> vms);
 std::vector<Write> writes_for(const records::Vm& vm);
 // Gives it those in place of the ones that it was `recorded` with, if that record still stands.
 Transaction plan_replacement(const std::optional<records::Vm>& recorded, const records::Vm& vm);
+
+// From the keys of a migration or a round. It is left to the caller to fill in `record` and `gone`.
+Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id);
+std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& id);
 
 // The value of keys::group.
 std::string group_digest(const records::Migration& move);

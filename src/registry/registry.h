@@ -37,18 +37,8 @@ inline bool is_final(api::Migration::State state) {
 }
 inline bool is_final(const api::Migration& status) { return is_final(status.state()); }
 
-// What becomes of the VMs of a migration that has committed.
-struct Arrivals {
-  std::vector<std::string> listed;   // They are the destination's, and the source may free them.
-  std::vector<std::string> deleted;  // Those of them that an operator has deleted on the way.
-  std::vector<std::string> missing;  // Those that the source ceded, and the destination had not.
-};
-
-struct MigrationEntry {
-  records::Migration record;
-  std::optional<Outcome> outcome;
-  std::optional<records::Arrivals> arrivals;  // See confirm_arrivals.
-  bool open = false;                          // Not closed yet: `record.status` is not final.
+struct MigrationEntry : Decision {
+  bool open = false;  // Not closed yet: `record.status` is not final.
   // With its rounds. Once it is closed, that is only the state and the VMs that were confirmed.
   Account account;
 };
@@ -128,11 +118,14 @@ class Registry {
 
   // Migrations.
 
-  // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch.
+  // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch. A round can be
+  // opened only while its migration has no outcome.
   Status open_migration(const Incarnation& source, const records::Migration& record);
   // Makes a small write, since an etcd that has reached its quota still answers reads. NOT_FOUND if
   // the migration has no record.
   Status probe(const Incarnation& self, const std::string& id);
+  // The same, before the source gives leave, and so that its next agent knows that it may have.
+  Status record_leave(const Incarnation& self, const std::string& id);
   // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
   // that stands. This, and never a read, is how doubt is settled. A migration with no record can
   // only abort, and `self` can commit only while it is the destination's latest incarnation: a
@@ -148,16 +141,17 @@ class Registry {
   Status transfer_ownership(const records::Migration& record);
   // After a commit: transfers ownership, and records which VMs the destination takes over. That is
   // written once, and the list that stands is returned. No other may run there beyond its loan.
-  Result<Arrivals> confirm_arrivals(const Incarnation& self, const records::Migration& move,
-                                    std::span<const std::string> alive);
-  // For a destination that has taken the listed VMs over, and has those that are `present`. The
-  // first answer stands.
-  Status answer_for_arrivals(const Incarnation& self, const records::Migration& move,
-                             std::span<const std::string> present);
-  // Gives the source back those of `kept` that the destination has not taken over, and now never
-  // will. Returns their new records. The round's other VMs are left to the destination.
-  Result<std::vector<records::Vm>> reclaim(const Incarnation& self, const std::string& id,
-                                           std::span<const std::string> kept);
+  Result<Decision> list_arrivals(const Incarnation& self, const records::Migration& move,
+                                 std::span<const std::string> arrivals);
+  // How far it has come. Only this and `list_arrivals` say which VMs are gone.
+  Result<Decision> decision(const records::Migration& move);
+  // Makes the source the owner again, and returns the new records of those that still exist. Name
+  // only VMs that the list leaves out, or that the destination has refused.
+  Result<std::vector<records::Vm>> take_back(const Incarnation& self,
+                                             const records::Migration& move,
+                                             std::span<const std::string> names);
+  // A host's first word stands.
+  Status give_word(const Incarnation& self, const std::string& id, const records::Word& word);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
   // has its ownership transferred before it closes. The source's account is the fuller one, so only
   // it may `overwrite` the status of a migration that is already closed. One that was never opened,

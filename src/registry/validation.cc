@@ -151,9 +151,12 @@ Status validate(const records::Vm& vm, const std::string& key) {
 }
 
 Status validate(const records::Arrivals& arrivals, const std::string& /*key*/) {
-  RETURN_IF_ERROR(check_names("VM", arrivals.vms()));
-  RETURN_IF_ERROR(check_names("VM", arrivals.missing()));
-  return check_names("VM", arrivals.lost());
+  return check_names("VM", arrivals.vms());
+}
+
+Status validate(const records::Word& word, const std::string& /*key*/) {
+  RETURN_IF_ERROR(check_names("VM", word.alive()));
+  return check_names("VM", word.refused());
 }
 
 Status validate(const records::Migration& move, const std::string& key) {

@@ -29,6 +29,7 @@ Status validate(const records::Ports& ports, const std::string& key);
 Status validate(const records::Template& record, const std::string& key);
 Status validate(const records::Vm& vm, const std::string& key);
 Status validate(const records::Arrivals& arrivals, const std::string& key);
+Status validate(const records::Word& word, const std::string& key);
 Status validate(const records::Migration& move, const std::string& key);
 Status validate(const api::Migration& status, const std::string& key);
 

@@ -165,7 +165,7 @@ void Driver::ask_registry(const records::Migration& record) {
     rounds_opened_ = opening->round.number;
   if (const auto* opening = std::get_if<protocol::Abandon>(&*request))
     rounds_opened_ = opening->round.number;
-  Result<protocol::Event> event = answer(*request, host_, record, terms, patient_);
+  Result<protocol::Event> event = answer(*request, host_, record, terms);
   if (!event.ok()) return spdlog::warn("migration={} {}", id_, message_of(event.status()));
   locked.lock();
   // What etcd said of the peer is out of date if the peer has been reached since.

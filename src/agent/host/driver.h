@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -39,9 +38,6 @@ class Driver {
   // How many rounds of `--commit each` may have a record. For the thread that runs it to its end.
   uint32_t rounds_opened() const { return rounds_opened_; }
 
-  // The source stops waiting for the destination to answer for its arrivals. Thread-safe.
-  void lose_patience() { patient_ = false; }
-
   // Over all of its links.
   std::optional<Carrier::Traffic> traffic() const REQUIRES(host_lock);
 
@@ -69,7 +65,6 @@ class Driver {
   const std::unique_ptr<Platform::Wakeup> ending_ = host_.platform.make_wakeup();
   std::vector<Thread> threads_;
   uint32_t rounds_opened_ = 0;
-  std::atomic<bool> patient_ = true;
 };
 
 }  // namespace caravan

@@ -3,13 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
+#include "agent/host/settlement.h"
 #include "base/json/json.h"
 
 namespace caravan {
 namespace {
 
 constexpr Duration kLongestWait = 365 * 24h;
+constexpr Duration kPollInterval = 500ms;
 
 }  // namespace
 
@@ -54,29 +57,7 @@ bool Inbound::relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& l
   return true;
 }
 
-void Inbound::recover(const Group& adopted) {
-  recovered_ = true;
-  read_record();
-  if (adopted.empty()) return close_record(fmt::format("the agent on {} restarted", host_.name()));
-  {
-    const Locked locked(host_.lock);
-    driver_.attach(destination_.emplace(host_.hypervisor,
-                                        Destination::Ticket{id_, source_, host_.name()},
-                                        driver_.wake(), adopted));
-  }
-  driver_.start([this]() REQUIRES(host_lock) { publish(); });
-  finish();
-}
-
-void Inbound::read_record() {
-  driver_
-      .insist([&]() -> Status {
-        ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
-        record_ = entry.record;
-        return ok();
-      })
-      .IgnoreError();
-}
+void Inbound::recover() { conclude(fmt::format("the agent on {} restarted", host_.name())); }
 
 Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
@@ -109,7 +90,7 @@ Destination::Ticket Inbound::fetch_ticket() {
 }
 
 void Inbound::finish() {
-  driver_.run_to_end(record_.value_or(records::Migration()), [this] { answer_if_unheard(); });
+  driver_.run_to_end(record_.value_or(records::Migration()));
   {
     const MutexLock lock(mutex_);
     attempt_.reset();
@@ -119,14 +100,16 @@ void Inbound::finish() {
   publish();
   spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   const std::string reason = destination_->reason();
+  Settlement settlement(host_, record_.value_or(records::Migration()), destination_->rules());
   destination_->free_tables();
   destination_.reset();
   locked.unlock();
-  if (record_) driver_.insist([&] { return answer_for_arrivals(); }).IgnoreError();
+  if (!record_) return;
+  while (settlement.advance()) continue;
   // If the source is still there, its own account is the fuller one.
   constexpr Duration kSourcesTurn = 2s;
-  if (record_) host_.platform.sleep(kSourcesTurn);
-  close_record(reason);
+  host_.platform.sleep(kSourcesTurn);
+  conclude(reason);
 }
 
 api::Migration::State Inbound::state() const {
@@ -137,8 +120,7 @@ api::Migration::State Inbound::state() const {
 }
 
 void Inbound::publish() {
-  // A new agent knows only the guests that it found, so it is etcd that says how this has ended.
-  if (!record_ || (recovered_ && destination_->finished())) return;
+  if (!record_) return;
   const MutexLock lock(mutex_);
   if (!status_) status_ = record_->status();
   status_->set_state(state());
@@ -159,74 +141,61 @@ std::optional<api::Migration> Inbound::status() const {
   return status_;
 }
 
-Result<MigrationEntry> Inbound::settle_record() {
-  ASSIGN_OR_RETURN(MigrationEntry entry, host_.registry.migration(id_));
-  if (!entry.open) return entry;
-  RETURN_IF_ERROR(host_.registry.decide(host_.self, id_, Outcome::kAbort).status());
-  ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
-  if (const std::optional<std::string> round = entry.account.undecided_round) {
-    RETURN_IF_ERROR(check_no_guests(*round));
-    RETURN_IF_ERROR(host_.registry.decide(host_.self, *round, Outcome::kAbort).status());
-    ASSIGN_OR_RETURN(entry, host_.registry.migration(id_));
-  }
-  for (const records::Migration& commit : entry.account.unconfirmed_commits) {
-    RETURN_IF_ERROR(check_no_guests(commit.status().id()));
-    RETURN_IF_ERROR(host_.registry.confirm_arrivals(host_.self, commit, {}).status());
-  }
-  RETURN_IF_ERROR(answer_for_arrivals());
-  return host_.registry.migration(id_);
+std::optional<MigrationEntry> Inbound::read(const std::string& id) const {
+  Result<MigrationEntry> entry;
+  driver_.insist([&] { return (entry = host_.registry.migration(id)).status(); }).IgnoreError();
+  return entry.ok() ? std::optional(*entry) : std::nullopt;
 }
 
-// A source whose link falls silent looks for the answer in etcd as soon as its lease is over.
-void Inbound::answer_if_unheard() {
-  Locked locked(host_.lock);
-  if (destination_->unanswered_for() < kShortestLease / 2) return;
-  const size_t moved = destination_->moved().size();
-  locked.unlock();
-  if (record_ && moved > answered_for_ && answer_for_arrivals().ok()) answered_for_ = moved;
-}
-
-// A source that has closed the record has heard all that it needs to.
-Status Inbound::answer_for_arrivals() {
-  ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_));
-  const std::optional<records::Migration>& commit = entry.account.unanswered_commit;
-  if (!commit) return ok();
-  RETURN_IF_ERROR(check_no_guests(commit->status().id()));
-  std::vector<std::string> present;
+// The whole comes first, because no round can be opened once that has an outcome.
+void Inbound::conclude(const std::string& reason) {
+  std::set<std::string> with_copies;
   {
     const Locked locked(host_.lock);
-    for (const records::Vm& record : commit->vms()) {
-      const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
-      if (vm && vm->alive()) present.push_back(record.name());
-    }
+    for (const auto& vm : copies_left_by(host_, id_))
+      with_copies.insert(vm->metadata().migration.str());
   }
-  return host_.registry.answer_for_arrivals(host_.self, *commit, present);
+  std::optional<MigrationEntry> whole = read(id_);
+  const bool here = with_copies.erase(id_) > 0;
+  if (whole && (whole->open || here)) {
+    settle(*whole);
+    whole = read(id_);
+  }
+  std::set<std::string> rounds = with_copies;
+  if (whole && whole->account.last_round) rounds.insert(*whole->account.last_round);
+  for (const std::string& round : rounds) {
+    if (const std::optional<MigrationEntry> entry = read(round)) settle(*entry);
+    close(round, reason);
+  }
+  close(id_, reason);
 }
 
-// After a restart, each round that has guests here is taken up on its own.
-Status Inbound::check_no_guests(const std::string& id) const {
-  const Locked locked(host_.lock);
-  const auto is_member = [&](const Vm& vm) {
-    return !vm.idle() && vm.metadata().migration.str() == id;
-  };
-  if (host_.hypervisor.select(is_member).empty()) return ok();
-  return error(Code::kUnavailable, "{} is still to be settled", id);
+void Inbound::settle(const MigrationEntry& entry) {
+  Locked locked(host_.lock);
+  Settlement<protocol::DestinationProtocol> settlement(host_, entry);
+  locked.unlock();
+  while (settlement.advance()) continue;
 }
 
-void Inbound::close_record(const std::string& reason) {
-  Result<MigrationEntry> entry;
-  if (!record_ || !driver_.insist([&] { return (entry = settle_record()).status(); }).ok()) return;
-  api::Migration last = status().value_or(record_->status());
+// An open record is how everybody knows that a host may hold the only copy of a guest.
+void Inbound::close(const std::string& id, const std::string& reason) {
+  std::optional<MigrationEntry> entry = read(id);
+  const auto keeps = [&] { return entry->account.keeper == host_.name(); };
+  for (; entry && keeps() && entry->account.awaits_source; entry = read(id))
+    host_.platform.sleep(kPollInterval);
+  if (!entry) return;
+
+  api::Migration last =
+      id == id_ ? status().value_or(entry->record.status()) : entry->record.status();
   last.set_reason(reason);
   entry->account.apply_to(last);
   if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
-  if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
-  {
+  if (id == id_) {
+    if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
     const MutexLock lock(mutex_);
     status_ = last;
   }
-  // An open record is how everybody knows that the source may hold the only copy of a guest.
-  if (!entry->open || !entry->account.left_out.empty() || !entry->account.at_risk.empty()) return;
+  if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) return;
   driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }

@@ -20,8 +20,7 @@ class Inbound {
   // over already, and all that is left is to tell the source why.
   void run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
            const std::optional<std::string>& ending);
-  // With the guests that an earlier agent left, which may be none.
-  void recover(const Group& adopted);
+  void recover();  // For one that an earlier agent left.
 
   // Takes a new link, if it is for this migration and that is still under way. Thread-safe.
   bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
@@ -30,17 +29,13 @@ class Inbound {
 
  private:
   Destination::Ticket fetch_ticket();
-  void read_record();
   void finish();
-  // For when this end has no more guests to decide on, in case the source is gone. The record gives
-  // `reason` unless every VM has arrived.
-  void close_record(const std::string& reason);
-  // Aborts what is undecided, and says that no guest has arrived by a commit that has none here.
-  Result<MigrationEntry> settle_record();
-  // Tells a source that may have missed this end's word which of the arrivals are really here.
-  void answer_if_unheard();
-  Status answer_for_arrivals();
-  Status check_no_guests(const std::string& id) const;
+  // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
+  // give `reason` unless every VM has arrived.
+  void conclude(const std::string& reason);
+  void settle(const MigrationEntry& entry);
+  void close(const std::string& id, const std::string& reason);
+  std::optional<MigrationEntry> read(const std::string& id) const;
 
   api::Migration::State state() const REQUIRES(host_lock);
   void publish() REQUIRES(host_lock);
@@ -49,8 +44,6 @@ class Inbound {
   const std::string id_;
   const std::string source_;
   std::optional<records::Migration> record_;
-  bool recovered_ = false;
-  size_t answered_for_ = 0;  // Guests.
   Driver driver_;
   std::optional<Destination> destination_ GUARDED_BY(host_lock);
 

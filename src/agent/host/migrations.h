@@ -58,7 +58,7 @@ class Migrations {
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);
-  void take_up(const MigrationEntry& entry) REQUIRES(host_lock);
+  void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
 
   Host& host_;
   mutable Mutex mutex_;  // Taken after the host's lock.

@@ -12,43 +12,10 @@
 namespace caravan {
 namespace {
 
-bool awaits_outcome(const Vm& vm) {
-  return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
-}
-
-bool is_lent_with_leave(const std::shared_ptr<Vm>& vm) {
-  return vm->metadata().standing == Standing::kLent && vm->metadata().has_leave;
-}
-
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
   return entry.record.vms().empty() ||
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
-}
-
-// The copies that a migration and its rounds have left in quarantine, if they have left no others.
-std::vector<std::string> quarantined_by(const Host& host, const std::string& id)
-    REQUIRES(host_lock) {
-  std::vector<std::string> names;
-  for (const auto& [name, vm] : host.hypervisor.vms()) {
-    const std::string round = vm->metadata().migration.str();
-    if (round != id && !round.starts_with(id + ".")) continue;
-    if (!vm->metadata().quarantined) return {};
-    names.push_back(name);
-  }
-  return names;
-}
-
-// What the last agent said, if it kept the record open only for the sake of a quarantine.
-std::optional<api::Migration> ending_in_quarantine(const Host& host, const MigrationEntry& entry)
-    REQUIRES(host_lock) {
-  api::Migration ending = entry.record.status();
-  const std::vector<std::string> names = quarantined_by(host, ending.id());
-  ending.mutable_quarantined_vms()->Assign(names.begin(), names.end());
-  ending.set_state(api::Migration::ABORTED);
-  entry.account.apply_to(ending);
-  if (names.empty() || entry.account.undecided_round || !is_final(ending)) return std::nullopt;
-  return ending;
 }
 
 }  // namespace
@@ -78,7 +45,10 @@ Status Migrations::recover() {
   }
 
   const Locked locked(host_.lock);
-  for (const MigrationEntry& entry : unsettled) take_up(entry);
+  for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
+    if (vm->metadata().quarantined) quarantine(*vm);
+  }
+  take_up(std::move(unsettled));
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
     if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
     if (awaits_outcome(*vm)) quarantine(*vm);
@@ -86,41 +56,36 @@ Status Migrations::recover() {
   return ok();
 }
 
-void Migrations::take_up(const MigrationEntry& entry) {
-  const api::Migration& status = entry.record.status();
-  const std::string& id = status.id();
-  spdlog::info("migration={} was under way when the last agent ended", id);
-  std::vector<std::shared_ptr<Vm>> members =
-      host_.hypervisor.select([&](const Vm& vm) { return vm.metadata().migration.str() == id; });
-  const auto forgotten = [&](const auto& vm) { return has_forgotten(entry, *vm); };
-  if (std::ranges::any_of(members, forgotten)) return;
-  const std::optional<api::Migration> ending = ending_in_quarantine(host_, entry);
-  if (ending) {
-    for (const auto& vm : std::exchange(members, {})) quarantine(*vm);
+// A source takes up each round on its own, since guests that have no leave must not wait for it.
+void Migrations::take_up(std::vector<MigrationEntry> entries) {
+  std::set<std::string> forgotten;
+  for (const MigrationEntry& entry : entries) {
+    const std::string& id = entry.record.status().id();
+    for (const auto& vm : copies_left_by(host_, id)) {
+      if (vm->metadata().migration.str() == id && has_forgotten(entry, *vm)) forgotten.insert(id);
+    }
   }
-  Group group(members.begin(), members.end());
-  for (const auto& vm : group) vm->activity = Activity::kMigrating;
+  std::erase_if(entries, [&](const MigrationEntry& entry) {
+    return forgotten.contains(entry.record.status().id());
+  });
 
-  if (status.source() == host_.name()) {
-    api::Migration fresh = status;
-    fresh.clear_unshared_bytes();
-    fresh.clear_committed_vms();
-    const auto copies =
-        std::ranges::count_if(status.vms(), [&](const std::string& name) REQUIRES(host_lock) {
-          return host_.hypervisor.find(name) != nullptr;
-        });
-    const auto with_leave = std::ranges::count_if(members, is_lent_with_leave);
-    const bool has_copies = copies > 0;
-    // If one has come home, the leave is void.
-    const bool concede = has_copies && copies < status.vms_size() && with_leave == copies;
-    const auto outbound = std::make_shared<Outbound>(
-        host_, Source::Order{.status = fresh, .recovered = true, .concede = concede}, group,
-        /*drain=*/false);
-    if (ending) outbound->stand_by(*ending);
-    launch(outbound, [outbound, has_copies] { outbound->recover(has_copies); });
-  } else {
-    const auto inbound = std::make_shared<Inbound>(host_, id, status.source());
-    launch(inbound, [inbound, group] { inbound->recover(group); });
+  std::set<std::string> inbound_ids;
+  for (const MigrationEntry& entry : entries) {
+    const api::Migration& status = entry.record.status();
+    spdlog::info("migration={} was under way when the last agent ended", status.id());
+    if (status.source() == host_.name()) {
+      const auto outbound = std::make_shared<Outbound>(host_, entry);
+      launch(outbound, [outbound] { outbound->settle(); });
+      continue;
+    }
+    for (const auto& vm : copies_left_by(host_, status.id())) {
+      if (vm->idle() && vm->metadata().migration.str() == status.id())
+        vm->activity = Activity::kMigrating;
+    }
+    if (!inbound_ids.insert(migration_of(status.id())).second) continue;
+    const auto inbound =
+        std::make_shared<Inbound>(host_, migration_of(status.id()), status.source());
+    launch(inbound, [inbound] { inbound->recover(); });
   }
 }
 

@@ -30,7 +30,6 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
       id_(order.status.id()),
       options_(order.options),
       drain_(drain && !options_.dry_run()),
-      recovered_(order.recovered),
       driver_(host, id_),
       cordon_settled_(!drain_) {
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
@@ -40,6 +39,16 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
   status_.clear_seconds();
   *record_.mutable_status() = status_;
   if (drain_) host_.drain = id_;
+}
+
+Outbound::Outbound(Host& host, const MigrationEntry& entry)
+    : host_(host),
+      id_(entry.record.status().id()),
+      recovered_(true),
+      record_(entry.record),
+      driver_(host, id_) {
+  settlement_.emplace(host, entry);
+  report_recovery(entry);
 }
 
 void Outbound::run(const HostEntry& destination) {
@@ -52,37 +61,17 @@ void Outbound::run(const HostEntry& destination) {
     driver_.plug_in(*link, [this]() REQUIRES(host_lock) { pass_fault_point(); });
     driver_.relink_with([this, destination] { return dial_again(destination); });
   }
-  finish();
-}
-
-void Outbound::recover(bool has_copies) {
-  if (!has_copies) defer_to_destination();
-  driver_.start([this]() REQUIRES(host_lock) { publish(); });
-  finish();
-}
-
-void Outbound::stand_by(const api::Migration& ending) {
-  const MutexLock lock(mutex_);
-  status_ = ending;
-}
-
-// The destination may have leave, and then its copies are the only ones, which an abort would end.
-// If it has not, it aborts by itself, unless it never heard of the migration. That is taken to be
-// so once it has been in touch with etcd for longer than a sign of life lasts.
-void Outbound::defer_to_destination() {
-  constexpr Duration kDestinationsTurn = 5 * Registry::kAliveInterval;
-  const std::string& destination = record_.status().destination();
+  driver_.run_to_end(record_, [this] { attend(); });
   {
-    const MutexLock lock(mutex_);
-    status_.set_reason(fmt::format("{} has lost the VMs, and waits to hear whether {} has them",
-                                   host_.name(), destination));
+    const Locked locked(host_.lock);
+    cordon_settled_ = true;
+    publish();
+    settlement_.emplace(host_, record_, source_->rules());
+    host_.lock.on_release([tables = source_->take_tables()] {});
+    source_.reset();
+    if (host_.drain == id_) host_.drain.clear();
   }
-  for (Duration present{}; present < kDestinationsTurn; host_.platform.sleep(kPollInterval)) {
-    const Result<MigrationEntry> entry = host_.registry.migration(id_);
-    if (entry.ok() ? entry->account.state.has_value() : absl::IsNotFound(entry.status())) return;
-    present =
-        host_.registry.is_alive(destination).value_or(false) ? present + kPollInterval : Duration();
-  }
+  if (!options_.dry_run()) settle();
 }
 
 Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination) {
@@ -120,78 +109,73 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
 }
 
-void Outbound::finish() {
-  driver_.run_to_end(record_, [this] { attend(); });
-  api::Migration own_ending;
-  {
-    const Locked locked(host_.lock);
-    cordon_settled_ = true;
-    publish();
-    if (recovered_) own_ending = source_->status();
-    host_.lock.on_release([tables = source_->take_tables()] {});
-    source_.reset();
-    if (host_.drain == id_) host_.drain.clear();
+// An open record is how everybody knows that a host may hold the only copy of a guest.
+void Outbound::settle() {
+  for (bool busy = true; !follow_settlement() || busy;) {
+    busy = settlement_->advance();
+    if (!busy && recovered_) host_.platform.sleep(kPollInterval);
   }
-  if (options_.dry_run()) return;
-  driver_.insist([&] { return close_rounds(driver_.rounds_opened()); }).IgnoreError();
-  if (recovered_) await_account(own_ending);
-  await_end_of_quarantine();
-  driver_.insist([&] { return host_.registry.close_migration(status(), /*overwrite=*/true); })
-      .IgnoreError();
-}
-
-// A restarted agent knows only the guests that it found, and its rounds are taken up on their own.
-// So it is etcd that says how the migration has ended.
-void Outbound::await_account(const api::Migration& own_ending) {
-  for (;; host_.platform.sleep(kPollInterval)) {
-    Result<MigrationEntry> entry;
-    driver_.insist([&] { return (entry = host_.registry.migration(id_)).status(); }).IgnoreError();
-    api::Migration status = own_ending;
-    if (entry.ok() && entry->account.undecided_round) status.set_state(api::Migration::COMMITTING);
-    if (entry.ok()) entry->account.apply_to(status);
-    // One of its rounds is waiting for the destination's answer.
-    if (is_final(status) && entry.ok() && !entry->account.at_risk.empty() &&
-        !copies_that(&Vm::observer).names.empty())
-      status.set_state(api::Migration::UNCONFIRMED);
-    const std::vector<std::string> quarantined = copies_that(is_quarantined).names;
-    status.mutable_quarantined_vms()->Assign(quarantined.begin(), quarantined.end());
-    const MutexLock lock(mutex_);
-    if (status.state() != status_.state())
-      spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
-    status_ = status;
-    changed_.notify_all();
-    if (is_final(status)) return;
-  }
-}
-
-// An open record is how everybody knows that this host may hold the only copy of a guest. A copy
-// goes by itself if the destination answers after all that it runs the guest.
-void Outbound::await_end_of_quarantine() {
-  for (Copies copies; !(copies = copies_that(is_quarantined)).names.empty();
-       host_.platform.sleep(5 * kPollInterval)) {
-    const Result<MigrationEntry> entry = host_.registry.migration(copies.round);
-    if (!entry.ok() || !entry->arrivals || !entry->arrivals->answered()) continue;
-    for (const std::string& name : copies.names) {
-      if (std::ranges::count(entry->arrivals->lost(), name) > 0 || !discard_vm(host_, name).ok())
-        continue;
-      const MutexLock lock(mutex_);
-      auto& listed = *status_.mutable_quarantined_vms();
-      listed.erase(std::remove(listed.begin(), listed.end(), name), listed.end());
+  const auto close = [&]() -> Status {
+    RETURN_IF_ERROR(close_rounds(driver_.rounds_opened()));
+    if (status().state() == api::Migration::ABORTED) {
+      const Result<MigrationEntry> entry = host_.registry.migration(id_);
+      if (absl::IsUnavailable(entry.status())) return entry.status();
+      if (entry.ok() && !entry->account.at_risk.empty() && entry->account.keeper != host_.name())
+        return ok();
     }
-  }
+    return host_.registry.close_migration(status(), /*overwrite=*/true);
+  };
+  driver_.insist(close).IgnoreError();
 }
 
-// Of those that this migration, or one of its rounds, has left on the host.
-Outbound::Copies Outbound::copies_that(const std::function<bool(const Vm&)>& are) const {
-  const Locked locked(host_.lock);
-  Copies copies;
-  for (const auto& vm : host_.hypervisor.select(are)) {
-    const std::string round = vm->metadata().migration.str();
-    if (round != id_ && !round.starts_with(id_ + ".")) continue;
-    copies.round = round;
-    copies.names.push_back(vm->name());
+// Returns whether the status is final, with no copy left here.
+bool Outbound::follow_settlement() {
+  Locked locked(host_.lock);
+  if (recovered_ && !is_final(status())) {
+    Result<MigrationEntry> entry = error(Code::kUnavailable, "copies here are waiting");
+    if (!settlement_->holds_copies())
+      host_.lock.unlocked([&] { entry = host_.registry.migration(id_); });
+    report_recovery(entry);
   }
-  return copies;
+  const MutexLock lock(mutex_);
+  auto& quarantined = *status_.mutable_quarantined_vms();
+  for (const std::string& name : settlement_->discarded())
+    quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), name), quarantined.end());
+  return is_final(status_) && (!recovered_ || copies_left_by(host_, id_).empty());
+}
+
+// A new agent knows only the copies that it found, and its rounds are taken up on their own. So
+// once those copies have their fate, it is etcd that says how the migration has ended.
+void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
+  using namespace protocol::source_commit;
+  const State& commit = settlement_->rules().state().commit;
+  api::Migration status = record_.status();
+  status.clear_committed_vms();
+  status.clear_quarantined_vms();
+  status.set_in_doubt(protocol::is<Deciding>(commit));
+  status.set_reason(reason_of_commit(settlement_->rules()).value_or(""));
+  status.set_state(protocol::is<Unconfirmed, Settling>(commit)     ? api::Migration::UNCONFIRMED
+                   : settlement_->holds_copies() && at_end(commit) ? api::Migration::RELEASING
+                                                                   : api::Migration::COMMITTING);
+  const std::vector<std::shared_ptr<Vm>> copies = copies_left_by(host_, id_);
+  for (const auto& vm : copies) {
+    if (is_quarantined(*vm)) status.add_quarantined_vms(vm->name());
+  }
+  if (!settlement_->holds_copies() && !absl::IsUnavailable(entry.status())) {
+    const Account account = entry.ok() ? entry->account : Account{api::Migration::ABORTED};
+    if (account.state && !at_end(commit))
+      status.set_reason(settlement_->rules().state().facts.trouble->reason);
+    account.apply_to(status);
+    // One of its rounds may yet put a copy in quarantine.
+    if (is_final(status) && !account.at_risk.empty() &&
+        std::ssize(copies) > status.quarantined_vms_size())
+      status.set_state(api::Migration::UNCONFIRMED);
+  }
+  const MutexLock lock(mutex_);
+  if (status.state() != status_.state())
+    spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
+  status_ = status;
+  changed_.notify_all();
 }
 
 void Outbound::attend() {
@@ -231,11 +215,9 @@ void Outbound::publish() {
   const api::Migration::State state = source_->phase();
   // An operator who sees a drain end must find its host cordoned.
   if (is_final(state) && !cordon_settled_) return;
-  if (is_final(state) && recovered_) return;  // See await_account.
   // Heartbeats still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
   const MutexLock lock(mutex_);
-  if (recovered_ && is_final(status_)) return;
   if (state == status_.state() && !source_->finished() &&
       host_.lock.now() - published_at_ < kPublishInterval)
     return;
@@ -278,8 +260,8 @@ void Outbound::cancel(const std::string& reason) {
 
 void Outbound::stop_waiting() {
   const Locked locked(host_.lock);
-  if (source_ && source_->phase() == api::Migration::UNCONFIRMED && !source_->link_up())
-    driver_.lose_patience();
+  if (source_) source_->tell(protocol::Cancelled{});
+  if (settlement_) settlement_->tell(protocol::Cancelled{});
 }
 
 Result<api::Migration> Outbound::steer(const std::function<void(Source&)>& change) {

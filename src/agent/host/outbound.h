@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "agent/host/driver.h"
+#include "agent/host/settlement.h"
 #include "base/mutex.h"
 #include "migration/source.h"
 #include "proto/agent.pb.h"
@@ -16,15 +17,13 @@ namespace caravan {
 // unless they say otherwise, call its methods without the lock.
 class Outbound {
  public:
-  //  From here on the group is busy.
+  // From here on the group is busy. `run` takes the migration to its end, in the calling thread.
   Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
       REQUIRES(host_lock);
-
-  // Each of these takes the migration to its end, in the calling thread.
   void run(const HostEntry& destination);
-  void recover(bool has_copies);
-  // Before `recover`, with or without the lock: the last agent had reported this final status.
-  void stand_by(const api::Migration& ending);
+  // Likewise `settle`, for one that an earlier agent left.
+  Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
+  void settle();
 
   bool dry_run() const { return options_.dry_run(); }
   api::Migration status() const;
@@ -32,7 +31,7 @@ class Outbound {
   api::Migration next_status(const api::Migration& seen) const;
 
   void cancel(const std::string& reason);
-  // Quarantines the copies that are kept only until a silent destination answers for its arrivals.
+  // Quarantines the copies that are kept only until a silent destination gives its word.
   void stop_waiting();
   // Lets an operator change its course, and returns its status after that. It fails once the
   // migration has ended.
@@ -41,20 +40,11 @@ class Outbound {
   void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 
  private:
-  // Only one round is unsettled at a time.
-  struct Copies {
-    std::string round;
-    std::vector<std::string> names;
-  };
-
   Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
   Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
   std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
-  void defer_to_destination();
-  void finish();
-  void await_account(const api::Migration& own_ending);
-  void await_end_of_quarantine();
-  Copies copies_that(const std::function<bool(const Vm&)>& are) const;
+  bool follow_settlement();
+  void report_recovery(const Result<MigrationEntry>& entry) REQUIRES(host_lock);
   void attend();
   Status close_rounds(uint32_t last);
 
@@ -64,12 +54,13 @@ class Outbound {
   Host& host_;
   const std::string id_;
   const api::MigrationOptions options_;
-  const bool drain_;
-  const bool recovered_;
+  const bool drain_ = false;
+  const bool recovered_ = false;
   records::Migration record_;
   Driver driver_;
   std::optional<Source> source_ GUARDED_BY(host_lock);
-  bool cordon_settled_ GUARDED_BY(host_lock);
+  std::optional<Settlement<protocol::SourceProtocol>> settlement_;  // Once there is no source.
+  bool cordon_settled_ GUARDED_BY(host_lock) = true;
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;

@@ -4,8 +4,8 @@
 // end may be running such a guest, or this may be its only copy. The registry cannot say any more,
 // so it stays stopped until an operator has asked every host.
 //
-// So does a source's copy of a guest that the destination listed as arrived and then lost. It may
-// lack the last few writes that clients saw acknowledged.
+// So does a copy of a guest that a commit gave to the other host, if that has not said that it has
+// it alive. It may lack the last few writes that clients saw acknowledged.
 
 #include <string>
 

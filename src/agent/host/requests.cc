@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 
 #include "agent/host/fault_points.h"
 
@@ -14,17 +13,17 @@ using namespace protocol;
 
 class Answerer {
  public:
-  Answerer(Host& host, const records::Migration& whole, const Terms& terms, bool patient)
-      : host_(host), whole_(whole), terms_(terms), patient_(patient) {}
+  Answerer(Host& host, const records::Migration& whole, const Terms& terms)
+      : host_(host), whole_(whole), terms_(terms) {}
 
   Result<Event> operator()(Probe) const {
     return unless_refused(host_.registry.probe(host_.self, whole_.status().id()), Reachable{});
   }
 
-  // The whole group's record is there already, so it is enough to see that etcd takes writes.
+  // The whole group's record is there already.
   Result<Event> operator()(const Record& record) const {
     return unless_refused(record.round.number == 0
-                              ? host_.registry.probe(host_.self, id_of(record.round))
+                              ? host_.registry.record_leave(host_.self, id_of(record.round))
                               : host_.registry.open_migration(host_.self, record_of(record.round)),
                           Recorded{record.round.number});
   }
@@ -37,17 +36,16 @@ class Answerer {
   }
 
   Result<Event> operator()(CheckPeer check) const {
-    const std::string& peer = host_.name() == terms_.source ? terms_.destination : terms_.source;
     ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(whole_.status().id()));
     if (!entry.open && !entry.record.status().reason().empty())
       return GiveUp{entry.record.status().reason()};
-    ASSIGN_OR_RETURN(const HostEntry host, host_.registry.host(peer));
+    ASSIGN_OR_RETURN(const HostEntry host, host_.registry.host(peer_));
     if (host.record.incarnation() > terms_.peer_incarnation)
-      return GiveUp{fmt::format("the agent on {} restarted", peer)};
-    if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer)};
-    ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer));
+      return GiveUp{fmt::format("the agent on {} restarted", peer_)};
+    if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer_)};
+    ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer_));
     if (check.reset && !alive)
-      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer)};
+      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_)};
     return Reachable{};
   }
 
@@ -69,39 +67,38 @@ class Answerer {
     return Decided{decide.round.number, outcome};
   }
 
-  Result<Event> operator()(const Confirm& confirm) const {
-    fault_point("confirming");
-    ASSIGN_OR_RETURN(const Arrivals arrivals,
-                     host_.registry.confirm_arrivals(host_.self, record_of(confirm.round),
-                                                     names_of(confirm.alive)));
-    fault_point("confirmed");
-    return Arrived{confirm.round.number, among(confirm.round, arrivals.listed),
-                   among(confirm.round, arrivals.deleted)};
+  Result<Event> operator()(const List& list) const {
+    if (host_.name() == terms_.destination) fault_point("confirming");
+    ASSIGN_OR_RETURN(
+        const Decision decision,
+        host_.registry.list_arrivals(host_.self, record_of(list.round), names_of(list.arrivals)));
+    if (host_.name() == terms_.destination) fault_point("confirmed");
+    return news_of(list.round, decision);
   }
 
-  Result<Event> operator()(const ReadArrivals& read) const {
-    ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(read.round)));
-    if (!entry.arrivals || !at_risk(read.round, *entry.arrivals).empty()) return Reachable{};
-    return Arrived{read.round.number, among(read.round, entry.arrivals->vms())};
+  Result<Event> operator()(const protocol::Read& read) const {
+    ASSIGN_OR_RETURN(const Decision decision, host_.registry.decision(record_of(read.round)));
+    return news_of(read.round, decision);
   }
 
-  Result<Event> operator()(const TakeBack& take_back) const {
-    const Round& round = take_back.round;
-    ASSIGN_OR_RETURN(const std::vector<records::Vm> returned,
-                     host_.registry.reclaim(host_.self, id_of(round), names_of(round.guests)));
-    ASSIGN_OR_RETURN(const MigrationEntry entry, host_.registry.migration(id_of(round)));
-    if (!entry.arrivals) return error(Code::kDataLoss, "etcd has forgotten {}", id_of(round));
-    TakenBack back{.round = round.number,
-                   .arrived = among(round, entry.arrivals->vms()),
-                   .at_risk = at_risk(round, *entry.arrivals)};
-    // Guests that are to run here again must not wait for the destination.
-    const bool may_wait = patient_ && returned.empty() && !entry.arrivals->answered();
-    if (!back.at_risk.empty() && may_wait) return Reachable{};
-    for (const records::Vm& vm : returned) {
-      for (const GuestIndex guest : among(round, std::array{vm.name()}))
-        back.epochs[guest] = Epoch{vm.epoch()};
+  Result<Event> operator()(const TakeBack& take) const {
+    ASSIGN_OR_RETURN(
+        const std::vector<records::Vm> returned,
+        host_.registry.take_back(host_.self, record_of(take.round), names_of(take.guests)));
+    TakenBack back{take.round.number, take.guests};
+    for (const GuestIndex guest : take.guests) {
+      const auto vm = std::ranges::find(returned, terms_.name(guest), &records::Vm::name);
+      if (vm != returned.end()) back.epochs[guest] = Epoch{vm->epoch()};
     }
     return back;
+  }
+
+  Result<Event> operator()(const Vouch& vouch) const {
+    records::Word word;
+    for (const std::string& name : names_of(vouch.word.alive)) word.add_alive(name);
+    for (const std::string& name : names_of(vouch.word.refused)) word.add_refused(name);
+    RETURN_IF_ERROR(host_.registry.give_word(host_.self, id_of(vouch.round), word));
+    return Vouched{vouch.round.number};
   }
 
  private:
@@ -129,9 +126,15 @@ class Answerer {
     return guests;
   }
 
-  // Those that are the destination's, and that it is not known to have taken over.
-  Guests at_risk(const Round& round, const records::Arrivals& arrivals) const {
-    return among(round, arrivals.answered() ? arrivals.lost() : arrivals.vms());
+  Event news_of(const Round& round, const Decision& decision) const {
+    if (!decision.outcome) return Reachable{};
+    if (!decision.arrivals) return Decided{round.number, *decision.outcome};
+    Listed listed{round.number, among(round, decision.arrivals->vms()),
+                  among(round, decision.gone)};
+    if (const auto word = decision.words.find(peer_); word != decision.words.end())
+      listed.peers_word = {round.number, among(round, word->second.alive()),
+                           among(round, word->second.refused())};
+    return listed;
   }
 
   records::Migration record_of(const Round& round) const {
@@ -151,14 +154,14 @@ class Answerer {
   Host& host_;
   const records::Migration& whole_;
   const Terms& terms_;
-  const bool patient_;
+  const std::string& peer_ = host_.name() == terms_.source ? terms_.destination : terms_.source;
 };
 
 }  // namespace
 
 Result<Event> answer(const Request& request, Host& host, const records::Migration& whole,
-                     const Terms& terms, bool patient) {
-  return std::visit(Answerer(host, whole, terms, patient), request);
+                     const Terms& terms) {
+  return std::visit(Answerer(host, whole, terms), request);
 }
 
 }  // namespace caravan

@@ -15,9 +15,7 @@ class GuestProcess {
 
   virtual void ring() = 0;
   virtual void kill() = 0;
-  virtual bool exited() const = 0;
-  // Stopped by a signal or a debugger. One that has been killed is not, even before it has exited.
-  virtual bool frozen() const = 0;
+  virtual bool dying() const = 0;  // From the moment at which it is killed, or begins to exit.
   virtual int pid() const = 0;
   virtual Endpoint address() const = 0;  // Of its client port.
 };

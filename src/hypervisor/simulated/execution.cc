@@ -72,19 +72,4 @@ void SimulatedExecution::set_dirty_limit(uint64_t limit) {
   if (dirtied >= before && dirtied < limit) ring();
 }
 
-void SimulatedExecution::ping() {
-  control_.ping = true;
-  ring();
-}
-
-Execution::PingResult SimulatedExecution::ping_result() const {
-  if (!alive()) return PingResult::kDead;
-  if (control_.ping) return PingResult::kPending;
-  return process_->exited() ? PingResult::kDead : PingResult::kAnswered;
-}
-
-void SimulatedExecution::answer_if_frozen() {
-  if (alive() && control_.ping && process_->frozen()) control_.ping = false;
-}
-
 }  // namespace caravan

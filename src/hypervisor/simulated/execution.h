@@ -24,6 +24,7 @@ class SimulatedExecution final : public Execution {
 
   std::string_view boot() const override { return region_.boot(); }
   bool alive() const override { return process_ != nullptr; }
+  bool dying() const override { return alive() && process_->dying(); }
   bool booted() const override { return control_.booted; }
   int pid() const override { return process_->pid(); }
   void kill() override;
@@ -43,10 +44,6 @@ class SimulatedExecution final : public Execution {
   void set_expiry(Instant at) override { control_.exit_at = at; }
   void set_dirty_limit(uint64_t limit) override;
   uint64_t dirty_limit() const override { return control_.dirty_limit; }
-
-  void ping() override;
-  PingResult ping_result() const override;
-  void answer_if_frozen() override;
 
  private:
   const Environment& environment_;

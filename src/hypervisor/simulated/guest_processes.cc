@@ -23,8 +23,7 @@ class Process final : public GuestProcess {
     lock_.on_release([handles = handles_] { handles->to_guest.ring(); });
   }
   void kill() override { handles_->process.kill(); }
-  bool exited() const override { return handles_->process.exited(); }
-  bool frozen() const override { return handles_->process.frozen(); }
+  bool dying() const override { return handles_->process.dying(); }
   int pid() const override { return handles_->process.pid(); }
   Endpoint address() const override { return address_; }
 

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "base/process.h"
 #include "base/socket.h"
@@ -20,15 +19,8 @@ Result<ProcessHandle> ProcessHandle::open(int pid) {
 
 void ProcessHandle::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
 
-bool ProcessHandle::exited() const { return wait_for(fd(), POLLIN, 0s); }
-
-bool ProcessHandle::frozen() const {
-  std::string status;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), status);
-  // Its state follows its name, which is in brackets.
-  const std::string state = status.substr(status.rfind(')') + 1, 2);
-  return state == " T" || state == " t";
-}
+// The pidfd comes last, since the number may have gone to another process once this one has exited.
+bool ProcessHandle::dying() const { return is_dying(pid_) || wait_for(fd(), POLLIN, 0s); }
 
 void ProcessHandle::reap() const {
   while (!wait_for(fd(), POLLIN, 24h)) continue;

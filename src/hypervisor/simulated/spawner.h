@@ -17,8 +17,7 @@ class ProcessHandle {
   int pid() const { return pid_; }
   int fd() const { return pidfd_.get(); }  // Readable once it has exited.
   void kill() const;
-  bool exited() const;
-  bool frozen() const;
+  bool dying() const;  // From the moment at which it is killed, or begins to exit.
   // Waits for it to exit. One that was adopted is not our child, and init reaps it.
   void reap() const;
 

@@ -8,53 +8,65 @@
 namespace caravan::protocol {
 namespace {
 
-bool contains(const Guests& guests, GuestIndex guest) {
-  return std::ranges::find(guests, guest) != guests.end();
-}
-
 void insert(Guests& guests, GuestIndex guest) {
   guests.insert(std::ranges::upper_bound(guests, guest), guest);
 }
 
-Ended end(Ended ending, const Progress& progress, Turn& turn) {
-  if (ending.verdict != Verdict::kCommitted) turn.send(Abort{ending.reason, progress.guests_moved});
+Ended end(Ended ending, Turn& turn) {
   turn.raise(ending);
   return ending;
 }
 
-Ended abort(const Progress& progress, Turn& turn) {
+Ended abort(Turn& turn) {
   if (const auto& trouble = turn.facts.trouble)
-    return end({trouble->verdict, trouble->reason}, progress, turn);
+    return end({trouble->verdict, trouble->reason}, turn);
   const auto* const suspended = std::get_if<link::Suspended>(&turn.facts.link);
   const std::string cause = suspended != nullptr ? suspended->cause.reason : "the lease ran out";
-  return end({Verdict::kAborted, cause + ", just as the VMs were to commit"}, progress, turn);
+  return end({Verdict::kAborted, cause + ", just as the VMs were to commit"}, turn);
 }
 
 // Between two rounds: whether that was the last.
 std::optional<Ended> end_if_due(const Progress& progress, Turn& turn) {
-  if (progress.guests_moved == turn.terms.vms.size())
-    return end({Verdict::kCommitted}, progress, turn);
-  if (turn.facts.trouble) return abort(progress, turn);
+  if (progress.guests_moved == turn.terms.vms.size()) return end({Verdict::kCommitted}, turn);
+  if (turn.facts.trouble) return abort(turn);
   return std::nullopt;
 }
 
 void enrol(const Round& round, Progress& progress, Turn& turn) {
   progress.rounds = round.number;
-  std::erase_if(progress.audited, [&](GuestIndex guest) { return contains(round.guests, guest); });
+  progress.audited = without(progress.audited, round.guests);
+  progress.kept = round.guests;
   for (const GuestIndex guest : round.guests) {
     turn.order(NoteRound{guest, round.number});
     turn.raise(Enrolled{guest});
   }
 }
 
-// Takes the guests that etcd lists as arrived out of the round.
-void settle(const Arrived& arrived, Round& round, Progress& progress, Turn& turn) {
-  std::erase_if(round.guests, [&](GuestIndex guest) {
-    if (!contains(arrived.guests, guest)) return false;
+void note_commit(const Progress& progress, Turn& turn) {
+  for (const GuestIndex guest : progress.kept) turn.order(NoteCommit{guest});
+}
+
+// Counts as moved those of `guests` that are still kept, and tells their loans this news.
+template <typename News>
+void let_go(const Guests& guests, Progress& progress, Turn& turn) {
+  const Guests rest = without(progress.kept, guests);
+  for (const GuestIndex guest : without(std::exchange(progress.kept, rest), rest)) {
     ++progress.guests_moved;
-    turn.raise(contains(arrived.deleted, guest) ? Event(Deleted{guest}) : Event(Moved{guest}));
-    return true;
-  });
+    turn.raise(News{guest});
+  }
+}
+
+// What both ends do in every state but the last.
+template <typename State>
+std::optional<State> follow_audits(const auto& state, const auto& event) {
+  using E = std::decay_t<decltype(event)>;
+  if constexpr (requires { state.progress; } && In<E, Audited, LoanEnded>) {
+    auto next = state;
+    std::erase(next.progress.audited, event.guest);
+    if (std::same_as<E, Audited>) insert(next.progress.audited, event.guest);
+    return next;
+  }
+  return kStay;
 }
 
 std::optional<uint32_t> number_of(const auto& state) {
@@ -68,21 +80,30 @@ bool is_stale(const auto& state, const auto& event) {
   return false;
 }
 
-void note_commit(const Round& round, Turn& turn) {
-  for (const GuestIndex guest : round.guests) turn.order(NoteCommit{guest});
-}
-
 }  // namespace
 
 namespace source_commit {
+
+// An `abort` would have the destination end its copies, which may be the only ones of guests that
+// this host has lost. After a `commit`, each guest can go to whichever host has it.
+Deciding decide(const Progress& progress, const Round& round, Look look) {
+  const Guests held = runnable(round.guests, look);
+  const bool leave_is_void = !std::ranges::includes(progress.kept, held);  // One has come home.
+  if (held == round.guests || leave_is_void) return {progress, round, Outcome::kAbort};
+  if (held.empty()) return {progress, round, std::nullopt};
+  return {progress, round, Outcome::kCommit};
+}
+
 namespace {
 
 using Next = std::optional<State>;
 
 template <typename S>
-concept GaveLeave = In<S, InDoubt, Aborting, Unconfirmed, TakingBack>;
+concept GaveLeave = In<S, InDoubt, Deciding, Unconfirmed, Settling>;
 
-Next on(const auto&, const auto&, Turn&) { return kStay; }
+Next on(const auto& state, const auto& event, Turn&) { return follow_audits<State>(state, event); }
+
+// Up to the leave.
 
 State between_rounds(const Progress& progress, Turn& turn) {
   if (const std::optional<Ended> ending = end_if_due(progress, turn)) return Over{*ending};
@@ -96,22 +117,9 @@ Next on(Open state, Audited audited, Turn& turn) {
   return between_rounds(state.progress, turn);
 }
 
-template <In<Recording, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack> S>
-Next on(const S& state, const Audited& audited, Turn&) {
-  S next = state;
-  insert(next.progress.audited, audited.guest);
-  return next;
-}
-
-template <In<Open, Abandoning, InDoubt, Aborting, Unconfirmed, TakingBack> S>
-Next on(const S& state, const LoanEnded& ended, Turn&) {
-  S next = state;
-  std::erase(next.progress.audited, ended.guest);
-  return next;
-}
-
 // The whole group's round has no record of its own, and can be tried again.
 State abandon(Progress progress, const Round& round, Turn& turn) {
+  progress.kept.clear();
   if (round.number == 0) return between_rounds(progress, turn);
   progress.rounds = round.number;
   return Abandoning{progress, round};
@@ -132,14 +140,20 @@ Next on(const Recording& state, Tick, Turn& turn) {
   return kStay;
 }
 
+Next on(const In<Open, Recording, Abandoning> auto&, const GiveUp&, Turn& turn) {
+  return Over{abort(turn)};
+}
+
 Next on(Recording state, Recorded, Turn& turn) {
   enrol(state.round, state.progress, turn);
   turn.send(Leave{state.round});
   return InDoubt{state.progress, state.round};
 }
 
+// Up to the outcome.
+
 // It may have been lost with the last link, or its answer may have.
-Next on(const GaveLeave auto& state, const Reconnected&, Turn& turn) {
+Next on(const In<InDoubt, Deciding> auto& state, const Reconnected&, Turn& turn) {
   turn.send(Leave{state.round});
   return kStay;
 }
@@ -149,73 +163,116 @@ Next on(const InDoubt& state, Declined, Turn& turn) {
   return abandon(state.progress, state.round, turn);
 }
 
-// Aborting.
-
-Next on(const In<Open, Recording, Abandoning> auto& state, const GiveUp&, Turn& turn) {
-  return Over{abort(state.progress, turn)};
-}
-
-Next on(const InDoubt& state, const GiveUp&, Turn&) {
-  return Aborting{state.progress, state.round};
+Next on(const InDoubt& state, const GiveUp&, Turn& turn) {
+  return decide(state.progress, state.round, turn.look);
 }
 
 // The guests have stopped for want of a lease, and only etcd can let them run anywhere.
 Next on(const InDoubt& state, Tick, Turn& turn) {
   if (turn.now < turn.facts.lease_end) return kStay;
-  return Aborting{state.progress, state.round};
+  return decide(state.progress, state.round, turn.look);
 }
 
-// An `abort` may be on its way to etcd, so it is too late to go on.
-Next on(const Aborting& state, Declined, Turn& turn) { return Over{abort(state.progress, turn)}; }
-
-// The destination never had the leave, or has seen `abort` in etcd.
-Next on(const In<InDoubt, Aborting> auto& state, const Abort&, Turn& turn) {
-  return Over{abort(state.progress, turn)};
+// The destination will never propose `commit`, so unless this end has, there is no more doubt.
+Next on(const Deciding& state, Declined, Turn& turn) {
+  if (state.proposal == Outcome::kCommit) return kStay;
+  return Over{abort(turn)};
 }
 
-Next on(const In<Aborting, Conceding> auto& state, const Decided& decided, Turn& turn) {
-  // A new agent may have found none of the round's copies, and then has no say in their fate.
-  if (decided.outcome == Outcome::kAbort || state.round.guests.empty())
-    return Over{abort(state.progress, turn)};
-  note_commit(state.round, turn);
+Next on(const In<InDoubt, Deciding> auto& state, const Decided& decided, Turn& turn) {
+  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
+  note_commit(state.progress, turn);
   return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
 }
 
-// Committing. The destination's word may be lost with the link, but it is in etcd too.
-
-Next on(const GaveLeave auto& state, const Arrived& arrived, Turn& turn) {
-  TakingBack rest{state.progress, state.round};
-  settle(arrived, rest.round, rest.progress, turn);
-  if (rest.round.guests.empty()) return between_rounds(rest.progress, turn);
-  note_commit(rest.round, turn);
-  return rest;
+// It never had the leave, or has seen the outcome in etcd.
+template <In<InDoubt, Deciding> S>
+Next on(const S& state, const Abort& last_word, Turn& turn) {
+  if (last_word.won == state.round.number)
+    return on(state, Decided{state.round.number, Outcome::kCommit}, turn);
+  if constexpr (std::same_as<S, Deciding>) return on(state, Declined{}, turn);
+  return Over{abort(turn)};
 }
 
-Next on(const GaveLeave auto& state, const Confirmed& confirmed, Turn& turn) {
-  return on(state, Arrived{confirmed.round, confirmed.guests}, turn);
+// After the commit.
+
+Next on(Unconfirmed state, Tick, Turn& turn) {
+  if (!state.list_at || turn.now < *state.list_at) return kStay;
+  state.list_at.reset();
+  return state;
 }
 
-Next on(const Unconfirmed& state, Tick, Turn& turn) {
-  if (turn.now < state.take_back_at) return kStay;
-  return TakingBack{state.progress, state.round};
+// The guests that the list leaves here, and those that the destination has refused.
+Guests home_bound(const Settling& state) {
+  return without(state.round.guests, without(state.arrivals, state.refused.value_or(Guests{})));
 }
 
-Next on(TakingBack state, const TakenBack& back, Turn& turn) {
-  for (const GuestIndex guest : back.at_risk) turn.order(Quarantine{guest});
-  settle({back.round, back.arrived}, state.round, state.progress, turn);
-  if (state.round.guests.empty()) return between_rounds(state.progress, turn);
-  for (const GuestIndex guest : state.round.guests) {
-    if (back.epochs.contains(guest)) {
-      turn.order(NoteEpoch{guest, back.epochs.at(guest)});
-    } else {
-      turn.raise(Deleted{guest});
-    }
+Guests to_take_back(const Settling& state) {
+  return without(state.progress.kept, without(state.round.guests, home_bound(state)));
+}
+
+State settle(Settling state, Turn& turn) {
+  if (!to_take_back(state).empty()) return state;
+  turn.raise(Settled{state.round, without(state.round.guests, state.arrivals)});
+  if (!state.progress.kept.empty()) {
+    if (!state.refused) return state;
+    turn.give_up("{} has not said that it runs VM {}", turn.terms.destination,
+                 turn.terms.name(state.progress.kept.front()));
+    let_go<Unvouched>(state.round.guests, state.progress, turn);
   }
+  if (home_bound(state).empty()) return between_rounds(state.progress, turn);
   const std::string reason =
       fmt::format("{}{} did not confirm that it runs {} of the VMs, so {} took them back",
                   turn.facts.trouble ? turn.facts.trouble->reason + "; " : "",
-                  turn.terms.destination, state.round.guests.size(), turn.terms.source);
-  return Over{end({Verdict::kAborted, reason}, state.progress, turn)};
+                  turn.terms.destination, home_bound(state).size(), turn.terms.source);
+  return Over{end({Verdict::kAborted, reason}, turn)};
+}
+
+// This is the only place where the source frees the copy of a guest that still exists.
+void hear(const Word& word, In<Unconfirmed, Settling> auto& state, Turn& turn) {
+  let_go<Moved>(word.alive, state.progress, turn);
+  if (!state.refused || state.refused->empty()) state.refused = word.refused;
+}
+
+// A word for the whole round, which is how nearly every round ends, leaves nothing to ask of etcd.
+Next on(const In<InDoubt, Deciding, Unconfirmed> auto& state, const Word& word, Turn& turn) {
+  Unconfirmed next{state.progress, state.round};
+  hear(word, next, turn);
+  if (next.progress.kept.empty()) return between_rounds(next.progress, turn);
+  note_commit(next.progress, turn);
+  return next;
+}
+
+Next on(Settling state, const Word& word, Turn& turn) {
+  hear(word, state, turn);
+  return settle(state, turn);
+}
+
+template <GaveLeave S>
+Next on(const S& state, const Listed& listed, Turn& turn) {
+  Settling next{state.progress, state.round, listed.arrivals};
+  if constexpr (requires { state.refused; }) next.refused = state.refused;
+  if (listed.peers_word) hear(*listed.peers_word, next, turn);
+  let_go<Moved>(without(listed.gone, home_bound(next)), next.progress, turn);
+  return settle(next, turn);
+}
+
+Next on(Settling state, const TakenBack& back, Turn& turn) {
+  state.progress.kept = without(state.progress.kept, back.guests);
+  for (const GuestIndex guest : back.guests) {
+    if (back.epochs.contains(guest)) turn.order(NoteEpoch{guest, back.epochs.at(guest)});
+    turn.raise(back.epochs.contains(guest) ? Event(Unenrolled{guest}) : Deleted{guest});
+  }
+  return settle(state, turn);
+}
+
+// The operator takes a destination that is out of reach to have said nothing of any guest.
+template <In<Unconfirmed, Settling> S>
+Next on(const S& state, const Cancelled&, Turn& turn) {
+  if (turn.facts.peer_present()) return kStay;
+  S next = state;
+  hear(Word{}, next, turn);
+  return next;
 }
 
 }  // namespace
@@ -226,13 +283,18 @@ Next react(const State& state, const Event& event, Turn& turn) {
       event);
 }
 
-std::optional<Request> request(const State& state) {
+std::optional<Request> request(const State& state, const Facts&, Look look) {
   if (const auto* s = std::get_if<Recording>(&state)) return Record{s->round};
   if (const auto* s = std::get_if<Abandoning>(&state)) return Abandon{s->round};
-  if (const auto* s = std::get_if<Aborting>(&state)) return Decide{s->round, Outcome::kAbort};
-  if (const auto* s = std::get_if<Conceding>(&state)) return Decide{s->round, Outcome::kCommit};
-  if (const auto* s = std::get_if<Unconfirmed>(&state)) return ReadArrivals{s->round};
-  if (const auto* s = std::get_if<TakingBack>(&state)) return TakeBack{s->round};
+  if (const auto* s = std::get_if<Deciding>(&state))
+    return s->proposal ? Request(Decide{s->round, *s->proposal}) : Read{s->round};
+  if (const auto* s = std::get_if<Unconfirmed>(&state)) {
+    if (s->list_at || s->progress.kept.empty()) return Read{s->round};
+    return List{s->round, without(s->round.guests, runnable(s->progress.kept, look))};
+  }
+  if (const auto* s = std::get_if<Settling>(&state))
+    return to_take_back(*s).empty() ? Request(Read{s->round})
+                                    : TakeBack{s->round, to_take_back(*s)};
   return std::nullopt;
 }
 
@@ -244,50 +306,26 @@ namespace {
 using Next = std::optional<State>;
 
 template <typename S>
-concept HasLeave = In<S, Proposing, Pinging, Confirming>;
+concept HasLeave = In<S, Proposing, Listing>;
 
-Next on(const auto&, const auto&, Turn&) { return kStay; }
+Next on(const auto& state, const auto& event, Turn&) { return follow_audits<State>(state, event); }
 
-template <In<Open, Proposing, Pinging, Confirming> S>
-Next on(const S& state, const Audited& audited, Turn&) {
-  S next = state;
-  insert(next.progress.audited, audited.guest);
-  return next;
-}
-
-template <In<Open, Proposing, Pinging, Confirming> S>
-Next on(const S& state, const LoanEnded& ended, Turn&) {
-  S next = state;
-  std::erase(next.progress.audited, ended.guest);
-  return next;
-}
-
-// At once, since a last word that came first would be taken to mean that the round had not won.
-Next on(const Open& state, Reconnected, Turn& turn) {
-  if (state.progress.last_confirmed) turn.send(*state.progress.last_confirmed);
-  return kStay;
-}
+Next on(const Open&, const GiveUp&, Turn& turn) { return Over{abort(turn)}; }
 
 // A leave may have crossed a Returned, or be said again on a new link.
-Next on(Open state, const Leave& leave, Turn& turn) {
+template <In<Open, Proposing, Listing> S>
+Next on(const S& state, const Leave& leave, Turn& turn) {
   const auto& [number, guests] = leave.round;
-  const std::optional<Confirmed>& last = state.progress.last_confirmed;
-  if (last && last->round == number) return kStay;
+  if (number == state.progress.rounds && (number > 0 || HasLeave<S>)) return kStay;
   const bool in_turn =
       number == 0 ? guests.size() == turn.terms.vms.size() : number > state.progress.rounds;
-  if (!in_turn || guests.empty() || !std::ranges::includes(state.progress.audited, guests)) {
+  if (HasLeave<S> || !in_turn || guests.empty() ||
+      !std::ranges::includes(state.progress.audited, guests)) {
     turn.send(Declined{number});
     return kStay;
   }
-  enrol(leave.round, state.progress, turn);
-  return Proposing{state.progress, leave.round};
-}
-
-// The source may have read the end of this round in etcd, and gone on to the next.
-template <HasLeave S>
-Next on(const S& state, const Leave& leave, Turn&) {
-  S next = state;
-  if (leave.round.number != state.round.number) next.progress.next_leave = leave;
+  Proposing next{state.progress, leave.round};
+  enrol(next.round, next.progress, turn);
   return next;
 }
 
@@ -298,80 +336,51 @@ Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
 }
 
 Next on(const Proposing& state, Decided decided, Turn& turn) {
-  if (decided.outcome == Outcome::kAbort) return Over{abort(state.progress, turn)};
-  note_commit(state.round, turn);
-  for (const GuestIndex guest : state.round.guests) turn.order(Ping{guest});
-  return Pinging{state.progress, state.round, state.round.guests, {}, turn.now + kStuckLimit};
+  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
+  note_commit(state.progress, turn);
+  // A process can take seconds to exit, and the source should not wait for that.
+  const Guests& kept = state.progress.kept;
+  for (const GuestIndex guest : without(kept, runnable(kept, turn.look))) turn.raise(Died{guest});
+  return Listing{state.progress, state.round};
 }
 
-// A group that lacks a guest should go back whole, but only a source that lives can take it.
-bool should_go_back(const Round& round, const Guests& alive, const Turn& turn) {
-  return round.number == 0 && alive != round.guests && turn.facts.peer_present();
+Next on(const Proposing& state, const Abort& last_word, Turn& turn) {
+  const bool won = last_word.won == state.round.number;
+  return on(state, Decided{state.round.number, won ? Outcome::kCommit : Outcome::kAbort}, turn);
 }
 
-// That is left to the source, which has heard of the trouble. If the link fails first, it may be
-// dead, and the guests that are here stay.
-State confirm_if_answered(const Pinging& state, const Turn& turn) {
-  if (!state.silent.empty() || should_go_back(state.round, state.alive, turn)) return state;
-  return Confirming{state.progress, state.round, state.alive};
+Ended end_taken_back(GuestIndex guest, Turn& turn) {
+  if (turn.facts.trouble) return abort(turn);
+  return end({Verdict::kAborted, fmt::format("{} did not confirm in time that it runs VM {}",
+                                             turn.terms.destination, turn.terms.name(guest))},
+             turn);
 }
 
-Next on(Pinging state, Answered answered, Turn& turn) {
-  if (std::erase(state.silent, answered.guest) > 0) insert(state.alive, answered.guest);
-  return confirm_if_answered(state, turn);
+// The end of the migration ends every copy that is still borrowed, so these two rules must leave
+// none but those that the source has alive.
+
+Next on(const HasLeave auto& state, const Word& word, Turn& turn) {
+  if (word.alive != state.round.guests) return kStay;
+  return Over{end_taken_back(word.alive.front(), turn)};
 }
 
-Next on(Pinging state, Died died, Turn& turn) {
-  std::erase(state.silent, died.guest);
-  std::erase(state.alive, died.guest);
-  return confirm_if_answered(state, turn);
-}
+Next on(Listing state, const Listed& listed, Turn& turn) {
+  Progress& progress = state.progress;
+  const Guests spares = without(without(progress.kept, listed.arrivals), listed.gone);
+  const Guests vouched = listed.peers_word ? listed.peers_word->alive : Guests{};
+  for (const GuestIndex guest : runnable(without(spares, vouched), turn.look))
+    turn.raise(Unvouched{guest});
 
-// One that neither answers nor exits is taken for dead in the end.
-Next on(Pinging state, Tick, Turn& turn) {
-  if (!state.silent.empty() && turn.now > state.until) {
-    turn.give_up("VM {} does not answer on {}", turn.terms.name(state.silent.front()),
-                 turn.terms.destination);
-    state.silent.clear();
-  }
-  return confirm_if_answered(state, turn);
-}
+  const Guests left_out = without(state.round.guests, listed.arrivals);
+  let_go<Deleted>(without(listed.gone, left_out), progress, turn);
+  const Guests arriving = without(progress.kept, left_out);
+  const Guests refused = without(arriving, runnable(arriving, turn.look));
+  let_go<Moved>(without(arriving, refused), progress, turn);
+  turn.raise(Settled{state.round, without(listed.arrivals, refused), refused});
 
-// A list may have been written already, and only writing another will tell. That one may be empty
-// only once the link has outlived the death by so much that the source must have too.
-Next on(Confirming state, Died died, Turn& turn) {
-  std::erase(state.alive, died.guest);
-  if (should_go_back(state.round, state.alive, turn)) state.not_before = turn.now + kSilenceLimit;
-  return state;
-}
-
-Next on(Confirming state, Tick, Turn& turn) {
-  const bool linked = turn.facts.peer_present();
-  if (!state.not_before || (linked && turn.now <= *state.not_before)) return kStay;
-  return Confirming{state.progress, state.round, linked ? Guests{} : state.alive};
-}
-
-Next on(Confirming state, const Arrived& arrived, Turn& turn) {
-  state.progress.last_confirmed = {arrived.round, arrived.guests};
-  turn.send(*state.progress.last_confirmed);
-  settle(arrived, state.round, state.progress, turn);
-  if (!state.round.guests.empty() && !turn.facts.trouble) {
-    turn.give_up("{} did not confirm in time that it runs VM {}", turn.terms.destination,
-                 turn.terms.name(state.round.guests.front()));
-  }
-  if (const std::optional<Ended> ending = end_if_due(state.progress, turn)) return Over{*ending};
-  if (const auto leave = std::exchange(state.progress.next_leave, {})) turn.raise(*leave);
-  return Open{state.progress};
-}
-
-Next on(const Open& state, const GiveUp&, Turn& turn) { return Over{abort(state.progress, turn)}; }
-
-// The source says its last word only when it knows how the round has ended.
-template <HasLeave S>
-Next on(const S& state, const Abort& last_word, Turn& turn) {
-  if (last_word.guests_moved <= state.progress.guests_moved)
-    return Over{abort(state.progress, turn)};
-  return on(state, Decided{state.round.number, Outcome::kCommit}, turn);
+  if (!progress.kept.empty()) return Over{end_taken_back(progress.kept.front(), turn)};
+  if (const std::optional<Ended> ending = end_if_due(progress, turn)) return Over{*ending};
+  return Open{progress};
 }
 
 }  // namespace
@@ -382,10 +391,16 @@ Next react(const State& state, const Event& event, Turn& turn) {
       event);
 }
 
-std::optional<Request> request(const State& state) {
-  if (const auto* s = std::get_if<Proposing>(&state)) return Decide{s->round, Outcome::kCommit};
-  if (const auto* s = std::get_if<Confirming>(&state); s != nullptr && !s->not_before)
-    return Confirm{s->round, s->alive};
+std::optional<Request> request(const State& state, const Facts& facts, Look look) {
+  if (const auto* s = std::get_if<Proposing>(&state))
+    return Decide{s->round, s->progress.kept.empty() ? Outcome::kAbort : Outcome::kCommit};
+  if (const auto* s = std::get_if<Listing>(&state)) {
+    // A group that lacks a guest should go back whole, and only a source that lives can take it.
+    const Guests held = runnable(s->progress.kept, look);
+    if (s->round.number == 0 && held != s->round.guests && facts.peer_present())
+      return Read{s->round};
+    return List{s->round, held};
+  }
   return std::nullopt;
 }
 

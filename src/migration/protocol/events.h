@@ -2,8 +2,10 @@
 
 // All that the protocol is told, and all that it orders.
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -15,6 +17,15 @@
 namespace caravan::protocol {
 
 using Guests = std::vector<GuestIndex>;  // In rising order.
+
+inline bool contains(const Guests& guests, GuestIndex guest) {
+  return std::ranges::binary_search(guests, guest);
+}
+
+inline Guests without(Guests guests, const Guests& others) {
+  std::erase_if(guests, [&](GuestIndex guest) { return contains(others, guest); });
+  return guests;
+}
 
 // Guests commit in rounds. By default the whole group is the only one, and has the number 0. With
 // `--commit each` rounds count from 1, and each is a migration of its own to the registry.
@@ -37,12 +48,14 @@ struct Recall { GuestIndex guest; uint32_t loan; bool gently = false; };
 struct Returned { GuestIndex guest; uint32_t loan; };  // It executes there no more.
 struct Leave { Round round; };            // The source gives up its right to abort these alone.
 struct Declined { uint32_t round; };      // The destination has not taken that leave.
-struct Confirmed { uint32_t round; Guests guests; };  // The commit has won, and these run.
+// Of the guests that the list of arrivals gives its sender: those that it has alive as it speaks,
+// and those that it has never run as its own, and never will. Of any others it cannot say.
+struct Word { uint32_t round; Guests alive; Guests refused; };
 struct Failing { std::string reason; };   // It will abort, once the round is settled.
-// No further commit can win. It says how many guests have moved, since the last may be news.
-struct Abort { std::string reason; uint32_t guests_moved = 0; };
+// No further commit can win. It names the last round that did, since that may be news.
+struct Abort { std::string reason; std::optional<uint32_t> won; };
 using PeerMessage = std::variant<
-    Renew, Grant, Running, Recall, Returned, Leave, Declined, Confirmed, Failing, Abort>;
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort>;
 
 // Requests to the registry. A request stands until it is answered.
 struct Probe {};                                   // Answered by Reachable.
@@ -50,22 +63,26 @@ struct CheckPeer { bool reset; };                  // By GiveUp if it is known t
 struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
 struct Decide { Round round; Outcome proposal; };  // By Decided.
-struct Confirm { Round round; Guests alive; };     // By Arrived.
-struct ReadArrivals { Round round; };              // By Arrived, once there are any.
-struct TakeBack { Round round; };                  // By TakenBack.
+struct List { Round round; Guests arrivals; };     // Unless there is a list already. By Listed.
+struct Read { Round round; };                      // By Listed or Decided, as far as it has come.
+struct TakeBack { Round round; Guests guests; };   // Makes the source their owner. By TakenBack.
+struct Vouch { Round round; Word word; };          // By Vouched.
 using Request =
-    std::variant<Probe, CheckPeer, Record, Abandon, Decide, Confirm, ReadArrivals, TakeBack>;
+    std::variant<Probe, CheckPeer, Record, Abandon, Decide, List, Read, TakeBack, Vouch>;
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
 struct Decided { uint32_t round; Outcome outcome; };
-struct Arrived { uint32_t round; Guests guests; Guests deleted; };
-// Those that are at risk have arrived, but the destination has not answered for them.
-struct TakenBack { uint32_t round; Guests arrived; std::map<GuestIndex, Epoch> epochs; Guests at_risk; };
+// Those that are gone have since been deleted, revived or moved on, each at an operator's order.
+struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; };
+// One that has no new epoch has been deleted.
+struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; };
+struct Vouched { uint32_t round; };
 
 // What happens on this host.
 struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
+struct Cancelled {};                       // An operator will wait no longer for the peer.
 struct LinkLost { std::string reason; bool reset = false; };  // Or else it fell silent.
 struct Reconnected {};                     // To the same peer, with what it had.
 struct ProbeWanted {};                     // A guest is due that would have no loan.
@@ -84,31 +101,33 @@ struct Applied { GuestIndex guest; uint64_t number; };
 struct Rejected { GuestIndex guest; };     // The source cannot apply its checkpoint.
 struct Overdue { GuestIndex guest; };      // It has waited a whole lease for a page or a receipt.
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
-struct Answered { GuestIndex guest; };     // It has shown life since it was pinged.
 struct Died { GuestIndex guest; };
 
 // What one machine tells the others.
 struct Enrolled { GuestIndex guest; };     // It has leave to commit.
-struct Unenrolled { GuestIndex guest; };   // That leave is void.
+struct Unenrolled { GuestIndex guest; };   // That leave is void, or it has been taken back.
 struct LoanEnded { GuestIndex guest; };    // Its audit is void.
 struct RegistryAway {};
 struct Moved { GuestIndex guest; };        // It is the destination's for good.
 struct Deleted { GuestIndex guest; };      // An operator deleted it on the way.
+struct Unvouched { GuestIndex guest; };    // It is the peer's, which has not said that it has it.
+struct Settled { Round round; Guests taken; Guests refused; };  // This host's part of the list.
 struct Ended { Verdict verdict; std::string reason; };  // No more guests will move.
 
 using Event = std::variant<
-    Renew, Grant, Running, Recall, Returned, Leave, Declined, Confirmed, Failing, Abort,
-    Reachable, Recorded, Decided, Arrived, TakenBack,
-    Tick, GiveUp, LinkLost, Reconnected, ProbeWanted, Offered, Admitted, Built, Freed,
-    Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited,
-    Answered, Died,
-    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Ended>;
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
+    Reachable, Recorded, Decided, Listed, TakenBack, Vouched,
+    Tick, GiveUp, Cancelled, LinkLost, Reconnected, ProbeWanted, Offered, Admitted, Built, Freed,
+    Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
+    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Ended>;
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
 // guest before anything is done that depends on it.
 struct Send { PeerMessage message; };
 struct Pause { GuestIndex guest; };        // Answered by Paused.
 struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can execute no more.
+struct Quarantine { GuestIndex guest; };   // Keep it stopped, for an operator. Answered likewise.
+struct Discard { GuestIndex guest; };      // End it, if it is still in quarantine.
 struct Resume { GuestIndex guest; };       // It is a resident of this host, free of any loan.
 struct NoteRound { GuestIndex guest; uint32_t round; };
 struct NoteCommit { GuestIndex guest; };
@@ -120,7 +139,6 @@ struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer 
 struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
 struct NoteEpoch { GuestIndex guest; Epoch epoch; };
-struct Quarantine { GuestIndex guest; };   // This copy may be the only one, so Retire spares it.
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
 
 // The destination's.
@@ -134,13 +152,11 @@ struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that ha
 // Discard the output that is held, send its clients home, and list the pages that the source may
 // lack, for each Returned to carry.
 struct RollBack { GuestIndex guest; };
-struct Ping { GuestIndex guest; };         // Answered by Answered.
 
 using Effect = std::variant<
-    Send, Pause, Destroy, Resume, NoteRound, NoteCommit,
-    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Quarantine, Retire,
-    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack,
-    Ping>;
+    Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
+    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Retire,
+    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack>;
 
 // clang-format on
 

@@ -83,6 +83,11 @@ Next on(const Lent&, Moved, GuestIndex guest, Turn& turn) {
   return Gone{.moved = true};
 }
 
+Next on(const Lent&, Unvouched, GuestIndex guest, Turn& turn) {
+  turn.order(Quarantine{guest});
+  return Gone{.moved = true};
+}
+
 Next on(const Lent&, Deleted, GuestIndex guest, Turn& turn) {
   turn.order(Destroy{guest});
   return Gone{.moved = false};
@@ -363,6 +368,11 @@ Next on(const Borrowed&, Moved, GuestIndex guest, Turn& turn) {
 Next on(const Borrowed&, Deleted, GuestIndex guest, Turn& turn) {
   turn.order(Destroy{guest});
   return Dropped{};
+}
+
+Next on(const Borrowed& state, Unvouched, GuestIndex guest, Turn& turn) {
+  turn.order(Quarantine{guest});
+  return Stopping{state.loan};
 }
 
 template <Present S, In<GiveUp, Ended> E>

@@ -66,7 +66,7 @@ struct Borrowed {
 struct Returning { uint32_t loan; Instant revoke_at; Checkpoints checkpoints; bool last_taken; };
 struct Revoking { uint32_t loan; Instant stuck_at; };  // It is being paused, to be rolled back.
 struct Resident {};
-struct Stopping { uint32_t loan; };  // It has been ended, but may still be executing.
+struct Stopping { uint32_t loan; };  // It has been ended or quarantined, but may still be executing.
 struct Dropped {};
 
 using State =

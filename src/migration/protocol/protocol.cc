@@ -36,8 +36,8 @@ Facts after_restart(const std::string& host, Instant lease_end) {
 }  // namespace
 
 template <typename Copy, typename Loan, typename Commit>
-std::vector<Effect> Protocol<Copy, Loan, Commit>::step(const Event& event, Instant now) {
-  Turn turn{*terms_, state_.facts, now};
+std::vector<Effect> Protocol<Copy, Loan, Commit>::step(const Event& event, Instant now, Look look) {
+  Turn turn{*terms_, state_.facts, now, look};
   dispatch(event, turn);
   for (size_t next = 0; next < turn.raised.size(); ++next) dispatch(Event(turn.raised[next]), turn);
   return std::move(turn.effects);
@@ -57,6 +57,7 @@ void Protocol<Copy, Loan, Commit>::dispatch(const Event& event, Turn& turn) {
   } else {
     for (uint32_t each = 0; each < state_.loans.size(); ++each) tell_loan(GuestIndex{each});
   }
+  advance(state_.word, react(state_.word, event, turn));
   advance(state_.commit, react(state_.commit, event, turn));
 }
 
@@ -65,7 +66,7 @@ template class Protocol<destination_copy::State, destination_loan::State,
                         destination_commit::State>;
 
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
-  const auto& [copy, loans, commit, facts] = source.state();
+  const auto& [copy, loans, commit, word, facts] = source.state();
   const auto* const copying = std::get_if<source_copy::Copying>(&copy);
   if (copying == nullptr || !copying->granting || copying->awaits_registry || facts.trouble ||
       facts.lease_end - now < kShortestLease)
@@ -75,21 +76,25 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
   return just_seen ? Readiness::kForAny : Readiness::kForLoans;
 }
 
-SourceProtocol recover_source(const Terms& terms, const Guests& lent, bool concede, Instant now) {
-  std::vector<source_loan::State> loans(terms.vms.size());
-  for (const GuestIndex guest : lent) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
-  source_commit::State commit = source_commit::Aborting{.round = {.guests = lent}};
-  if (concede) commit = source_commit::Conceding{.round = {.guests = lent}};
-  return {terms,
-          {source_copy::Closed{}, loans, commit, after_restart(terms.source, now + kLeaseWait)}};
+SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave, Instant now,
+                              Look look) {
+  std::vector<source_loan::State> loans(terms.vms.size(), source_loan::Gone{});
+  for (const GuestIndex guest : kept) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
+  source_commit::Deciding commit =
+      source_commit::decide({.kept = kept}, {0, terms.all_guests()}, look);
+  if (!leave) commit.proposal = Outcome::kAbort;
+  return {
+      terms,
+      {source_copy::Closed{}, loans, commit, {}, after_restart(terms.source, now + kLeaseWait)}};
 }
 
-DestinationProtocol recover_destination(const Terms& terms) {
-  const destination_loan::State loan = destination_loan::Borrowed{.has_leave = true};
-  const destination_commit::Proposing commit{.round = {.guests = terms.all_guests()}};
+DestinationProtocol recover_destination(const Terms& terms, const Guests& kept) {
+  std::vector<destination_loan::State> loans(terms.vms.size(), destination_loan::Dropped{});
+  for (const GuestIndex guest : kept)
+    loans.at(raw(guest)) = destination_loan::Borrowed{.has_leave = true};
+  const destination_commit::Proposing commit{{.kept = kept}, {0, terms.all_guests()}};
   return {terms,
-          {destination_copy::Closed{}, std::vector(terms.vms.size(), loan), commit,
-           after_restart(terms.destination, {})}};
+          {destination_copy::Closed{}, loans, commit, {}, after_restart(terms.destination, {})}};
 }
 
 }  // namespace caravan::protocol

@@ -7,10 +7,11 @@
 #include "migration/protocol/copy.h"
 #include "migration/protocol/link.h"
 #include "migration/protocol/loan.h"
+#include "migration/protocol/word.h"
 
 namespace caravan::protocol {
 
-// One end of a migration: a link, a copy, a loan for each guest, and a commit.
+// One end of a migration: a link, a copy, a loan for each guest, a commit, and a word.
 //
 // It is a plain value that does no I/O and reads no clock. Events go in through `step`, and the
 // effects that come out are for the caller to carry out. The agent, the simulator and the
@@ -22,6 +23,7 @@ class Protocol {
     Copy copy;
     std::vector<Loan> loans;
     Commit commit;
+    word::State word;
     Facts facts;
   };
 
@@ -31,16 +33,19 @@ class Protocol {
   Protocol(const Terms& terms, State state) : terms_(&terms), state_(std::move(state)) {}
 
   // The only way in which the state changes. Any guest that the event names must be of the group.
-  [[nodiscard]] std::vector<Effect> step(const Event& event, Instant now);
+  [[nodiscard]] std::vector<Effect> step(const Event& event, Instant now, Look look);
 
-  // What it wants of the registry. Ask until there is an answer, one request at a time.
-  std::optional<Request> registry_request() const {
+  // What it wants of the registry. Ask until there is an answer, one request at a time, and for
+  // each try come here again. One that has finished may still owe its word, or await the peer's.
+  std::optional<Request> registry_request(Look look) const {
+    if (std::optional<Request> wanted = request(state_.word, look)) return wanted;
     if (at_end(state_.commit)) return std::nullopt;
-    if (std::optional<Request> wanted = request(state_.commit)) return wanted;
+    if (std::optional<Request> wanted = request(state_.commit, state_.facts, look)) return wanted;
     if (std::optional<Request> wanted = request(state_.facts.link)) return wanted;
     return request(state_.copy);
   }
 
+  // No guest will move any more.
   bool finished() const {
     return at_end(state_.copy) && at_end(state_.commit) &&
            std::ranges::all_of(state_.loans, [](const Loan& loan) { return at_end(loan); });
@@ -71,11 +76,11 @@ using DestinationProtocol =
 enum class Readiness { kNone, kForLoans, kForAny };
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 
-// These carry on for an agent that died, from what was noted beside its guests. Each takes up one
-// round, and has no link. The source proposes `abort`, unless it must `concede`: the round has
-// leave, and has guests besides those that are `lent`, whose copies here are lost.
-// The destination's guests all have leave and may have no other copy, so it proposes `commit`.
-SourceProtocol recover_source(const Terms& terms, const Guests& lent, bool concede, Instant now);
-DestinationProtocol recover_destination(const Terms& terms);
+// These settle one round from what a host has, as after a restart, and have no link. `kept` are the
+// guests whose copies here wait for its outcome. The source must be told whether it may have given
+// leave, and the destination's copies all have it.
+SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave, Instant now,
+                              Look look);
+DestinationProtocol recover_destination(const Terms& terms, const Guests& kept);
 
 }  // namespace caravan::protocol

@@ -42,8 +42,8 @@ static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any")
 // How long a migration waits for a new link, unless the operator says otherwise.
 inline constexpr Duration kDefaultResumeWithin = 30s;
 
-// After a commit, the destination has this long to confirm it, before the source takes the guests
-// back. A sound one needs milliseconds.
+// After a commit, the destination has this long to list its arrivals, before the source lists none.
+// A sound one needs milliseconds.
 inline constexpr Duration kConfirmationWait = 1500ms;
 static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
 

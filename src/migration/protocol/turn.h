@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
 #include <concepts>
@@ -57,11 +58,25 @@ struct Facts {
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };
 
+// What this host has of a guest at this very moment. A process that has been killed is nothing,
+// even while it exits. One that is silent or frozen can still run, so no timer comes into it.
+enum class Holding { kNothing, kRunnable, kQuarantined };
+using Look = absl::FunctionRef<Holding(GuestIndex)>;
+
+inline Guests held_as(Holding holding, Guests guests, Look look) {
+  std::erase_if(guests, [&](GuestIndex guest) { return look(guest) != holding; });
+  return guests;
+}
+inline Guests runnable(Guests guests, Look look) {
+  return held_as(Holding::kRunnable, std::move(guests), look);
+}
+
 // One event's way through the machines: what a rule may read, and where its output goes.
 struct Turn {
   const Terms& terms;
   const Facts& facts;
   Instant now;
+  Look look;
   std::vector<Effect> effects;
   std::vector<Event> raised;  // For the machines of this end, once they have all seen this event.
 

@@ -12,7 +12,7 @@
 namespace caravan {
 
 // Agents talk only to agents of the same version of the wire protocol.
-inline constexpr uint32_t kWireVersion = 4;
+inline constexpr uint32_t kWireVersion = 5;
 
 struct Peer {
   std::string host;

@@ -97,9 +97,6 @@ struct ControlBlock {
   std::atomic<bool> retired = false;
   // The process exits by itself at this instant. It is put off without a ring.
   std::atomic<Instant> exit_at = kNever;
-
-  // Set by the agent. The guest clears it and rings, gate or no gate, which shows that it lives.
-  std::atomic<bool> ping = false;
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

@@ -38,7 +38,6 @@ Guest::Effects Guest::run(Instant now) {
   now_ = now;
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
-  if (control_.ping) effects_.ring_agent |= control_.ping.exchange(false);
 
   const uint64_t moved_to = control_.moved_to;
   if (moved_to != 0) {

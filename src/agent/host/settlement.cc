@@ -1,0 +1,150 @@
+#include "agent/host/settlement.h"
+
+#include <spdlog/spdlog.h>
+
+#include <functional>
+
+#include "agent/host/quarantine.h"
+#include "agent/host/requests.h"
+#include "migration/custody.h"
+
+namespace caravan {
+namespace {
+
+using namespace protocol;
+
+constexpr Duration kPollInterval = 100ms;
+
+Terms terms_of(const records::Migration& record) {
+  Terms terms{.source = record.status().source(), .destination = record.status().destination()};
+  for (const records::Vm& vm : record.vms()) terms.vms.push_back(vm.name());
+  return terms;
+}
+
+}  // namespace
+
+bool awaits_outcome(const Vm& vm) {
+  return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
+}
+
+std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id) {
+  return host.hypervisor.select([&](const Vm& vm) {
+    const std::string round = vm.metadata().migration.str();
+    return awaits_outcome(vm) && (round == id || migration_of(round) == id);
+  });
+}
+
+template <typename Protocol>
+Settlement<Protocol>::Settlement(Host& host, records::Migration record, const Protocol& finished)
+    : host_(host),
+      record_(std::move(record)),
+      terms_(finished.terms()),
+      protocol_(terms_, finished.state()) {}
+
+template <typename Protocol>
+Settlement<Protocol>::Settlement(Host& host, const Decision& decision)
+    : host_(host),
+      record_(decision.record),
+      terms_(terms_of(record_)),
+      protocol_(recover(decision.leave)) {}
+
+template <typename Protocol>
+Protocol Settlement<Protocol>::recover(bool leave) {
+  Guests kept;
+  for (const GuestIndex guest : terms_.all_guests()) {
+    const std::shared_ptr<Vm> vm = copy_of(guest);
+    if (!vm || !awaits_outcome(*vm) || is_quarantined(*vm) ||
+        vm->metadata().migration.str() != record_.status().id())
+      continue;
+    vm->observer = this;
+    vm->activity = Activity::kMigrating;
+    vm->execution().set_expiry(kNever);
+    kept.push_back(guest);
+  }
+  if constexpr (std::same_as<Protocol, SourceProtocol>) {
+    return recover_source(terms_, kept, leave, host_.lock.now(),
+                          std::bind_front(&Settlement::look, this));
+  } else {
+    return recover_destination(terms_, kept);
+  }
+}
+
+template <typename Protocol>
+std::shared_ptr<Vm> Settlement<Protocol>::copy_of(GuestIndex guest) const {
+  const records::Vm& record = record_.vms(static_cast<int>(raw(guest)));
+  std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
+  return vm && raw(vm->metadata().id) == record.uid() ? vm : nullptr;
+}
+
+template <typename Protocol>
+Holding Settlement<Protocol>::look(GuestIndex guest) const {
+  const std::shared_ptr<Vm> vm = copy_of(guest);
+  return vm ? holding_of(*vm) : Holding::kNothing;
+}
+
+template <typename Protocol>
+bool Settlement<Protocol>::advance() {
+  Locked locked(host_.lock);
+  const std::optional<Request> request =
+      protocol_.registry_request(std::bind_front(&Settlement::look, this));
+  if (hopeless_ || (!request && protocol_.finished())) return false;
+  if (!protocol_.finished() && !clock_) keep_time();
+  locked.unlock();
+
+  if (request) {
+    const Result<Event> event = answer(*request, host_, record_, terms_);
+    if (!event.ok())
+      spdlog::warn("migration={} {}", record_.status().id(), message_of(event.status()));
+    locked.lock();
+    if (event.ok()) tell(*event);
+    // If etcd has forgotten the migration, there is nothing to stay for but copies that wait.
+    hopeless_ = !event.ok() && event.status().code() != Code::kUnavailable && !holds_copies();
+    locked.unlock();
+    if (std::exchange(last_request_, request->index()) != request->index()) return true;
+  }
+  host_.platform.sleep(kPollInterval);
+  return true;
+}
+
+// A call to etcd can take longer than the lease that a guest is waiting out.
+template <typename Protocol>
+void Settlement<Protocol>::keep_time() {
+  clock_.emplace(host_.platform, "tick", [this] {
+    for (;; host_.platform.sleep(kTickInterval)) {
+      const Locked locked(host_.lock);
+      if (hopeless_ || protocol_.finished()) return;
+      tell(Tick{});
+    }
+  });
+}
+
+template <typename Protocol>
+bool Settlement<Protocol>::holds_copies() const {
+  return !host_.hypervisor.select([this](const Vm& vm) { return vm.observer == this; }).empty();
+}
+
+template <typename Protocol>
+void Settlement<Protocol>::tell(const Event& event) {
+  for (const Effect& effect :
+       protocol_.step(event, host_.lock.now(), std::bind_front(&Settlement::look, this)))
+    std::visit([this](const auto& order) REQUIRES(host_lock) { carry_out(order); }, effect);
+}
+
+// Messages go nowhere, and no guest executes here that is not a resident.
+template <typename Protocol>
+template <typename Order>
+void Settlement<Protocol>::carry_out(const Order& order) {
+  if constexpr (requires(Vm & vm) { obey(order, vm, host_.hypervisor); }) {
+    const std::shared_ptr<Vm> vm = copy_of(order.guest);
+    if (!vm || (vm->observer != this && !std::same_as<Order, Discard>)) return;
+    obey(order, *vm, host_.hypervisor);
+    if constexpr (std::same_as<Order, Resume>) vm->leave_migration();
+    if constexpr (std::same_as<Order, Discard>) discarded_.push_back(vm->name());
+    if constexpr (In<Order, Destroy, Quarantine>) tell(Paused{order.guest});
+  }
+}
+
+template class Settlement<SourceProtocol>;
+template class Settlement<DestinationProtocol>;
+
+}  // namespace caravan

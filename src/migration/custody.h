@@ -1,0 +1,32 @@
+#pragma once
+
+// What the protocol sees of a host's copy of a guest, and the orders that decide that copy's fate.
+// They are the same at both ends, during a migration and after it. Call these with the host's lock.
+
+#include "hypervisor/hypervisor.h"
+#include "migration/protocol/turn.h"
+
+namespace caravan {
+
+inline protocol::Holding holding_of(const Vm& vm) {
+  using enum protocol::Holding;
+  if (vm.metadata().standing == Standing::kGone) return kNothing;
+  if (vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving)
+    return kQuarantined;
+  return vm.runnable() ? kRunnable : kNothing;
+}
+
+inline void obey(protocol::NoteCommit, Vm& vm, Hypervisor&) { vm.metadata().committed = true; }
+inline void obey(protocol::NoteEpoch noted, Vm& vm, Hypervisor&) {
+  vm.metadata().epoch = noted.epoch;
+}
+inline void obey(protocol::HoldClients, Vm& vm, Hypervisor&) { vm.output().redirect(std::nullopt); }
+inline void obey(protocol::Resume, Vm& vm, Hypervisor&) { vm.take_residence(); }
+inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) { vm.quarantine(); }
+inline void obey(protocol::Retire, Vm& vm, Hypervisor& host) { host.retire(vm); }
+inline void obey(protocol::Destroy, Vm& vm, Hypervisor& host) { host.destroy(vm); }
+inline void obey(protocol::Discard, Vm& vm, Hypervisor& host) {
+  if (vm.activity == Activity::kQuarantined) host.destroy(vm);
+}
+
+}  // namespace caravan

@@ -1,0 +1,67 @@
+#include "migration/protocol/word.h"
+
+namespace caravan::protocol::word {
+namespace {
+
+using Next = std::optional<State>;
+
+Word word_on(const Settled& settled, Look look) {
+  return {settled.round.number, runnable(settled.taken, look), settled.refused};
+}
+
+std::optional<uint32_t> last_round(const State& state) {
+  return state.last ? std::optional(state.last->round.number) : std::nullopt;
+}
+
+Guests quarantined(const State& state, Look look) {
+  return state.last ? held_as(Holding::kQuarantined,
+                              without(state.last->round.guests, state.last->taken), look)
+                    : Guests{};
+}
+
+Next on(const State&, const auto&, Turn&) { return kStay; }
+
+Next on(const State& state, const Settled& settled, Turn& turn) {
+  if (last_round(state) == settled.round.number) return kStay;
+  turn.send(word_on(settled, turn.look));
+  return State{settled, !settled.taken.empty() || !settled.refused.empty()};
+}
+
+Next on(const State& state, const Reconnected&, Turn& turn) {
+  if (state.last) turn.send(word_on(*state.last, turn.look));
+  return kStay;
+}
+
+Next on(const State& state, const Vouched& vouched, Turn&) {
+  if (last_round(state) != vouched.round) return kStay;
+  return State{state.last};
+}
+
+Next on(const State& state, const Listed& listed, Turn& turn) {
+  if (last_round(state) != listed.round) return kStay;
+  for (const GuestIndex guest : quarantined(state, turn.look)) {
+    if (contains(listed.gone, guest) ||
+        (listed.peers_word && contains(listed.peers_word->alive, guest)))
+      turn.order(Discard{guest});
+  }
+  return kStay;
+}
+
+Next on(const State& state, const Ended& end, Turn& turn) {
+  if (end.verdict != Verdict::kCommitted) turn.send(Abort{end.reason, last_round(state)});
+  return kStay;
+}
+
+}  // namespace
+
+Next react(const State& state, const Event& event, Turn& turn) {
+  return std::visit([&](const auto& each) { return on(state, each, turn); }, event);
+}
+
+std::optional<Request> request(const State& state, Look look) {
+  if (state.owed) return Vouch{state.last->round, word_on(*state.last, look)};
+  if (!quarantined(state, look).empty()) return Read{state.last->round};
+  return std::nullopt;
+}
+
+}  // namespace caravan::protocol::word

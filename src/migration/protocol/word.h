@@ -1,0 +1,21 @@
+#pragma once
+
+// The word: what a host says of its guests once the list of arrivals is settled. The rules are the
+// same at both ends. It speaks over the link, and in etcd in case that fails, and each time only of
+// what it has at that moment.
+//
+// This machine outlives the migration, until etcd has the word and no copy here is in quarantine
+// for want of the peer's.
+
+#include "migration/protocol/turn.h"
+
+namespace caravan::protocol::word {
+
+// clang-format off
+struct State { std::optional<Settled> last; bool owed = false; };  // To etcd.
+// clang-format on
+
+std::optional<State> react(const State& state, const Event& event, Turn& turn);
+std::optional<Request> request(const State& state, Look look);
+
+}  // namespace caravan::protocol::word

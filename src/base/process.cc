@@ -140,7 +140,10 @@ bool is_dying(pid_t process) {
   constexpr size_t kPendingSignals = 31;
   constexpr size_t kExitCode = 52;
   constexpr uint64_t kSignalledOrExiting = 0x400 | 0x4;
-  return (field(kPendingSignals) & 1U << (SIGKILL - 1)) != 0 || field(kExitCode) == SIGKILL ||
+  const bool debugged =
+      line.find(") t ") != std::string::npos;  // Its exit code is then any signal.
+  const bool ending = !debugged && (field(kExitCode) == SIGKILL || field(kExitCode) == SIGTERM);
+  return (field(kPendingSignals) & 1U << (SIGKILL - 1)) != 0 || ending ||
          (field(kFlags) & kSignalledOrExiting) != 0;
 }
 

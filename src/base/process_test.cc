@@ -42,5 +42,19 @@ TEST(OutputOf, GivesWhatWasPrintedOrSaysWhyNot) {
   EXPECT_THAT(output_of({"no-such-program"}), FailsWith(Code::kInternal, "no-such-program"));
 }
 
+TEST(Process, IsDyingFromTheMomentThatItIsKilledAndNotWhileItIsFrozen) {
+  for (const int signal : {SIGKILL, SIGTERM}) {
+    for (int trial = 0; trial < 100; ++trial) {
+      const pid_t child = must(spawn({"sleep", "100"}, {}));
+      EXPECT_FALSE(is_dying(child));
+      if (signal == SIGKILL) ::kill(child, SIGSTOP);
+      EXPECT_FALSE(is_dying(child));
+      ::kill(child, signal);
+      for (int look = 0; look < 20; ++look) EXPECT_TRUE(is_dying(child));
+      wait_for_exit(child);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace caravan

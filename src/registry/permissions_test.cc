@@ -69,9 +69,12 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   must(as_a.add_vms(a, vms));
   must(as_a.cordon("a", "ada"));
   must(as_a.open_migration(a, move));
+  must(as_a.record_leave(a, "m1"));
   ASSERT_EQ(must(as_b.decide(b, "m1", Outcome::kCommit)), Outcome::kCommit);
-  const std::vector<records::Vm> back = must(as_a.reclaim(a, "m1", {&vms[0].name(), 1}));
-  must(as_b.confirm_arrivals(b, move, {}));
+  must(as_a.list_arrivals(a, move, {}));
+  const std::vector<records::Vm> back = must(as_a.take_back(a, move, {&vms[0].name(), 1}));
+  must(as_a.give_word(a, "m1", word_of({vms[0].name()})));
+  must(as_b.list_arrivals(b, move, {}));
   must(as_b.close_migration(move.status(), /*overwrite=*/false));
   must(as_a.expire_migrations(a, 1, [](const std::string&) { return false; }));
   must(as_b.expire_migrations(b, 1, [](const std::string&) { return false; }));

@@ -10,6 +10,14 @@
 
 namespace caravan {
 
+inline records::Word word_of(const std::vector<std::string>& alive,
+                             const std::vector<std::string>& refused = {}) {
+  records::Word word;
+  word.mutable_alive()->Add(alive.begin(), alive.end());
+  word.mutable_refused()->Add(refused.begin(), refused.end());
+  return word;
+}
+
 // Forces the interleavings and mishaps that a real etcd shows only rarely.
 class UnrulyStore final : public Store {
  public:

@@ -147,9 +147,8 @@ class BoundaryTest : public testing::Test, public Environment {
   static Event answer(const Decide& decide) {
     return Decided{decide.round.number, decide.proposal};
   }
-  static Event answer(const Confirm& confirm) {
-    return Arrived{confirm.round.number, confirm.alive};
-  }
+  static Event answer(const List& list) { return Listed{list.round.number, list.arrivals}; }
+  static Event answer(const Vouch& vouch) { return Vouched{vouch.round.number}; }
   static Event answer(const auto&) { return Reachable{}; }
 
   bool run_until(const std::function<bool()>& done) {

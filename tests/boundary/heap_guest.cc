@@ -81,7 +81,6 @@ void HeapGuest::notice_time() {
   const Instant now = environment_.now();
   if (run_state_ == RunState::kPausing && now >= pauses_at_) run_state_ = RunState::kPaused;
   if (now >= exit_at_) alive_ = false;
-  pinged_ = false;
 }
 
 bool HeapGuest::write(PageNumber page, uint8_t value) {
@@ -116,11 +115,6 @@ Status HeapGuest::load_state(std::string_view state) {
   if (state.size() != kStateBytes) return invalid("a state of {} bytes", state.size());
   state_ = state;
   return ok();
-}
-
-Execution::PingResult HeapGuest::ping_result() const {
-  if (!alive_) return PingResult::kDead;
-  return pinged_ ? PingResult::kPending : PingResult::kAnswered;
 }
 
 // Memory.

@@ -77,9 +77,7 @@ class HeapGuest final : public GuestInstance,
   void set_expiry(Instant at) override { exit_at_ = at; }
   void set_dirty_limit(uint64_t limit) override { dirty_limit_ = limit; }
   uint64_t dirty_limit() const override { return dirty_limit_; }
-  void ping() override { pinged_ = true; }
-  PingResult ping_result() const override;
-  void answer_if_frozen() override {}
+  bool dying() const override { return false; }
 
   uint32_t pages() const override { return static_cast<uint32_t>(pages_.size()); }
   void identify(PageNumber first, std::span<FrameId> frames) const override;
@@ -139,7 +137,6 @@ class HeapGuest final : public GuestInstance,
   Metadata metadata_{};
 
   bool alive_ = false;
-  bool pinged_ = false;
   RunState run_state_ = RunState::kPaused;
   Instant pauses_at_{};
   Instant lease_end_;

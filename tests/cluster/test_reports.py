@@ -179,6 +179,10 @@ def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(
     assert cluster.placement() == {("b", "running")} and a.show()["vms"] == 0
 
 
+def rounds_won(host):
+    return host.log().count("etcd says commit")
+
+
 def test_rounds_are_reported_without_the_source(cluster, hosts):
     a, b = hosts
     id = cluster.begin_slow_drain("--commit", "each", bandwidth="20mbit")
@@ -188,7 +192,10 @@ def test_rounds_are_reported_without_the_source(cluster, hosts):
     a.kill_agent()
     b.kill_agent()
     moved = owned_by(cluster, "b")
-    assert len(moved) > 2 and sorted(cluster.migration(id)["committed_vms"]) == moved
+    # The last round has its list of arrivals, but no host has said that it runs those VMs.
+    status, last_round = cluster.migration(id), cluster.migration(f"{id}.{rounds_won(b)}")
+    assert len(moved) > 2 and status["state"] == "unconfirmed"
+    assert sorted(status["committed_vms"] + last_round["vms"]) == moved
     b.start()
     assert sorted(cluster.outcome(id)["committed_vms"]) == moved
     assert cluster.placement() - {("a", "unknown")} == {("b", "running")}

@@ -74,15 +74,27 @@ protocol::Event Exchange::answer(const protocol::Decide& decide) {
       outcomes_.try_emplace(decide.round.number, decide.proposal).first->second};
 }
 
-protocol::Event Exchange::answer(const protocol::Confirm& confirm) {
-  return protocol::Arrived{
-      confirm.round.number,
-      arrivals_.try_emplace(confirm.round.number, confirm.alive).first->second};
+protocol::Event Exchange::answer(const protocol::List& list) {
+  arrivals_.try_emplace(list.round.number, list.arrivals);
+  return answer(protocol::Read{list.round});
+}
+
+protocol::Event Exchange::answer(const protocol::Read& read) {
+  const uint32_t round = read.round.number;
+  if (!arrivals_.contains(round)) return protocol::Reachable{};
+  protocol::Listed listed{round, arrivals_.at(round)};
+  if (words_.contains(round)) listed.peers_word = words_.at(round);
+  return listed;
+}
+
+protocol::Event Exchange::answer(const protocol::Vouch& vouch) {
+  words_.try_emplace(vouch.round.number, vouch.word);
+  return protocol::Vouched{vouch.round.number};
 }
 
 protocol::Event Exchange::answer(const protocol::TakeBack& take_back) {
-  protocol::TakenBack back{take_back.round.number, arrivals_[take_back.round.number]};
-  for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};
+  protocol::TakenBack back{take_back.round.number, take_back.guests};
+  for (const GuestIndex guest : take_back.guests) back.epochs[guest] = Epoch{3};
   return back;
 }
 

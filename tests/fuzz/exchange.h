@@ -61,7 +61,9 @@ class Exchange {
     return answer(protocol::Decide{abandon.round, Outcome::kAbort});
   }
   protocol::Event answer(const protocol::Decide& decide);
-  protocol::Event answer(const protocol::Confirm& confirm);
+  protocol::Event answer(const protocol::List& list);
+  protocol::Event answer(const protocol::Read& read);
+  protocol::Event answer(const protocol::Vouch& vouch);
   protocol::Event answer(const protocol::TakeBack& take_back);
   protocol::Event answer(const auto&) { return protocol::Reachable{}; }
 
@@ -69,8 +71,9 @@ class Exchange {
   std::optional<Source> source_;
   std::optional<Destination> destination_;
   std::deque<Stream> streams_;
-  std::map<uint32_t, Outcome> outcomes_;  // By round, as is the next.
+  std::map<uint32_t, Outcome> outcomes_;  // By round, as are the next.
   std::map<uint32_t, protocol::Guests> arrivals_;
+  std::map<uint32_t, protocol::Word> words_;  // Only one end has any guest to speak of.
 };
 
 }  // namespace caravan

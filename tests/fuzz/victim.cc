@@ -21,10 +21,9 @@ class Puppet final : public GuestProcess {
  public:
   explicit Puppet(ControlBlock& control) : control_(control) {}
 
-  void ring() override { control_.ping = false; }
+  void ring() override {}
   void kill() override {}
-  bool exited() const override { return false; }
-  bool frozen() const override { return false; }
+  bool dying() const override { return false; }
   int pid() const override { return 1; }
   Endpoint address() const override { return Endpoint::unpack(1); }
 

@@ -219,7 +219,7 @@ TEST_F(ClientTest, AVmIsNotLostWhileItsSourceMayHaveACopy) {
   api::Migration status = open_migration();
   must(registry_.decide(b_.self, "m1", Outcome::kCommit));
   EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
-  must(registry_.confirm_arrivals(b_.self, move_, {}));
+  must(registry_.list_arrivals(b_.self, move_, {}));
   EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::UNKNOWN);
   status.set_state(api::Migration::ABORTED);
   must(registry_.close_migration(status, /*overwrite=*/true));
@@ -270,14 +270,16 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   a_.script()->statuses = {committing};
 
   const std::vector<std::string> arrived = {"web"};
+  records::Word word;
+  word.add_alive("web");
   int steps = 0;
   const api::Migration last =
       must(watch_migration(client_, started, [&](const api::Migration& status) {
         if (!status.reason().empty()) must(registry_.decide(b_.self, "m1", Outcome::kCommit));
         if (status.state() != api::Migration::UNCONFIRMED) return true;
-        EXPECT_EQ(status.committed_vms_size(), steps);
-        if (++steps == 1) must(registry_.confirm_arrivals(b_.self, move_, arrived));
-        if (steps == 2) must(registry_.answer_for_arrivals(b_.self, move_, arrived));
+        EXPECT_EQ(status.committed_vms_size(), 0);
+        if (++steps == 1) must(registry_.list_arrivals(b_.self, move_, arrived));
+        if (steps == 2) must(registry_.give_word(b_.self, "m1", word));
         return true;
       }));
   EXPECT_EQ(steps, 2);

@@ -130,15 +130,19 @@ Result<std::vector<std::string>> inbound_migrations(const Client& client, const 
   }
 }
 
-// In place of its agent's word: the VMs that it owns, and those that it may have copies of.
-Result<std::vector<std::string>> recorded_vms(const Client& client, const std::string& host) {
+// In place of its agent's word: the VMs that it owns, and those that it may have copies of. It can
+// have heard that VMs have `moved` before etcd has.
+Result<std::vector<std::string>> recorded_vms(const Client& client, const std::string& host,
+                                              const std::vector<std::string>& moved) {
   ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host));
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, client.registry().vms_on(host));
   std::set<std::string> names;
   for (const records::Vm& vm : owned) names.insert(vm.name());
   for (const MigrationEntry& entry : open) {
     if (entry.record.status().source() != host) continue;
-    names.insert(entry.account.unconfirmed.begin(), entry.account.unconfirmed.end());
+    for (const std::string& vm : entry.account.unconfirmed) {
+      if (std::ranges::count(moved, vm) == 0) names.insert(vm);
+    }
     names.insert(entry.account.left_out.begin(), entry.account.left_out.end());
   }
   return std::vector(names.begin(), names.end());
@@ -179,7 +183,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
   Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
   const Result<std::vector<std::string>> recorded =
-      inbound.ok() ? recorded_vms(client, source) : inbound.status();
+      inbound.ok() ? recorded_vms(client, source, moved) : inbound.status();
   const Result<AgentClient::Vms> held = agent.list_vms({});
   if (held.ok() && inbound.ok() && lags_a_commit(client, *held)) return std::nullopt;
   const Result<api::Host> host = held.ok() ? agent.get_host() : held.status();

@@ -43,7 +43,8 @@ TEST_F(RemainsTest, AHostIsNotEmptyWhileVmsAreOnTheirWayToIt) {
 TEST_F(RemainsTest, AHostIsNotEmptyWhileItMayHoldTheOnlyCopy) {
   must(registry_.decide(b_, "m1", Outcome::kCommit));
   EXPECT_THAT(remains_on("a").vms, ElementsAre("vm0"));
-  must(registry_.confirm_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
+  must(registry_.list_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
+  must(registry_.give_word(b_, "m1", word_of({"vm0"})));
   EXPECT_TRUE(remains_on("a").empty());
 }
 
@@ -86,7 +87,8 @@ class UnreliableSourceTest : public RemainsTest {
  protected:
   UnreliableSourceTest() {
     must(registry_.decide(b_, "m1", Outcome::kCommit));
-    must(registry_.confirm_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
+    must(registry_.list_arrivals(b_, move_, std::vector<std::string>{"vm0"}));
+    must(registry_.give_word(b_, "m1", word_of({"vm0"})));
   }
 
   AgentClient serve_as_a(const UnreliableAgent& agent) {

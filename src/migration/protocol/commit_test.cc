@@ -10,208 +10,236 @@ namespace {
 const Round kBoth{0, {kA, kB}};
 const Round kFirst{1, {kA}};
 const Progress kBothAudited{.audited = {kA, kB}};
-const std::string kAborted = "Over(Ended(aborted)), Send(Abort(0)), !Ended(aborted)";
-const std::string kCommitted = "Over(Ended(committed)), !Moved(0), !Moved(1), !Ended(committed)";
+const Progress kBothKept{.kept = {kA, kB}};
+const std::string kKeepsBoth = "(Progress(0 0 [] [0 1]) Round(0 [0 1])";
+const std::string kAborted = "Over(Ended(aborted)), !Ended(aborted)";
 
 TEST(SourceCommit, GivingLeave) {
   using namespace source_commit;
   EXPECT_EQ("", failures<State>({
-      {Open{}, Audited{kB}, "Open(Progress(0 0 [1] - -))"},
-      {Open{{.audited = {kB}}}, LoanEnded{kB}, "Open(Progress(0 0 [] - -))"},
+      {Open{}, Audited{kB}, "Open(Progress(0 0 [1] []))"},
+      {Open{{.audited = {kB}}}, LoanEnded{kB}, "Open(Progress(0 0 [] []))"},
       {Open{{.audited = {kB}}}, Audited{kA},
-       "Recording(Progress(0 0 [0 1] - -) Round(0 [0 1]) 10000ms)"},
-      {Recording{kBothAudited, kBoth}, LoanEnded{kA}, "Open(Progress(0 0 [1] - -))"},
+       "Recording(Progress(0 0 [0 1] []) Round(0 [0 1]) 10000ms)"},
+      {Recording{kBothAudited, kBoth}, LoanEnded{kA}, "Open(Progress(0 0 [1] []))"},
       {Recording{kBothAudited, kBoth, at(9s)}, Tick{}, ""},
       {Recording{kBothAudited, kBoth, at(7s)}, Tick{}, "!RegistryAway"},
       {Recording{kBothAudited, kBoth}, Recorded{0},
-       "InDoubt(Progress(0 0 [] - -) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
+       "InDoubt(Progress(0 0 [] [0 1]) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
        "Send(Leave(Round(0 [0 1]))), !Enrolled(0), !Enrolled(1)"},
       {Open{}, Recorded{0}, ""},
 
       {Recording{kBothAudited, kBoth}, Reconnected{}, ""},
       {InDoubt{{}, kBoth}, Reconnected{}, "Send(Leave(Round(0 [0 1])))"},
-      {Aborting{{}, kBoth}, Reconnected{}, "Send(Leave(Round(0 [0 1])))"},
-      {InDoubt{{}, kBoth}, Declined{0},
-       "Open(Progress(0 0 [] - -)), !Unenrolled(0), !Unenrolled(1)"},
+      {Deciding{{}, kBoth}, Reconnected{}, "Send(Leave(Round(0 [0 1])))"},
+      {InDoubt{kBothKept, kBoth}, Declined{0},
+       "Open(Progress(0 0 [] [])), !Unenrolled(0), !Unenrolled(1)"},
       {Unconfirmed{{}, kBoth}, Declined{0}, ""},
-      {Open{}, Confirmed{0, {kA}}, ""},
+      {Open{}, Word{0, {kA}}, ""},
   }));
 }
 
-TEST(SourceCommit, Aborting) {
+TEST(SourceCommit, Deciding) {
   using namespace source_commit;
-  const std::string aborting = "Aborting(Progress(0 0 [] - -) Round(0 [0 1]))";
+  const InDoubt in_doubt{kBothKept, kBoth};
+  const Deciding aborting{kBothKept, kBoth, Outcome::kAbort};
+  const Deciding conceding{kBothKept, kBoth, Outcome::kCommit};
+  const std::string won = "Unconfirmed" + kKeepsBoth + " 11500ms -), NoteCommit(0), NoteCommit(1)";
   EXPECT_EQ("", failures<State>({
       {Recording{{}, kBoth}, GiveUp{}, kAborted},
       {Abandoning{{}, kFirst}, GiveUp{}, kAborted},
-      {Open{}, GiveUp{}, "Over(Ended(refused)), Send(Abort(0)), !Ended(refused)",
+      {Open{}, GiveUp{}, "Over(Ended(refused)), !Ended(refused)",
        {.trouble = GiveUp{"", Verdict::kRefused}}},
-      {InDoubt{{}, kBoth}, GiveUp{}, aborting},
-      {InDoubt{{}, kBoth}, LinkLost{}, ""},
-      {InDoubt{{}, kBoth}, Tick{}, "", {.lease_end = at(11s)}},
-      {InDoubt{{}, kBoth}, Tick{}, aborting, {.lease_end = at(10s)}},
-      {InDoubt{{}, kBoth}, Abort{}, kAborted},
-      {Aborting{{}, kBoth}, Abort{}, kAborted},
-      {Aborting{{}, kBoth}, Declined{0}, kAborted},
-      {Aborting{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
-      {Aborting{}, Decided{0, Outcome::kCommit}, kAborted},
-      {Conceding{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
-      {Conceding{{}, kBoth}, Decided{0, Outcome::kCommit},
-       "Unconfirmed(Progress(0 0 [] - -) Round(0 [0 1]) 11500ms), NoteCommit(0), NoteCommit(1)"},
-      {Aborting{{}, kBoth}, Decided{0, Outcome::kCommit},
-       "Unconfirmed(Progress(0 0 [] - -) Round(0 [0 1]) 11500ms), NoteCommit(0), NoteCommit(1)"},
+      {in_doubt, GiveUp{}, describe(aborting)},
+      {in_doubt, GiveUp{}, describe(conceding), {}, {kA}},
+      {in_doubt, GiveUp{}, "Deciding" + kKeepsBoth + " -)", {}, {kA, kB}},
+      {in_doubt, LinkLost{}, ""},
+      {in_doubt, Tick{}, "", {.lease_end = at(11s)}},
+      {in_doubt, Tick{}, describe(aborting), {.lease_end = at(10s)}},
+      {in_doubt, Abort{}, kAborted},
+      {in_doubt, Abort{"", 0}, won},
+      {aborting, Abort{}, kAborted},
+      {aborting, Declined{0}, kAborted},
+      {conceding, Abort{}, ""},
+      {conceding, Declined{0}, ""},
+      {aborting, Decided{0, Outcome::kAbort}, kAborted},
+      {conceding, Decided{0, Outcome::kAbort}, kAborted},
+      {aborting, Decided{0, Outcome::kCommit}, won},
+  }));
+  // The first guest is lost, and the second has come home, so the leave is void.
+  EXPECT_EQ(decide({}, kBoth, all_but({kA})).proposal, Outcome::kAbort);
+}
+
+TEST(SourceCommit, OnlyAWordFreesACopy) {
+  using namespace source_commit;
+  const Unconfirmed unconfirmed{kBothKept, kBoth, at(11s)};
+  const Settling waiting{kBothKept, kBoth, {kA, kB}};
+  const std::string settled = "!Settled(Round(0 [0 1]) [] [])";
+  EXPECT_EQ("", failures<State>({
+      {InDoubt{kBothKept, kBoth}, Word{0, {kA, kB}},
+       "Over(Ended(committed)), !Moved(0), !Moved(1), !Ended(committed)"},
+      {InDoubt{kBothKept, kBoth}, Word{0, {kA}, {kB}},
+       "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - [1]), NoteCommit(1), !Moved(0)"},
+      {unconfirmed, Tick{}, ""},
+      {unconfirmed, Abort{}, ""},
+      {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)"},
+
+      {unconfirmed, Listed{0, {kA, kB}}, describe(waiting) + ", " + settled},
+      {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA, kB}}},
+       "Over(Ended(committed)), !Moved(0), !Moved(1), " + settled + ", !Ended(committed)"},
+      {waiting, Listed{0, {kA, kB}, {kB}},
+       "Settling(Progress(0 1 [] [0]) Round(0 [0 1]) [0 1] -), !Moved(1), " + settled},
+      {waiting, Word{0, {kA}},
+       "Over(Ended(committed)), !Moved(0), " + settled +
+       ", !GiveUp(aborted), !Unvouched(1), !Ended(committed)"},
+      {waiting, Cancelled{}, ""},
+      {waiting, Cancelled{}, "Settling" + kKeepsBoth + " [0 1] [])", kAlone},
   }));
 }
 
-TEST(SourceCommit, Committing) {
+TEST(SourceCommit, TakingBack) {
   using namespace source_commit;
   EXPECT_EQ("", failures<State>({
-      {InDoubt{{}, kBoth}, Confirmed{0, {kA, kB}}, kCommitted},
-      {Unconfirmed{{}, kBoth}, Arrived{0, {kA, kB}}, kCommitted, kAlone},
-      {InDoubt{{}, kBoth}, Confirmed{0, {kA}},
-       "TakingBack(Progress(0 1 [] - -) Round(0 [1])), NoteCommit(1), !Moved(0)"},
-      {Unconfirmed{{}, kBoth, at(11s)}, Tick{}, ""},
-      {Unconfirmed{{}, kBoth, at(11s)}, Abort{}, ""},
-      {Unconfirmed{{}, kBoth, at(10s)}, Tick{}, "TakingBack(Progress(0 0 [] - -) Round(0 [0 1]))"},
-      {TakingBack{{}, kBoth}, TakenBack{.arrived = {kA, kB}, .at_risk = {kB}},
-       "Over(Ended(committed)), Quarantine(1), !Moved(0), !Moved(1), !Ended(committed)"},
-      {TakingBack{{}, kBoth}, TakenBack{0, {}, {{kA, Epoch{3}}}},
-       "Over(Ended(aborted)), NoteEpoch(0 3), Send(Abort(0)), !Deleted(1), !Ended(aborted)"},
-      {TakingBack{{}, kBoth}, TakenBack{0, {kA, kB}}, kCommitted},
+      {Unconfirmed{kBothKept, kBoth}, Listed{0, {}, {kB}}, "Settling" + kKeepsBoth + " [] -)"},
+      {Settling{kBothKept, kBoth}, TakenBack{0, {kA, kB}, {{kA, Epoch{3}}}},
+       "Over(Ended(aborted)), NoteEpoch(0 3), !Unenrolled(0), !Deleted(1), "
+       "!Settled(Round(0 [0 1]) [0 1] []), !Ended(aborted)"},
+      {Settling{kBothKept, kBoth, {kB}}, TakenBack{0, {kA}, {{kA, Epoch{3}}}},
+       "Settling(Progress(0 0 [] [1]) Round(0 [0 1]) [1] -), NoteEpoch(0 3), !Unenrolled(0), "
+       "!Settled(Round(0 [0 1]) [0] [])"},
+      {Settling{kBothKept, kBoth, {kA, kB}}, Word{0, {kA}, {kB}},
+       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] [1]), !Moved(0)"},
   }));
 }
 
 TEST(SourceCommit, Rounds) {
   using namespace source_commit;
   const Progress b_audited{1, 0, {kB}};
+  const Progress a_kept{1, 0, {kB}, {kA}};
   EXPECT_EQ("", failures<State>({
-      {Open{}, Audited{kA}, "Recording(Progress(0 0 [0] - -) Round(1 [0]) 10000ms)"},
-      {InDoubt{{1}, kFirst}, Audited{kB}, "InDoubt(Progress(1 0 [1] - -) Round(1 [0]))"},
-      {InDoubt{b_audited, kFirst}, LoanEnded{kB}, "InDoubt(Progress(1 0 [] - -) Round(1 [0]))"},
-      {InDoubt{{1}, kFirst}, Confirmed{1, {kA}}, "Open(Progress(1 1 [] - -)), !Moved(0)"},
-      {InDoubt{b_audited, kFirst}, Confirmed{1, {kA}},
-       "Recording(Progress(1 1 [1] - -) Round(2 [1]) 10000ms), !Moved(0)"},
-      {Aborting{b_audited, kFirst}, Confirmed{1, {kA}},
-       "Over(Ended(aborted)), Send(Abort(1)), !Moved(0), !Ended(aborted)", kTroubled},
+      {Open{}, Audited{kA}, "Recording(Progress(0 0 [0] []) Round(1 [0]) 10000ms)"},
+      {InDoubt{{1}, kFirst}, Audited{kB}, "InDoubt(Progress(1 0 [1] []) Round(1 [0]))"},
+      {InDoubt{b_audited, kFirst}, LoanEnded{kB}, "InDoubt(Progress(1 0 [] []) Round(1 [0]))"},
+      {InDoubt{{1, 0, {}, {kA}}, kFirst}, Word{1, {kA}}, "Open(Progress(1 1 [] [])), !Moved(0)"},
+      {InDoubt{a_kept, kFirst}, Word{1, {kA}},
+       "Recording(Progress(1 1 [1] []) Round(2 [1]) 10000ms), !Moved(0)"},
+      {Deciding{a_kept, kFirst}, Word{1, {kA}},
+       "Over(Ended(aborted)), !Moved(0), !Ended(aborted)", kTroubled},
 
       {Recording{kBothAudited, kFirst}, LoanEnded{kB},
-       "Recording(Progress(0 0 [0] - -) Round(1 [0]) 0ms)"},
+       "Recording(Progress(0 0 [0] []) Round(1 [0]) 0ms)"},
       {Recording{kBothAudited, kFirst}, LoanEnded{kA},
-       "Abandoning(Progress(1 0 [1] - -) Round(1 [0]))"},
+       "Abandoning(Progress(1 0 [1] []) Round(1 [0]))"},
       {InDoubt{{1}, kFirst}, Declined{1},
-       "Abandoning(Progress(1 0 [] - -) Round(1 [0])), !Unenrolled(0)"},
+       "Abandoning(Progress(1 0 [] []) Round(1 [0])), !Unenrolled(0)"},
       {Abandoning{b_audited, kFirst}, Recorded{1}, ""},
       {Abandoning{b_audited, kFirst}, Decided{1, Outcome::kAbort},
-       "Recording(Progress(1 0 [1] - -) Round(2 [1]) 10000ms)"},
+       "Recording(Progress(1 0 [1] []) Round(2 [1]) 10000ms)"},
 
       // Words about an earlier round.
       {Recording{b_audited, {2, {kB}}}, Recorded{1}, ""},
-      {InDoubt{{2}, {2, {kB}}}, Confirmed{1, {kA}}, ""},
+      {InDoubt{{2}, {2, {kB}}}, Word{1, {kA}}, ""},
       {InDoubt{{2}, {2, {kB}}}, Declined{1}, ""},
-      {Aborting{{2}, {2, {kB}}}, Decided{1, Outcome::kAbort}, ""},
+      {Deciding{{2}, {2, {kB}}}, Decided{1, Outcome::kAbort}, ""},
   }, {.commit_each = true}));
+}
+
+template <typename State>
+std::string asks(const State& state, const Guests& dead = {}, const Facts& facts = {}) {
+  return describe(request(state, facts, all_but(dead)));
 }
 
 TEST(SourceCommit, Requests) {
   using namespace source_commit;
-  EXPECT_EQ(describe(request(Open{})), "-");
-  EXPECT_EQ(describe(request(Recording{{}, kFirst})), "Record(Round(1 [0]))");
-  EXPECT_EQ(describe(request(Abandoning{{}, kFirst})), "Abandon(Round(1 [0]))");
-  EXPECT_EQ(describe(request(InDoubt{{}, kFirst})), "-");
-  EXPECT_EQ(describe(request(Aborting{{}, kFirst})), "Decide(Round(1 [0]) abort)");
-  EXPECT_EQ(describe(request(Conceding{{}, kFirst})), "Decide(Round(1 [0]) commit)");
-  EXPECT_EQ(describe(request(Unconfirmed{{}, kFirst})), "ReadArrivals(Round(1 [0]))");
-  EXPECT_EQ(describe(request(TakingBack{{}, kFirst})), "TakeBack(Round(1 [0]))");
+  EXPECT_EQ(asks(Open{}), "-");
+  EXPECT_EQ(asks(Recording{{}, kFirst}), "Record(Round(1 [0]))");
+  EXPECT_EQ(asks(Abandoning{{}, kFirst}), "Abandon(Round(1 [0]))");
+  EXPECT_EQ(asks(InDoubt{{}, kFirst}), "-");
+  EXPECT_EQ(asks(Deciding{{}, kFirst, Outcome::kAbort}), "Decide(Round(1 [0]) abort)");
+  EXPECT_EQ(asks(Deciding{{}, kFirst}), "Read(Round(1 [0]))");
+  EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth, at(1s)}), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}), "List(Round(0 [0 1]) [])");
+  EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}, {kB}), "List(Round(0 [0 1]) [1])");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}}), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kB}}), "TakeBack(Round(0 [0 1]) [0])");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}, Guests{kB}}), "TakeBack(Round(0 [0 1]) [1])");
 }
 
 TEST(DestinationCommit, TakingLeave) {
   using namespace destination_commit;
   const Proposing proposing{{1}, kFirst};
   EXPECT_EQ("", failures<State>({
-      {Open{}, Audited{kA}, "Open(Progress(0 0 [0] - -))"},
-      {Open{kBothAudited}, LoanEnded{kA}, "Open(Progress(0 0 [1] - -))"},
+      {Open{}, Audited{kA}, "Open(Progress(0 0 [0] []))"},
+      {Open{kBothAudited}, LoanEnded{kA}, "Open(Progress(0 0 [1] []))"},
       {Open{kBothAudited}, Leave{kBoth},
-       "Proposing(Progress(0 0 [] - -) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
-       "!Enrolled(0), !Enrolled(1)"},
+       "Proposing" + kKeepsBoth + "), NoteRound(0 0), NoteRound(1 0), !Enrolled(0), !Enrolled(1)"},
       {Open{kBothAudited}, Leave{{2, {kA}}},
-       "Proposing(Progress(2 0 [1] - -) Round(2 [0])), NoteRound(0 2), !Enrolled(0)"},
+       "Proposing(Progress(2 0 [1] [0]) Round(2 [0])), NoteRound(0 2), !Enrolled(0)"},
       {Open{{.audited = {kA}}}, Leave{kBoth}, "Send(Declined(0))"},
       {Open{{.audited = {kA}}}, Leave{{0, {kA}}}, "Send(Declined(0))"},
-      {Open{{1, 0, {kA}}}, Leave{kFirst}, "Send(Declined(1))"},
+      {Open{{2, 0, {kA}}}, Leave{kFirst}, "Send(Declined(1))"},
       {Open{}, Leave{{1, {}}}, "Send(Declined(1))"},
-      {Open{{1, 1, {}, Confirmed{1, {kA}}}}, Leave{kFirst}, ""},
-      {Open{{1, 1, {}, Confirmed{1, {kA}}}}, Reconnected{}, "Send(Confirmed(1 [0]))"},
-      {Open{}, Reconnected{}, ""},
+      {Open{{1, 1}}, Leave{kFirst}, ""},
       {Open{}, GiveUp{}, kAborted},
 
       {proposing, Leave{kFirst}, ""},
-      {proposing, Leave{{2, {kB}}},
-       "Proposing(Progress(1 0 [] - Leave(Round(2 [1]))) Round(1 [0]))"},
-      {proposing, Audited{kB}, "Proposing(Progress(1 0 [1] - -) Round(1 [0]))"},
-      {Confirming{{1, 0, {kB}}, kFirst}, LoanEnded{kB},
-       "Confirming(Progress(1 0 [] - -) Round(1 [0]) [] -)"},
+      {Proposing{kBothKept, kBoth}, Leave{kBoth}, ""},
+      {Proposing{{1, 0, {kB}}, kFirst}, Leave{{2, {kB}}}, "Send(Declined(2))"},
+      {proposing, Audited{kB}, "Proposing(Progress(1 0 [1] []) Round(1 [0]))"},
+      {Listing{{1, 0, {kB}}, kFirst}, LoanEnded{kB}, "Listing(Progress(1 0 [] []) Round(1 [0]))"},
   }));
 }
 
 TEST(DestinationCommit, Proposing) {
   using namespace destination_commit;
-  const Proposing proposing{{}, kBoth};
-  const std::string pinging = "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [0 1] [] 20000ms), "
-                              "NoteCommit(0), NoteCommit(1), Ping(0), Ping(1)";
+  const Proposing proposing{kBothKept, kBoth};
+  const std::string listing = "Listing" + kKeepsBoth + "), NoteCommit(0), NoteCommit(1)";
   EXPECT_EQ("", failures<State>({
       {proposing, GiveUp{}, "Send(Failing)", kTroubled},
       {proposing, Reconnected{}, "Send(Failing)", kTroubled},
       {proposing, Reconnected{}, ""},
       {proposing, Died{kA}, ""},
       {proposing, Decided{0, Outcome::kAbort}, kAborted},
-      {proposing, Decided{0, Outcome::kCommit}, pinging},
+      {proposing, Decided{0, Outcome::kCommit}, listing},
+      {proposing, Decided{0, Outcome::kCommit}, listing + ", !Died(1)", {}, {kB}},
       {proposing, Decided{1, Outcome::kCommit}, ""},
-      {proposing, Abort{"", 0}, kAborted},
-      {proposing, Abort{"", 2}, pinging},
+      {proposing, Abort{}, kAborted},
+      {proposing, Abort{"", 0}, listing},
   }));
 }
 
-TEST(DestinationCommit, Confirming) {
+TEST(DestinationCommit, OnlyAWordEndsACopy) {
   using namespace destination_commit;
-  const Pinging b_silent{{}, kBoth, {kB}, {kA}, at(11s)};
-  const std::string none = "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [] -)";
+  const Listing listing{kBothKept, kBoth};
+  const std::string none = "!Settled(Round(0 [0 1]) [] []), !Ended(aborted)";
   EXPECT_EQ("", failures<State>({
-      {b_silent, Answered{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0 1] -)"},
-      {b_silent, Tick{}, ""},
-      {Pinging{{}, kBoth, {kB}, {kA}, at(9s)}, Tick{},
-       "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 9000ms), !GiveUp(aborted)"},
-      {b_silent, Died{kB}, "Pinging(Progress(0 0 [] - -) Round(0 [0 1]) [] [0] 11000ms)"},
-      {Pinging{{}, kBoth, {}, {kA}}, Tick{}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)",
-       kSuspended},
-      {b_silent, Died{kB}, "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)", kAlone},
-      {Confirming{{}, kBoth, {kA, kB}}, Died{kB},
-       "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] 13000ms)"},
-      {Confirming{{}, kBoth, {kA}, at(11s)}, Tick{}, ""},
-      {Confirming{{}, kBoth, {kA}, at(9s)}, Tick{}, none},
-      {Confirming{{}, kBoth, {kA}, at(11s)}, Tick{},
-       "Confirming(Progress(0 0 [] - -) Round(0 [0 1]) [0] -)", kSuspended},
-
-      {Confirming{{}, kBoth}, Arrived{0, {kA, kB}, {kB}},
-       "Over(Ended(committed)), Send(Confirmed(0 [0 1])), !Moved(0), !Deleted(1), "
+      {listing, Listed{0, {kA, kB}, {kB}},
+       "Over(Ended(committed)), !Deleted(1), !Moved(0), !Settled(Round(0 [0 1]) [0 1] []), "
        "!Ended(committed)"},
-      {Confirming{{1}, kFirst}, Arrived{1, {kA}},
-       "Open(Progress(1 1 [] Confirmed(1 [0]) -)), Send(Confirmed(1 [0])), !Moved(0)"},
-      {Confirming{{.rounds = 1, .next_leave = Leave{{2, {kB}}}}, kFirst}, Arrived{1, {kA}},
-       "Open(Progress(1 1 [] Confirmed(1 [0]) -)), Send(Confirmed(1 [0])), !Moved(0), "
-       "!Leave(Round(2 [1]))"},
-      {Confirming{{}, kBoth}, Arrived{},
-       "Open(Progress(0 0 [] Confirmed(0 []) -)), Send(Confirmed(0 [])), !GiveUp(aborted)"},
-      {Confirming{{}, kBoth}, Abort{"", 0}, kAborted},
-      {Confirming{{}, kBoth}, Abort{"", 1}, ""},
+      {listing, Listed{0, {kA, kB}},
+       "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)", {}, {kB}},
+      {Listing{{1, 0, {}, {kA}}, kFirst}, Listed{1, {kA}},
+       "Open(Progress(1 1 [] [])), !Moved(0), !Settled(Round(1 [0]) [0] [])"},
+
+      {listing, Listed{}, "Over(Ended(aborted)), !Unvouched(0), !Unvouched(1), " + none},
+      {listing, Listed{0, {}, {}, Word{0, {kA}}}, "Over(Ended(aborted)), !Unvouched(1), " + none},
+      {listing, Listed{0, {}, {kB}, Word{0, {kA}}}, "Over(Ended(aborted)), " + none},
+      {listing, Word{0, {kA, kB}}, kAborted},
+      {listing, Word{0, {kA}}, ""},
+      {listing, Abort{}, ""},
+      {listing, Tick{}, "", kAlone},
   }));
 }
 
 TEST(DestinationCommit, Requests) {
   using namespace destination_commit;
-  EXPECT_EQ(describe(request(Open{})), "-");
-  EXPECT_EQ(describe(request(Proposing{{}, kFirst})),
-            "Decide(Round(1 [0]) commit)");
-  EXPECT_EQ(describe(request(Confirming{{}, kBoth, {kB}})), "Confirm(Round(0 [0 1]) [1])");
+  const Listing listing{kBothKept, kBoth};
+  EXPECT_EQ(asks(Open{}), "-");
+  EXPECT_EQ(asks(Proposing{kBothKept, kBoth}, {kA}, kAlone), "Decide(Round(0 [0 1]) commit)");
+  EXPECT_EQ(asks(Proposing{{}, kBoth}), "Decide(Round(0 [0 1]) abort)");
+  EXPECT_EQ(asks(listing), "List(Round(0 [0 1]) [0 1])");
+  EXPECT_EQ(asks(listing, {kA}), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(asks(listing, {kA}, kSuspended), "List(Round(0 [0 1]) [1])");
 }
 
 // clang-format on

@@ -12,7 +12,7 @@ SourceProtocol copying() {
 }
 
 std::string step(auto& end, const Event& event, Duration now) {
-  return describe(end.step(event, at(now)));
+  return describe(end.step(event, at(now), all_but({})));
 }
 
 TEST(Protocol, AGuestResumesAtHomeOnlyOnceTheLongestLeaseThatWasGrantedIsOver) {

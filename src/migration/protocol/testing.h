@@ -122,11 +122,20 @@ struct Row {
   // The next state, if it changes; then the effects; then, after a "!", the events that are raised.
   std::string expected;
   Facts facts;
+  Guests dead;
 };
+
+// A host that can run all but these.
+inline auto all_but(Guests dead) {
+  return [dead = std::move(dead)](GuestIndex guest) {
+    return contains(dead, guest) ? Holding::kNothing : Holding::kRunnable;
+  };
+}
 
 template <typename State>
 std::string outcome_of(const Row<State>& row, const Terms& terms) {
-  Turn turn{terms, row.facts, at(10s)};
+  const auto look = all_but(row.dead);
+  Turn turn{terms, row.facts, at(10s), look};
   std::optional<State> next;
   if constexpr (requires { react(row.state, kA, row.event, turn); }) {
     next = react(row.state, kA, row.event, turn);

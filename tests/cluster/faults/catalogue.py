@@ -30,7 +30,7 @@ MOMENTS = {
         # `committing`, step by step: with leave, with `commit` in etcd, with the arrivals there.
         *(Moment(point, DESTINATION, point) for point in ("proposing", "won", "confirmed")),
         Moment("midway", SOURCE, "copying", delay_s=(0.1, 0.7)),
-        # After `won`: the guests have shown that they are alive, and that is yet to be recorded.
+        # After `won`: the list of arrivals has been worked out, and is yet to be written.
         Moment("confirming", DESTINATION, "confirming"),
     )
 }

@@ -54,8 +54,9 @@ class Strike:
     at: float
     passed: dict  # Each role's fault points.
     may_have_asked: bool  # The destination, that etcd record a commit.
-    may_have_answered: bool  # The guests, when the destination asked them after the commit.
-    may_have_confirmed: bool  # The destination, that it runs the guests.
+    may_have_looked: bool  # The destination, for the guests that it would list.
+    may_have_listed: bool  # The destination, its arrivals in etcd.
+    may_have_taken_over: bool  # The destination, the guests that it listed.
     confirmed: bool  # For certain, of them all, and to the source too.
 
 
@@ -140,8 +141,9 @@ class Drain:
             at,
             passed,
             may_have_asked="proposing" in beyond,
-            may_have_answered="won" in beyond or "confirming" in passed[DESTINATION],
-            may_have_confirmed="confirming" in beyond,
+            may_have_looked="won" in beyond or "confirming" in passed[DESTINATION],
+            may_have_listed="confirming" in beyond,
+            may_have_taken_over="confirmed" in beyond,
             confirmed="confirmed" in beyond and not self.commits_each,
         )
         self.strikes.append(strike)
@@ -191,6 +193,9 @@ class Drain:
         source = self.hosts[SOURCE].show()
         size = source["memory_cap_bytes"] - (source["frames_used"] + but_for_pages) * PAGE
         self.rig.cli("template", "create", "ballast", "--host", source["name"], "--size", size)
+
+    def quarantined_on(self, role):
+        return self.hosts[role].show()["vms_set_aside"]
 
     def status(self, expect=DONE):
         """None if the drain ended before anybody recorded it."""

@@ -109,6 +109,47 @@ def test_a_group_comes_back_whole_if_a_guest_dies_as_its_commit_wins(drain):
     drain.finish()
 
 
+def assert_all_but_the_victim_run_on_the_destination(drain):
+    others = [name for name in drain.movers if name != drain.victim]
+    drain.witnesses.wait_for_service(others)
+    status = drain.wait_for_end()
+    assert (status["state"], status["committed_vms"]) == ("aborted", others)
+
+
+def test_a_guest_that_dies_while_it_is_being_listed_runs_at_home(drain):
+    strike(drain, "confirming", "kill-destination-guest")
+    drain.points[DESTINATION].release()
+    assert drain.wait_for_exit() == ABORTED
+    assert_all_but_the_victim_run_on_the_destination(drain)
+    assert drain.placement() == {(SOURCE, "running"), (DESTINATION, "running")}
+    drain.finish()
+
+
+def test_a_destination_that_has_lost_a_guest_and_its_source_keeps_the_rest(drain):
+    assert drain.run_to(MOMENTS["confirming"])
+    drain.strike(OUTAGES["kill"])
+    drain.points[DESTINATION].release()
+    drain.strike(FAULTS["kill-destination-guest"])
+    time.sleep(RESUME_S)
+    drain.strike(FAULTS["kill-source"])
+    time.sleep(RESUME_S)
+    drain.hosts[SOURCE].begin_start()
+    drain.rig.heal()
+    assert_all_but_the_victim_run_on_the_destination(drain)
+    drain.finish()
+
+
+@pytest.mark.parametrize("moment", ["won", "confirming", "confirmed"])
+def test_a_destination_that_stands_still_takes_no_guest_for_dead(drain, moment):
+    strike(drain, moment, "kill-source")
+    drain.strike(FAULTS["freeze-destination"])
+    time.sleep(11)
+    drain.rig.heal()
+    assert drain.wait_for_end()["state"] == "committed"
+    assert drain.placement() == {(DESTINATION, "running")}
+    drain.finish()
+
+
 @pytest.mark.parametrize("group", [FEW, CROWD], ids=lambda group: f"{group.size}-guests")
 def test_a_source_may_lose_power_as_soon_as_its_drain_exits_0(rig, request, group):
     with Drain(rig, POSTCOPY, request.node.name, group=group) as drain:

@@ -115,10 +115,13 @@ class Trial:
     def _check_outcome(self, status):
         drain, moved = self._drain, status["committed_vms"]
         if moved and not drain.commits_each:
-            # The one way to part a group: a guest dies as it wins, with the source out of reach.
-            excused = self._any(lambda fault: fault.severs) and any(
-                strike.fault.lethal and strike.fault.victim == DESTINATION and strike.may_have_asked
+            # The one way to part a group: a guest dies as it wins, either with the source out of
+            # reach or with its name on a list that is already on its way.
+            severed = self._any(lambda fault: fault.severs)
+            excused = any(
+                strike.may_have_looked or (severed and strike.may_have_asked)
                 for strike in drain.strikes
+                if strike.fault.lethal and strike.fault.victim == DESTINATION
             )
             left = set(drain.movers) - set(moved)
             assert left <= ({drain.victim} if excused else set()), f"P8: {left} stayed behind"
@@ -137,14 +140,22 @@ class Trial:
         ), f"P9: nothing kept the destination's word from the source: {drain.report()}"
 
     def _discard_quarantined(self, status):
-        """A copy may need an operator only where a fault has destroyed its confirmed VM."""
+        """A copy may need an operator only where a fault has kept the other host from its word."""
         drain = self._drain
         source = drain.hosts[SOURCE]
         for name in status.get("quarantined_vms", ()):
-            killed = any(each.may_have_answered for each in self._killings(name, DESTINATION))
-            if killed and name in source.show()["vms_set_aside"]:
+            if self._died_listed(name) and name in drain.quarantined_on(SOURCE):
                 assert drain.look()[name]["state"] != "lost", f"P9: {source.name} has {name}"
                 drain.rig.cli("vm", "discard", name, "--host", source.name)
+
+    def _died_listed(self, name):
+        """Whether the destination may have lost it, and be unable to say that it never ran it."""
+        unsure = self._any(lambda fault: fault.ends == DESTINATION)
+        return any(
+            each.may_have_taken_over
+            or (each.may_have_listed if each.fault.destroys else unsure and each.may_have_looked)
+            for each in self._killings(name, DESTINATION)
+        )
 
     def _check_owners(self, status):
         drain = self._drain
@@ -185,10 +196,7 @@ class Trial:
         on_source, on_destination = self._killings(name, SOURCE), self._killings(name, DESTINATION)
         if owner == DESTINATION:
             # The source keeps its copies until the destination has confirmed.
-            return any(
-                on_source or (s.may_have_answered if s.fault.lethal else s.may_have_confirmed)
-                for s in on_destination
-            )
+            return bool(on_source and on_destination) or self._died_listed(name)
         # Once it is lent, a guest is whole on the source without its process.
         all_lent = {"auditing"} if drain.commits_each else {"auditing", "committing"}
         fatal = [s for s in on_source if s.fault.destroys or all_lent.isdisjoint(s.passed[SOURCE])]

@@ -1,0 +1,54 @@
+#include <gtest/gtest.h>
+
+#include "migration/protocol/testing.h"
+
+namespace caravan::protocol::word {
+namespace {
+
+// clang-format off
+
+const Round kBoth{0, {kA, kB}};
+const Settled kTookBoth{kBoth, {kA, kB}};
+
+TEST(Word, IsWorkedOutAfreshEachTimeThatItIsGiven) {
+  const std::string owed = describe(State{kTookBoth, true});
+  EXPECT_EQ("", failures<State>({
+      {State{}, kTookBoth, owed + ", Send(Word(0 [0 1] []))"},
+      {State{}, kTookBoth, owed + ", Send(Word(0 [0] []))", {}, {kB}},
+      {State{kTookBoth}, kTookBoth, ""},
+      {State{kTookBoth}, Reconnected{}, "Send(Word(0 [1] []))", {}, {kA}},
+      {State{}, Reconnected{}, ""},
+      {State{kTookBoth, true}, Vouched{0}, describe(State{kTookBoth})},
+      {State{kTookBoth, true}, Vouched{1}, ""},
+  }));
+  EXPECT_EQ(describe(request({kTookBoth, true}, all_but({kB}))), "Vouch(Round(0 [0 1]) Word(0 [0] []))");
+  EXPECT_EQ(describe(request({kTookBoth}, all_but({}))), "-");
+}
+
+TEST(Word, TheLastOneNamesTheRoundThatWon) {
+  EXPECT_EQ("", failures<State>({
+      {State{}, Ended{Verdict::kAborted}, "Send(Abort(-))"},
+      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0))"},
+      {State{kTookBoth}, Ended{Verdict::kCommitted}, ""},
+  }));
+}
+
+// clang-format on
+
+TEST(Word, EndsAQuarantine) {
+  const State state{Settled{kBoth}};
+  const auto look = [](GuestIndex) { return Holding::kQuarantined; };
+  const auto orders_on = [&](const Listed& listed) {
+    const Terms terms;
+    Turn turn{terms, kAlone, at(10s), look};
+    react(state, listed, turn);
+    return describe(turn.effects);
+  };
+  EXPECT_EQ(describe(request(state, look)), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(orders_on({}), "[]");
+  EXPECT_EQ(orders_on({.peers_word = Word{0, {kA}, {kB}}}), "[Discard(0)]");
+  EXPECT_EQ(orders_on({.gone = {kB}}), "[Discard(1)]");
+}
+
+}  // namespace
+}  // namespace caravan::protocol::word

@@ -43,8 +43,7 @@ class CopyHandle final : public GuestProcess {
     copy_.machine().world().custody.copy_ended(copy_);
     copy_.kill();
   }
-  bool exited() const override { return copy_.exited(); }
-  bool frozen() const override { return copy_.alive() && !copy_.process().running(); }
+  bool dying() const override { return !copy_.alive(); }
   int pid() const override { return copy_.address().port(); }
   Endpoint address() const override { return copy_.address(); }
 

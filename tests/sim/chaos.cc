@@ -62,8 +62,8 @@ void Chaos::ambush(uint32_t most) {
   }
   if (most == 0) return;
   using Fate = Move::Fate;
-  for (const Fate fate : {Fate::kAborted, Fate::kUnconfirmed, Fate::kConfirmed, Fate::kLeftOut}) {
-    if (dice_.chance(fate == Fate::kConfirmed ? 0.1 : 0.3)) ambushed_fates_.insert(fate);
+  for (const Fate fate : {Fate::kAborted, Fate::kUnlisted, Fate::kListed, Fate::kLeftOut}) {
+    if (dice_.chance(fate == Fate::kListed ? 0.1 : 0.3)) ambushed_fates_.insert(fate);
   }
   aftershocks_ = dice_.one_of({0, 0, 1, 2});
 }
@@ -92,6 +92,8 @@ void Chaos::spring(const Crossing& crossing, bool delivered) {
 }
 
 void Chaos::decided(const Move& move, Move::Fate fate) {
+  ++decisions_[move.id];
+  stepped_.wake_all();
   if (ambushed_fates_.extract(fate).empty()) return;
   if (fate == Move::Fate::kLeftOut) world_.chronicle.reach("a fault was aimed at a take-back");
   volley(move);
@@ -126,7 +128,8 @@ void Chaos::step_taken(const std::string& host) {
 }
 
 // A sound commit has some twenty steps, and the first fault may fall on any. The others follow a
-// few steps on, or while the hosts wait.
+// few steps on, or while the hosts wait, or just after the decision that the wait leads to. Few
+// would meet a take-back or a late word by chance, so some sieges open by bringing those about.
 void Chaos::besiege(const Move& move) {
   static constexpr NamedFault kFaults[] = {
       {"kill a moving guest on", &Chaos::kill_member},
@@ -144,18 +147,43 @@ void Chaos::besiege(const Move& move) {
       {"cancel the migration of", &Chaos::cancel_move},
   };
   const auto steps = [&] { return steps_[move.source->name()] + steps_[move.destination->name()]; };
-  uint64_t cue = steps() + dice_.between(0, 20);
-  Duration patience = 1s;
-  for (uint32_t count = dice_.between(1, 5); count > 0; --count) {
+  const auto let_pass = [&](uint32_t most_steps, Duration patience) {
+    const uint64_t cue = steps() + dice_.between(0, most_steps);
     stepped_.wait_until([&] { return steps() >= cue; }, patience);
+  };
+  const auto await_decision = [&] {
+    const uint64_t seen = decisions_[move.id];
+    stepped_.wait_until([&] { return decisions_[move.id] > seen; }, 5s);
+  };
+  const auto unleash = [&](NamedFault fault, Machine* victim) {
     ++faults_under_way_;
-    world_.scheduler.spawn([this, &move] {
-      const NamedFault& fault = dice_.pick(kFaults);
-      inflict(move, fault, *dice_.one_of({move.source, move.destination}));
+    world_.scheduler.spawn([=, this, &move] {
+      inflict(move, fault, *victim);
       --faults_under_way_;
     });
-    cue = steps() + dice_.between(0, dice_.one_of({3, 12, 40}));
-    patience = dice_.one_of({dice_.scale(1ms, 2s), dice_.scale(1s, 12s)});
+  };
+
+  if (dice_.chance(0.5)) {
+    let_pass(20, 1s);
+  } else {
+    for (uint32_t decisions = dice_.one_of({1, 1, 2}); decisions > 0; --decisions) await_decision();
+    unleash(dice_.one_of<NamedFault>({{"hold still", &Chaos::stand_still},
+                                      {"cut etcd from", &Chaos::cut_etcd},
+                                      {"kill a moving guest on", &Chaos::kill_member}}),
+            move.destination);
+    await_decision();
+    let_pass(10, 1s);
+  }
+  for (uint32_t count = dice_.between(1, 5); count > 0; --count) {
+    const NamedFault& fault = dice_.pick(kFaults);
+    unleash(fault, dice_.one_of({move.source, move.destination}));
+    if (dice_.chance(0.3)) {
+      await_decision();
+      let_pass(12, 1s);
+    } else {
+      const uint32_t most_steps = dice_.one_of({3, 12, 40});
+      let_pass(most_steps, dice_.one_of({dice_.scale(1ms, 2s), dice_.scale(1s, 12s)}));
+    }
   }
 }
 

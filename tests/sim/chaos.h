@@ -90,6 +90,7 @@ class Chaos final : Tap {
   bool besieges_ = dice_.chance(0.4);
   std::set<std::string> besieged_;         // The migrations that have been.
   std::map<std::string, uint64_t> steps_;  // By host: its messages of a commit, and calls to etcd.
+  std::map<std::string, uint64_t> decisions_;  // By migration: its outcomes and lists.
   WaitList stepped_{world_.scheduler};
   int faults_under_way_ = 0;
   int faults_in_force_ = 0;

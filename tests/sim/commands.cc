@@ -175,7 +175,10 @@ Result<Move*> migrate(Machine& source, Machine& destination, const Names& vms,
 
 Status cancel(Move& move) {
   return order(*move.source, "cancel " + move.id, [&](Agent&) {
-    for (const auto& outbound : move.outbounds()) outbound->cancel("cancelled");
+    for (const auto& outbound : move.outbounds()) {
+      outbound->cancel("cancelled");
+      outbound->stop_waiting();
+    }
     move.cancelled = true;
     return ok();
   });

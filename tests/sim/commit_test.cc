@@ -73,8 +73,8 @@ TEST_F(Commit, ADestinationThatDiesAsItWinsIsNeverCalledCommittedAndNeedsNoOpera
 TEST_F(Commit, TheSourceKeepsItsCopiesIfTheDestinationDiesWithItsConfirmation) {
   start_and_hold_leave();
   release();
-  held = every(Kind::kConfirmed);
-  ASSERT_TRUE(world.await([&] { return world.etcd.arrivals(move->id).has_value(); }, 1s, 10us));
+  held = every(Kind::kWord);
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 1s, 10us));
   destination.crash();
   world.scheduler.sleep(20s);
   EXPECT_EQ(report().state(), api::Migration::UNCONFIRMED);
@@ -88,8 +88,8 @@ TEST_F(Commit, TheSourceKeepsItsCopiesIfTheDestinationDiesWithItsConfirmation) {
 TEST_F(Commit, ARestartOfTheSourceUndoesNeitherAQuarantineNorItsLastWord) {
   start_and_hold_leave();
   release();
-  held = every(Kind::kConfirmed);
-  ASSERT_TRUE(world.await([&] { return world.etcd.arrivals(move->id).has_value(); }, 1s, 10us));
+  held = every(Kind::kWord);
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 1s, 10us));
   destination.crash();
   world.scheduler.sleep(10s);
   ASSERT_TRUE(source

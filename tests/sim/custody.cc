@@ -47,7 +47,7 @@ void Custody::copy_killed(const Copy& copy) {
     drop(*holding);
 }
 
-void Custody::agent_dies(const Machine& machine) {
+void Custody::agent_died(const Machine& machine) {
   look_at(machine);
   for (Holding* const holding : std::list(kept_[machine.name()])) {
     if (!holding->copy->alive()) drop(*holding);
@@ -79,12 +79,19 @@ void Custody::follow(Holding& holding) {
   Move::Member& member = holding.move->member(life.spec.name);
   member.leave_accepted |= standing == Standing::kInDoubt;
   if (standing != Standing::kResident) return;
-  if (before == Standing::kInDoubt && member.refused && life.promised) {
+  const Machine& host = holding.copy->machine();
+  if (before == Standing::kInDoubt && member.refused && life.revived_on != host.name()) {
     world_.chronicle.violation("P3: {} takes {} over, though it said that it never would",
-                               holding.copy->machine().name(), life.spec.name);
+                               host.name(), life.spec.name);
   }
-  if (member.fate > Move::Fate::kAborted) member.taken_over_by = &holding.copy->machine();
-  holding.move = nullptr;
+  const Move& move = *std::exchange(holding.move, nullptr);
+  if (member.fate <= Move::Fate::kAborted || life.revived_on == host.name()) return;
+  if (move.runner(member) != &host) {
+    return world_.chronicle.violation("P3: {} takes {} over, though the list does not give it that",
+                                      host.name(), life.spec.name);
+  }
+  member.taken_over_by = &host;
+  if (&host == move.destination) member.fate = Move::Fate::kArrived;
 }
 
 void Custody::end(Holding& holding) {
@@ -106,6 +113,10 @@ void Custody::check_end(const Holding& holding) {
   };
   if (holding.move == nullptr) return object("which lives there");
   const Move& move = *holding.move;
+  if (holding.copy->metadata().quarantined) {
+    world_.chronicle.reach(&host == move.source ? "a word ended a quarantine on a source"
+                                                : "a word ended a quarantine on a destination");
+  }
   const Move::Member& member = move.member(life.spec.name);
   if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
@@ -146,12 +157,16 @@ void Custody::check_word(Move& move, const Word& word, Time sent_at) {
     Move::Member& member = move.member(name);
     if (member.taken_over_by == word.speaker) object(name, "never took over", "but it did");
     if (word.speaker == move.destination) member.refused = true;
+    world_.chronicle.reach("a destination refused a guest that was on the list");
   }
 }
 
 void Custody::hear(Move& move, const Word& word) {
   for (const std::string& name : word.alive)
     move.member(name).vouched_for_by.insert(word.speaker->name());
+  for (const std::string& name : word.refused) {
+    if (word.speaker == move.destination) move.member(name).fate = Move::Fate::kLeftOut;
+  }
 }
 
 void Custody::read_words(Move& move, const Etcd::Caller& caller) {
@@ -159,7 +174,7 @@ void Custody::read_words(Move& move, const Etcd::Caller& caller) {
     if (speaker->name() != caller.host) continue;
     for (const std::string& round : move.rounds()) {
       if (move.words_in_etcd.contains({round, caller.host})) continue;
-      const std::optional<Word> word = word_in(world_.etcd, move, round, *speaker);
+      const std::optional<Word> word = word_in(world_.etcd, round, *speaker);
       if (!word) continue;
       move.words_in_etcd.emplace(round, caller.host);
       check_word(move, *word, caller.sent_at);
@@ -172,7 +187,7 @@ void Custody::sent(const Crossing& crossing) {
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
   if (const std::optional<Word> word = word_in(crossing, move))
-    check_word(move, *word, crossing.handed_over_at);
+    check_word(move, *word, world_.scheduler.now());
 }
 
 void Custody::delivered(const Crossing& crossing) {

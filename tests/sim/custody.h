@@ -30,7 +30,7 @@ class Custody final : Tap {
   void copy_killed(const Copy& copy);  // By a fault.
   void copy_ended(const Copy& copy);   // By its agent, or by itself.
   void agent_adopts(const Copy& copy);
-  void agent_dies(const Machine& machine);
+  void agent_died(const Machine& machine);
   // Call it whenever an agent may have changed where its copies stand, before time passes.
   void look_at(const Machine& machine);
   // Call both after a write to etcd, once the fates of the guests are up to date.

@@ -170,7 +170,7 @@ TEST_F(Damage, ThatIsFoundTooLateToStopTheCommitMakesItsGuestSuspect) {
   flip(vms[0], destination);
   expect_withheld(&Client::read, vms[0], kWithinLease);  // The leave must come in time.
   release();
-  AWAIT(count(Kind::kConfirmed) == 1);
+  AWAIT(count(Kind::kWord) == 1);
   --etcd_cuts;
 
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
@@ -190,7 +190,7 @@ class DamageAfterARound : public Damage {
   }
   void commit_the_first() {
     start(vms, Options::POSTCOPY);
-    AWAIT(count(Kind::kConfirmed) == 1 && landed(vms[1], kPage));
+    AWAIT(count(Kind::kWord) == 1 && landed(vms[1], kPage));
   }
 };
 

@@ -34,6 +34,15 @@ size_t count(Machine& machine, Standing standing) {
   return machine.agent().hypervisor().select(wanted).size();
 }
 
+// The list has given the guest to the source, which has not said that it has it. No deadline may
+// cost a copy that may be the only one.
+bool must_be_kept(const Vm& vm, Machine& machine) {
+  if (!vm.metadata().quarantined) return false;
+  const Move& move = machine.world().oracle.move(vm.metadata().migration.str());
+  const Move::Member& member = move.member(vm.name());
+  return move.runner(member) == move.source && !member.vouched_for_by.contains(move.source->name());
+}
+
 // The promise has one exception: the source has given leave, or is a new agent that cannot know,
 // and it cannot reach etcd. Its status must say so.
 bool source_in_doubt(const Move& move) {
@@ -140,7 +149,7 @@ void Deadlines::watch_move(const Move& move) {
   std::vector<const Move::Member*> away;
   for (const Move::Member& member : move.members) {
     if (member.life->move == &move && member.life->record &&
-        member.fate != Move::Fate::kConfirmed &&
+        move.runner(member) != move.destination && !move.left_to_operator(member) &&
         member.life->latest_on(*move.source).is(Standing::kLent)) {
       away.push_back(&member);
     }
@@ -186,16 +195,10 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
   if (late) world_.chronicle.violation("P4: {} does not run on its source again in time", name);
 }
 
-// A report must not claim less than is known, either. But a destination whose confirmation has had
-// no answer needs its loan to go on.
+// A report must not claim less than is known, either.
 void Deadlines::watch_ending(const Move& move) {
-  const auto heard_of = [&](const Move::Member& each) {
-    return !each.life->latest_on(*move.source).is(Standing::kLent) ||
-           world_.etcd.arrivals(each.round)->answered();
-  };
   const auto confirmed = [&](const Move::Member& each) {
-    return each.fate == Move::Fate::kConfirmed && heard_of(each) &&
-           !each.life->latest_on(*move.destination).is(Standing::kInDoubt);
+    return each.vouched_for_by.contains(move.destination->name());
   };
   if (!move.ending && std::ranges::all_of(move.members, confirmed) &&
       world_.etcd.reliable_for(move.source->name()) &&
@@ -237,7 +240,9 @@ std::string Deadlines::find_leftovers(Machine& machine) {
   if (store.reserved() > 0) return fmt::format("{} frames reserved", store.reserved());
   for (const auto& [name, vm] : hypervisor.vms()) {
     const Standing standing = vm->metadata().standing;
-    if (standing == Standing::kArriving || standing == Standing::kInDoubt) return "guest " + name;
+    if (standing == Standing::kArriving ||
+        (standing == Standing::kInDoubt && !must_be_kept(*vm, machine)))
+      return "guest " + name;
   }
   // Its pins on a template that is held would show in no count.
   if (hypervisor.has_reclaimables()) return "an inbound migration";
@@ -257,7 +262,10 @@ void Deadlines::watch_residents(Machine& machine) {
     // Each has a clock of its own, which the other's coming and going does not reset.
     const bool starved =
         count(machine, Standing::kArriving) > 0 && has_lasted(name + " starves", kGiveWayWithin);
-    const bool kept_waiting = count(machine, Standing::kInDoubt) > 0 &&
+    const auto in_doubt = [&](const Vm& each) {
+      return each.metadata().standing == Standing::kInDoubt && !must_be_kept(each, machine);
+    };
+    const bool kept_waiting = !machine.agent().hypervisor().select(in_doubt).empty() &&
                               world_.etcd.reliable_for(machine.name()) &&
                               has_lasted(name + " waits for a commit", kLeaveDoubtWithin);
     if (starved || kept_waiting) {

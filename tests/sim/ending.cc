@@ -44,7 +44,9 @@ void resolve_quarantines(World& world) {
       const std::shared_ptr<Vm> vm = machine.agent().hypervisor().find(name);
       const Move::Member& member = holding.move->member(name);
       const Machine& other = holding.move->other_end(machine);
-      if (!vm || !is_quarantined(*vm) || !life.promised || holding.move->runner(member) != &other ||
+      const bool stranded =
+          holding.move->runner(member) == &other || holding.move->left_to_operator(member);
+      if (!vm || !is_quarantined(*vm) || !life.promised || !stranded ||
           life.whole_on(other, world.scheduler.now()))
         continue;
       (member.taken_over_by == nullptr ? revive(machine, name) : discard(machine, name))

@@ -3,8 +3,6 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "registry/access.h"
-#include "registry/keys.h"
 
 namespace caravan::sim {
 namespace {
@@ -66,12 +64,6 @@ Result<Store::Reply> Etcd::apply(Transaction transaction, const Caller& caller) 
   ASSIGN_OR_RETURN(Store::Reply reply, store_->transact(transaction));
   if (std::exchange(revision_, reply.revision) != reply.revision) on_change(caller);
   return reply;
-}
-
-std::optional<records::Arrivals> Etcd::arrivals(const std::string& id) {
-  const Snapshot snapshot = store_->read({KeyRange::only(keys::arrivals(id))}).value();
-  if (snapshot.entries.empty()) return std::nullopt;
-  return decode<records::Arrivals>(snapshot, keys::arrivals(id)).value();
 }
 
 class Etcd::Remote final : public Store {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "registry/memory_store.h"
@@ -39,7 +38,6 @@ class Etcd {
   // The store itself, which answers at once.
   Registry& truth() { return truth_; }
   Snapshot read(const std::string& key) { return store_->read({KeyRange::only(key)}).value(); }
-  std::optional<records::Arrivals> arrivals(const std::string& id);
 
   Duration latency = 1ms;  // The most that a message takes, one way.
   // After each transaction that wrote something.

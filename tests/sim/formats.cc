@@ -1,9 +1,8 @@
 #include "sim/formats.h"
 
-#include <algorithm>
-
 #include "registry/access.h"
 #include "registry/keys.h"
+#include "sim/machine.h"
 
 namespace caravan::sim {
 namespace {
@@ -23,6 +22,19 @@ Names names_of(const auto& guests, const Move& move) {
 
 }  // namespace
 
+std::map<std::string, std::string> leaves_in(Etcd& etcd, const Move& move) {
+  std::map<std::string, std::string> rounds;
+  if (!etcd.read(keys::leave(move.id)).entries.empty()) {
+    for (const Move::Member& member : move.members) rounds[member.life->spec.name] = move.id;
+  }
+  for (uint32_t number = 1;; ++number) {
+    const std::string round = round_id(move.id, number);
+    const auto record = read<records::Migration>(etcd, keys::migration_record(round));
+    if (!record) return rounds;
+    for (const records::Vm& vm : record->vms()) rounds[vm.name()] = round;
+  }
+}
+
 std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round) {
   const Snapshot snapshot = etcd.read(keys::outcome(round));
   if (snapshot.entries.empty()) return std::nullopt;
@@ -35,21 +47,19 @@ std::optional<Names> list_in(Etcd& etcd, const std::string& round) {
   return Names(arrivals->vms().begin(), arrivals->vms().end());
 }
 
-std::optional<Word> word_in(Etcd& etcd, const Move& move, const std::string& round,
-                            const Machine& speaker) {
-  const auto arrivals = read<records::Arrivals>(etcd, keys::arrivals(round));
-  if (&speaker != move.destination || !arrivals || !arrivals->answered()) return std::nullopt;
-  Word word{&speaker, {}, {arrivals->missing().begin(), arrivals->missing().end()}};
-  for (const std::string& name : arrivals->vms()) {
-    if (std::ranges::count(arrivals->lost(), name) + std::ranges::count(word.refused, name) == 0)
-      word.alive.push_back(name);
-  }
-  return word;
+std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker) {
+  const auto word = read<records::Word>(etcd, keys::word(round, speaker.name()));
+  if (!word) return std::nullopt;
+  return Word{&speaker,
+              {word->alive().begin(), word->alive().end()},
+              {word->refused().begin(), word->refused().end()}};
 }
 
 std::optional<Word> word_in(const Crossing& crossing, const Move& move) {
-  if (!crossing.header.has_confirmed()) return std::nullopt;
-  return Word{move.destination, names_of(crossing.header.confirmed().guests(), move)};
+  if (!crossing.header.has_word()) return std::nullopt;
+  const wire::Word& word = crossing.header.word();
+  return Word{crossing.forward ? move.source : move.destination, names_of(word.alive(), move),
+              names_of(word.refused(), move)};
 }
 
 bool voids_leave(const Crossing& crossing, const std::string& round) {
@@ -61,8 +71,8 @@ bool voids_leave(const Crossing& crossing, const std::string& round) {
 
 bool is_step_of_commit(const Crossing& crossing) {
   const wire::Header& header = crossing.header;
-  return header.has_leave() || header.has_declined() || header.has_confirmed() ||
-         header.has_failing() || header.has_abort();
+  return header.has_leave() || header.has_declined() || header.has_word() || header.has_failing() ||
+         header.has_abort();
 }
 
 }  // namespace caravan::sim

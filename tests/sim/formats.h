@@ -3,6 +3,7 @@
 // All that the oracle knows of how the commit is written down, on the wire and in etcd. It reads
 // the keys themselves, and not what the registry makes of them.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,11 +23,12 @@ struct Word {
   Names refused;  // It never took them over, and never will.
 };
 
+// By guest, the last round for which the source has recorded that it may give leave.
+std::map<std::string, std::string> leaves_in(Etcd& etcd, const Move& move);
 std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round);
 // The guests that are the destination's to run. The rest are the source's.
 std::optional<Names> list_in(Etcd& etcd, const std::string& round);
-std::optional<Word> word_in(Etcd& etcd, const Move& move, const std::string& round,
-                            const Machine& speaker);
+std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker);
 std::optional<Word> word_in(const Crossing& crossing, const Move& move);
 // Whether it tells the source that the destination holds no leave for that round.
 bool voids_leave(const Crossing& crossing, const std::string& round);

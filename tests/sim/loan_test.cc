@@ -104,8 +104,8 @@ TEST_F(Loan, HeartbeatsThatWereLongOnTheWayAreNoSignOfLife) {
 }
 
 TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
-  const std::string busy = make_guests(1, 0.5).front();
-  Machine& full = world.add_machine(image.pages + image.pages / 2);
+  const std::string busy = make_guests(1, 0.25).front();  // Its copy must fit in a lease's slack.
+  Machine& full = world.add_machine(image.pages + image.pages / 4);
   options.set_commit_each(true);
   held = [](const Crossing& crossing) { return !crossing.header.frames().private_pages().empty(); };
   start({vms[0], busy}, Options::PRECOPY, &full);
@@ -215,9 +215,9 @@ TEST_F(SlowBoot, EndsTheDrainAndNamesTheGuestOnceThereIsNone) {
 
 TEST_F(Loan, AGroupWhoseEveryRoundCommittedIsCommittedThoughTheSourceNeverSaidSo) {
   options.set_commit_each(true);
-  held = every(Kind::kConfirmed);
+  held = every(Kind::kWord);
   start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kConfirmed) == 1);
+  AWAIT(count(Kind::kWord) == 1);
   source.kill_agent();
   source.restart();
   EXPECT_EQ(finish(), api::Migration::COMMITTED);

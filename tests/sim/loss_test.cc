@@ -31,6 +31,24 @@ TEST_F(Loss, AGuestThatDiesWhileTheListIsOnItsWayRunsOnTheSource) {
   EXPECT_THAT(move->ending->committed_vms(), testing::Not(testing::Contains(vms[0])));
 }
 
+TEST_F(Loss, AGuestThatDiesWhileEtcdStallsSendsTheGroupBackWhole) {
+  start_and_lose_etcd_before_the_list();
+  world.kill(copy(vms[0], destination));
+  world.scheduler.sleep(1s);
+  cut_etcd(0);
+  EXPECT_TRUE(live_on(source, vms, 5s));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+}
+
+TEST_F(Loss, ALentCopyThatComesHomeWhileItsProcessExitsGetsAnother) {
+  held = every(Kind::kDigests);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kDigests) > 0);
+  world.scheduler.spawn([&] { cancel(*move).IgnoreError(); });
+  world.kill_slowly(copy(vms[0], source), 3s);
+  EXPECT_TRUE(live_on(source, vms, 1s));
+}
+
 TEST_F(Loss, ADestinationThatLacksOneGuestKeepsTheOthersThoughItsSourceCrashesLater) {
   start_and_lose_etcd_before_the_list();
   world.kill(copy(vms[0], destination));

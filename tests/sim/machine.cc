@@ -49,8 +49,9 @@ std::vector<Copy*> Machine::copies(absl::FunctionRef<bool(const Copy&)> wanted) 
 }
 
 void Machine::end_agent() {
-  world_.oracle.agent_dies(*this);
+  world_.reports.inspect_agents();
   agent_->process().dead = true;
+  world_.oracle.agent_died(*this);
   callers_.wake_all();
 }
 

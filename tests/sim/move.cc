@@ -45,8 +45,12 @@ std::set<std::string> Move::rounds() const {
 }
 
 const Machine* Move::runner(const Member& member) const {
-  if (!member.listed) return nullptr;
-  return *member.listed && !member.refused ? destination : source;
+  if (member.fate < Fate::kListed) return nullptr;
+  return member.fate == Fate::kLeftOut ? source : destination;
+}
+
+bool Move::left_to_operator(const Member& member) const {
+  return cancelled && member.refused && member.life->latest_on(*source).metadata().quarantined;
 }
 
 bool Move::leave_sent() const {

@@ -19,32 +19,34 @@ inline constexpr uint32_t kCrowd = 40;
 
 // All that the oracle knows of one migration.
 struct Move {
-  // What etcd holds of one guest. From kUnconfirmed on, its commit has won.
+  // How far one guest has come. From kUnlisted on, its commit has won.
   enum class Fate {
     kOpen,
     kAborted,
-    kUnconfirmed,
-    kConfirmed,  // The destination has said that it runs it.
-    kCeded,      // The source has listed it among the arrivals, having no copy to take back.
-    kLeftOut,    // It never will be confirmed.
+    kUnlisted,   // There is no list of arrivals yet.
+    kListed,     // It is on the list.
+    kArrived,    // The destination has taken it over.
+    kUnvouched,  // It has not, and its word says nothing of it.
+    kLeftOut,    // It is not on the list, or the destination has refused it.
   };
 
   struct Member {
     bool pending() const {
-      return fate == Fate::kOpen || fate == Fate::kUnconfirmed || fate == Fate::kCeded;
+      return fate == Fate::kOpen || fate == Fate::kUnlisted || fate == Fate::kListed;
     }
     void give_leave(const std::string& in_round);
 
     Life* life;
     std::vector<FrameId> frames;  // On the source, at the start.
 
-    std::string round;          // Its id, once leave has been sent, or noted by an agent that died.
+    std::string round;  // Its id, once leave has been sent, or recorded by an agent that died.
     bool leave_stands = false;  // It was sent, and the source has not been told that it is void.
     bool leave_heard = false;
     bool leave_accepted = false;
     Fate fate = Fate::kOpen;
-    std::optional<bool> listed;  // Once there is a list of arrivals.
-    bool refused = false;        // The destination has said that it will never take it over.
+    Time won_at{};
+    bool ceded = false;    // It was the source that put it on the list.
+    bool refused = false;  // The destination has said that it will never take it over.
     const Machine* taken_over_by = nullptr;  // After the commit.
     std::set<std::string> vouched_for_by;  // The hosts whose word for it the other can have heard.
   };
@@ -56,6 +58,8 @@ struct Move {
   std::set<std::string> rounds() const;
   // The host that is to run it after its commit. Null until that is settled.
   const Machine* runner(const Member& member) const;
+  // A cancel had put the source's copy in quarantine by the time that the destination refused it.
+  bool left_to_operator(const Member& member) const;
   // The destination has heard its leave, or the source gave it and then lost a guest of its round.
   bool may_commit(const Member& member) const;
   // How the sharing among the members that live on `machine` has changed other than by their own
@@ -71,7 +75,7 @@ struct Move {
   Machine* destination;
   api::MigrationOptions options;
   Time started;
-  const Agent* started_by;
+  Agent* started_by;
   std::vector<Member> members;
 
   // From the destination's copies.

@@ -106,8 +106,6 @@ void Circuit::End::start(Ports given) {
 }
 
 void Circuit::End::wake(Lane lane) {
-  if (lane == Lane::kControl && !control_waits_since)
-    control_waits_since = circuit.scheduler_.now();
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
 }
 
@@ -138,12 +136,9 @@ Status Circuit::send(Pipe& pipe) {
     RETURN_IF_ERROR(wait_for_room(pipe));
     if (end.ports.produce(pipe.lane, *message)) {
       if (end.closed) return closed();
-      Crossing leaving = crossing(pipe, *message);
-      leaving.handed_over_at = end.control_waits_since.value_or(scheduler_.now());
-      for (Tap* tap : taps_) tap->sent(leaving);
+      for (Tap* tap : taps_) tap->sent(crossing(pipe, *message));
       if (pipe.lane == Lane::kBulk) end.wake(Lane::kBulk);
     } else {
-      if (pipe.lane == Lane::kControl) end.control_waits_since.reset();
       end.senders[raw(pipe.lane)].wait_until([&] { return wanted || end.closed; },
                                              kKeepAliveInterval);
       wanted = false;

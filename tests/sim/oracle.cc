@@ -20,18 +20,10 @@ void Oracle::copy_launched(Copy& copy) {
   world_.custody.copy_launched(copy);
 }
 
-void Oracle::agent_dies(const Machine& machine) {
-  world_.reports.inspect_agents();
-  world_.custody.agent_dies(machine);
+void Oracle::agent_died(const Machine& machine) {
+  world_.custody.agent_died(machine);
   for (Move& move : moves_) {
-    if (move.source != &machine) continue;
-    for (Move::Member& member : move.members) {
-      const Copy& copy = member.life->latest_on(machine);
-      // Its successor goes by the notes, though the leave may not have reached the wire.
-      if (member.life->move == &move && copy.metadata().has_leave)
-        member.give_leave(copy.metadata().migration.str());
-    }
-    follow_fates(move, {});
+    if (move.source == &machine) follow_fates(move, {});
   }
 }
 
@@ -142,7 +134,10 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
-  if (life.revived_on == owner) return chronicle.reach("an operator revived a copy in quarantine");
+  if (life.revived_on == owner)
+    return chronicle.reach(owner == life.move->source->name()
+                               ? "an operator revived a copy on a source"
+                               : "an operator revived a copy on a destination");
   Move* const move = life.move;
   if (move != nullptr && owner == move->source->name() &&
       move->member(name).fate == Move::Fate::kLeftOut) {

@@ -30,7 +30,7 @@ class Oracle final : Tap {
 
   void copy_launched(Copy& copy);
   void copy_ran(Copy& copy, bool executed);
-  void agent_dies(const Machine& machine);
+  void agent_died(const Machine& machine);
   // Call it before anything else has happened.
   Move& move_started(const api::Migration& status, const api::MigrationOptions& options,
                      Machine& source, Machine& destination);
@@ -56,7 +56,7 @@ class Oracle final : Tap {
   void check_frames(Move& move, const wire::Frames& frames);
   void check_fetch(Move& move, const wire::Fetch& fetch);
   void follow_fates(Move& move, const Etcd::Caller& caller);
-  void check_whole(const Move& move);
+  void check_list(const Move& move, const std::string& round, const Etcd::Caller& caller);
 
   World& world_;
   std::map<std::string, Life> lives_;

@@ -27,19 +27,18 @@ std::string describe(const wire::Header& header) {
   return header.ShortDebugString().substr(0, kMostCharacters);
 }
 
-Move::Fate fate_of(const Move::Member& member, Etcd& etcd, bool by_destination) {
+Move::Fate fate_in(Etcd& etcd, const Move& move, const Move::Member& member) {
   using Fate = Move::Fate;
   const std::optional<Outcome> outcome = outcome_in(etcd, member.round);
   if (!outcome) return Fate::kOpen;
   if (outcome == Outcome::kAbort) return Fate::kAborted;
-  const std::optional<records::Arrivals> arrivals = etcd.arrivals(member.round);
-  if (!arrivals) return Fate::kUnconfirmed;
+  const std::optional<Names> list = list_in(etcd, member.round);
+  if (!list) return Fate::kUnlisted;
   const std::string& name = member.life->spec.name;
-  if (std::ranges::count(arrivals->vms(), name) == 0 ||
-      std::ranges::count(arrivals->missing(), name) > 0) {
-    return Fate::kLeftOut;
-  }
-  return by_destination && !arrivals->ceded() ? Fate::kConfirmed : Fate::kCeded;
+  if (std::ranges::count(*list, name) == 0) return Fate::kLeftOut;
+  const std::optional<Word> word = word_in(etcd, member.round, *move.destination);
+  if (!word) return Fate::kListed;
+  return std::ranges::count(word->refused, name) > 0 ? Fate::kLeftOut : Fate::kUnvouched;
 }
 
 }  // namespace
@@ -180,37 +179,56 @@ void Oracle::check_reason(const Move& move, const std::string& reason) {
 }
 
 void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
-  std::set<Move::Fate> news;
+  using Fate = Move::Fate;
+  // A new agent goes by etcd, though the leave may never have reached the wire.
+  if (move.started_by->process().dead) {
+    for (const auto& [name, round] : leaves_in(world_.etcd, move))
+      move.member(name).give_leave(round);
+  }
+  std::set<Fate> news;
+  std::set<std::string> listed_rounds;
   for (Move::Member& member : move.members) {
     if (member.round.empty() || !member.pending()) continue;
-    const Move::Fate fate = fate_of(member, world_.etcd, caller.host == move.destination->name());
-    if (std::exchange(member.fate, fate) == fate) continue;
-    if (fate == Move::Fate::kAborted) world_.custody.abort_won(move, member, caller);
-    if (const std::optional<Names> list = list_in(world_.etcd, member.round))
-      member.listed = std::ranges::count(*list, member.life->spec.name) > 0;
+    const Fate fate = fate_in(world_.etcd, move, member);
+    const Fate before = std::exchange(member.fate, fate);
+    if (before == fate) continue;
     news.insert(fate);
+    if (fate == Fate::kAborted) world_.custody.abort_won(move, member, caller);
+    if (fate == Fate::kUnlisted) member.won_at = world_.scheduler.now();
+    if (fate != Fate::kListed) continue;
+    member.ceded = caller.host == move.source->name();
+    listed_rounds.insert(member.round);
   }
   world_.custody.read_words(move, caller);
-  if (news.contains(Move::Fate::kConfirmed)) check_whole(move);
-  for (const Move::Fate fate : news) on_fate(move, fate);
+  for (const std::string& round : listed_rounds) check_list(move, round, caller);
+  for (const Fate fate : news) on_fate(move, fate);
 }
 
-// A group may be parted only to save a guest that has lost one of its two copies. If that was the
+// A list may part a group only to save a guest that has lost one of its two copies. If that was the
 // destination's, the group goes back whole for as long as the source is there to take it.
-void Oracle::check_whole(const Move& move) {
+void Oracle::check_list(const Move& move, const std::string& round, const Etcd::Caller& caller) {
   const Time now = world_.scheduler.now();
-  const auto lost_at_home = [&](const Move::Member& each) {
-    return each.vouched_for_by.empty() && !each.life->whole_on(*move.source, now);
-  };
-  if (std::ranges::any_of(move.members, lost_at_home)) return;
-  const bool may_part = move.options.commit_each() || world_.network.circuit_of(move.id)->severed();
+  const bool by_source = caller.host == move.source->name();
+  const bool may_part = move.options.commit_each() ||
+                        world_.network.circuit_of(move.id)->severed() ||
+                        std::ranges::any_of(move.members, [&](const Move::Member& each) {
+                          return each.round == round && !each.life->whole_on(*move.source, now);
+                        });
   for (const Move::Member& member : move.members) {
-    if (member.fate != Move::Fate::kLeftOut) continue;
-    world_.chronicle.reach("a guest was left out of the arrivals");
-    const bool lost_there = !member.life->whole_on(*move.destination, now);
-    if ((lost_there && may_part) || !member.life->promised) continue;
-    world_.chronicle.violation("P8: {} confirms others, but not {}", move.id,
-                               member.life->spec.name);
+    const Life& life = *member.life;
+    if (member.round != round || !life.promised) continue;
+    const bool listed = member.fate == Move::Fate::kListed;
+    const auto object = [&](std::string_view what) {
+      world_.chronicle.violation("P8: in {}, {} {} {}", round, caller.host, what, life.spec.name);
+    };
+    if (by_source) {
+      if (listed && life.whole_on(*move.source, now)) object("cedes, though it holds it,");
+    } else if (listed) {
+      if (!life.whole_on(*move.destination, member.won_at)) object("lists, long after its death,");
+    } else {
+      world_.chronicle.reach("a guest was left out of the arrivals");
+      if (!may_part || life.whole_on(*move.destination, now)) object("lists others, but not");
+    }
   }
 }
 

@@ -124,12 +124,12 @@ TEST_F(Recall, ALastWordDoesNotOvertakeAConfirmationThatWasLost) {
   const std::string other = make_guests(1, 0.5).front();
   options.set_commit_each(true);
   held = [&](const Crossing& crossing) {
-    return crossing.header.has_confirmed() || (count(Kind::kResumed) > 0 && crossing.forward);
+    return crossing.header.has_word() || (count(Kind::kResumed) > 0 && crossing.forward);
   };
   start({vms[0], other}, Options::PRECOPY);
   AWAIT(count(Kind::kLeave) == 1);
   ++etcd_cuts(source);
-  AWAIT(count(Kind::kConfirmed) == 1);
+  AWAIT(count(Kind::kWord) == 1);
   reset();
   AWAIT(count(Kind::kResumed) == 1);
   held = [](const Crossing& crossing) { return crossing.forward; };

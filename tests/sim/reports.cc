@@ -9,20 +9,30 @@ namespace {
 
 using Fate = Move::Fate;
 
-// Empty if it is true of this guest.
-std::string_view find_falsehood(const api::Migration& status, const Move::Member& member) {
-  const bool listed = std::ranges::count(status.committed_vms(), member.life->spec.name) > 0;
-  const bool committed = status.state() == api::Migration::COMMITTED;
-  if (committed && !listed) return "is not among the committed VMs";
+bool among(const auto& names, const Move::Member& member) {
+  return std::ranges::count(names, member.life->spec.name) > 0;
+}
+
+// Empty if it is true of this guest. One that it says is in quarantine is not said to run.
+std::string_view find_falsehood(const api::Migration& status, const Move& move,
+                                const Move::Member& member, bool first_hand) {
+  const bool listed = among(status.committed_vms(), member);
+  if (status.state() == api::Migration::COMMITTED && !listed)
+    return "is not among the committed VMs";
   // Nothing depends on a guest that has been deleted, and the hosts learn of that at leisure.
   if (member.life->deleted() && member.fate > Fate::kAborted) return "";
-  if (listed && member.fate != Fate::kConfirmed)
-    return "is listed, though the destination has not confirmed it";
+  if (among(status.quarantined_vms(), member))
+    return member.fate >= Fate::kListed ? "" : "is in quarantine, with nothing settled";
+  // Only the agent that drove it knows whether a word came over the link, before the one in etcd.
+  const bool may_have_run = member.fate == Fate::kUnvouched && !member.ceded && !first_hand;
+  if (listed && member.fate != Fate::kArrived && !may_have_run)
+    return "is listed, though the destination has not taken it over";
   if (!is_final(status)) return "";
-  // A source may concede a round whose leave the destination never took. None of that can arrive.
-  if (member.fate > Fate::kAborted && member.pending() && member.leave_accepted)
-    return "has yet to be settled";
-  if (!listed && member.fate == Fate::kConfirmed) return "has moved, and is not listed";
+  const bool there = member.life->whole_on(*move.destination, move.source->world().scheduler.now());
+  if (member.fate > Fate::kAborted && member.pending() && there) return "may yet arrive";
+  const bool died_unheard_of = member.ceded && !there;
+  if (!listed && member.fate == Fate::kArrived && !died_unheard_of)
+    return "has moved, and is not listed";
   return "";
 }
 
@@ -85,14 +95,16 @@ void Reports::check(const Move& move, const std::string& speaker, const api::Mig
   int won = 0;
   int confirmed = 0;
   for (const std::string& name : status.vms()) {
-    Move::Member member{move.member(name).life};
     // A guest of a round that was abandoned may move in a later one.
     const bool abandoned = status.id() != move.id && status.id() != move.member(name).round;
-    member.fate = abandoned ? Fate::kAborted : move.member(name).fate;
-    if (const std::string_view falsehood = find_falsehood(status, member); !falsehood.empty())
+    const Move::Member left_behind{.life = move.member(name).life, .fate = Fate::kAborted};
+    const Move::Member& member = abandoned ? left_behind : move.member(name);
+    if (const std::string_view falsehood = find_falsehood(
+            status, move, member, speaker == "the source" && !move.started_by->process().dead);
+        !falsehood.empty())
       object(fmt::format("{} {}", name, falsehood));
     won += member.fate > Fate::kAborted ? 1 : 0;
-    confirmed += member.fate == Fate::kConfirmed && !member.life->deleted() ? 1 : 0;
+    confirmed += among(status.committed_vms(), member) && !member.life->deleted() ? 1 : 0;
   }
   if (status.committed_vms_size() > won) object("it lists too many VMs");
   if (status.state() == api::Migration::UNCONFIRMED && won == 0) object("no commit has won");

@@ -1,0 +1,114 @@
+// What becomes of a spare copy when the other host's word is late, or never comes.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+class Words : public Stage {
+ protected:
+  // Returns as the list is written, before either host has heard.
+  bool await_list() {
+    return world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 5s, 1us);
+  }
+
+  // Returns once the destination has taken its guests over. It stands still before it can say so.
+  void start_and_freeze_before_the_word() {
+    start(vms, Options::POSTCOPY);
+    ASSERT_TRUE(await_list());
+    Process& agent = destination.agent().process();
+    world.etcd.on_step = [&](const std::string& host) {
+      if (host == destination.name()) agent.freezes = 1;
+    };
+    AWAIT(copy(vms[0], destination).is(Standing::kResident));
+    world.etcd.on_step = [](const std::string&) {};
+    ASSERT_EQ(count(Kind::kWord), 0);
+  }
+
+  // Returns as the source writes its list. The destination has stood still since it won, and wakes.
+  void start_and_have_the_group_taken_back() {
+    start(vms, Options::POSTCOPY);
+    ASSERT_TRUE(write(vms[0], 0));
+    ASSERT_TRUE(await_commit());
+    ++destination.agent().process().freezes;
+    ASSERT_TRUE(await_list());
+    world.scheduler.thaw(destination.agent().process());
+  }
+
+  bool quarantined_on(Machine& machine) {
+    return std::ranges::all_of(vms, [&](const std::string& vm) {
+      return copy(vm, machine).alive() && copy(vm, machine).metadata().quarantined;
+    });
+  }
+
+  const Names vms = make_guests(2);
+};
+
+TEST_F(Words, AGuestThatDiesWhileTheWordWaitsIsLeftOutOfItAndQuarantined) {
+  start_and_freeze_before_the_word();
+  world.kill(copy(vms[0], destination));
+  world.scheduler.thaw(destination.agent().process());
+  finish();
+  EXPECT_THAT(move->ending->quarantined_vms(), ElementsAre(vms[0]));
+  EXPECT_TRUE(copy(vms[0], source).is(Standing::kLent));
+  EXPECT_FALSE(copy(vms[1], source).is(Standing::kLent));
+}
+
+TEST_F(Words, TheSourceKeepsItsCopiesUntilTheWordComesInEtcd) {
+  start_and_freeze_before_the_word();
+  cut_link(1);
+  world.scheduler.sleep(1min);
+  EXPECT_EQ(report().state(), api::Migration::UNCONFIRMED);
+
+  world.scheduler.thaw(destination.agent().process());
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+  EXPECT_THAT(move->ending->quarantined_vms(), IsEmpty());
+  cut_link(0);
+}
+
+TEST_F(Words, ALateWordEndsTheQuarantineThatACancelBegan) {
+  start_and_freeze_before_the_word();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(cancel(*move).ok());
+  finish();
+  EXPECT_THAT(move->ending->quarantined_vms(), UnorderedElementsAreArray(vms));
+
+  world.scheduler.thaw(destination.agent().process());
+  AWAIT(source.agent().hypervisor().vms().empty());
+  AWAIT(report().quarantined_vms().empty());
+}
+
+TEST_F(Words, ADestinationKeepsItsCopiesIfTheSourceDiesAsItTakesThemBack) {
+  start_and_have_the_group_taken_back();
+  source.crash();
+  world.scheduler.sleep(1min);
+  EXPECT_TRUE(quarantined_on(destination));
+  source.restart();
+  world.scheduler.sleep(1min);
+  EXPECT_TRUE(quarantined_on(destination));
+
+  for (const std::string& vm : vms) ASSERT_TRUE(revive(destination, vm).ok());
+  EXPECT_TRUE(live_on(destination, vms, 1s));
+}
+
+TEST_F(Words, ALateWordEndsAQuarantineOnTheDestinationAcrossARestart) {
+  start_and_have_the_group_taken_back();
+  source.kill_agent();
+  world.scheduler.sleep(20s);
+  EXPECT_TRUE(quarantined_on(destination));
+  destination.kill_agent();
+  destination.restart();
+  world.scheduler.sleep(5s);
+  EXPECT_TRUE(quarantined_on(destination));
+
+  source.restart();
+  EXPECT_TRUE(live_on(source, vms, 5s));
+  AWAIT(destination.copies(&Copy::alive).empty());
+}
+
+}  // namespace
+}  // namespace caravan::sim

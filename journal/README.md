@@ -16,6 +16,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [boundary.md](boundary.md) | What a migration may know of a guest, so that another hypervisor can plug in |
 | [gate.md](gate.md) | How an agent stops, slows and finds its guests |
 | [commit-point.md](commit-point.md) | Where a migration becomes final, and what the loan costs |
+| [word.md](word.md) | The one rule that says when a host may end a copy |
 | [machines.md](machines.md) | The protocol as state machines, and its exhaustive exploration |
 | [recall.md](recall.md) | How one guest comes home, how long a lease is, and how a migration outlives its link |
 | [audit.md](audit.md) | How every page is checked without stopping anybody, and how damage is kept from the source's copy |

@@ -68,6 +68,7 @@ void Hypervisor::retire(Vm& vm) {
   vm.metadata().standing = Standing::kGone;
   vm.execution().retire();
   vm.observer = nullptr;
+  vm.awaits_process = false;
   gone_.push_back(std::move(vms_.extract(vm.name()).mapped()));
 }
 

@@ -3,6 +3,8 @@
 // What the protocol sees of a host's copy of a guest, and the orders that decide that copy's fate.
 // They are the same at both ends, during a migration and after it. Call these with the host's lock.
 
+#include <spdlog/spdlog.h>
+
 #include "hypervisor/hypervisor.h"
 #include "migration/protocol/turn.h"
 
@@ -22,7 +24,10 @@ inline void obey(protocol::NoteEpoch noted, Vm& vm, Hypervisor&) {
 }
 inline void obey(protocol::HoldClients, Vm& vm, Hypervisor&) { vm.output().redirect(std::nullopt); }
 inline void obey(protocol::Resume, Vm& vm, Hypervisor&) { vm.take_residence(); }
-inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) { vm.quarantine(); }
+inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) {
+  spdlog::warn("migration={} VM {} is put in quarantine", vm.metadata().migration.str(), vm.name());
+  vm.quarantine();
+}
 inline void obey(protocol::Retire, Vm& vm, Hypervisor& host) { host.retire(vm); }
 inline void obey(protocol::Destroy, Vm& vm, Hypervisor& host) { host.destroy(vm); }
 inline void obey(protocol::Discard, Vm& vm, Hypervisor& host) {

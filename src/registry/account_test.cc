@@ -102,7 +102,15 @@ TEST_P(AccountTest, OnlyAVmThatAnOperatorHasDealtWithIsGone) {
   must(registry_.list_arrivals(a_, whole_, {}));
   must(registry_.remove_vms(std::vector{must(registry_.vm("vm2"))}));
   EXPECT_EQ(must(registry_.take_back(a_, whole_, Names{"vm1", "vm2"})).size(), 1);
-  EXPECT_THAT(must(registry_.decision(whole_)).gone, ElementsAre("vm2"));
+  EXPECT_THAT(must(registry_.decision(a_, whole_)).gone, ElementsAre("vm2"));
+}
+
+TEST_P(AccountTest, AnAgentThatHasBeenReplacedIsToldOfNoList) {
+  commit(whole_);
+  must(registry_.list_arrivals(b_, whole_, Names{"vm0", "vm1", "vm2"}));
+  const Incarnation earlier{b_.host, b_.number - 1};
+  EXPECT_EQ(registry_.list_arrivals(earlier, whole_, {}).status().code(), Code::kAborted);
+  EXPECT_EQ(registry_.decision(earlier, whole_).status().code(), Code::kAborted);
 }
 
 TEST_P(AccountTest, NoRoundOpensOnceItsMigrationHasAnOutcome) {

@@ -20,18 +20,21 @@ bool stands(const Snapshot& snapshot, const records::Vm& vm) {
   return snapshot.has(keys::vm_on(vm.host(), vm.name()), vm.SerializeAsString());
 }
 
-Result<Decision> decision_after(Store& store, Transaction write, const records::Migration& move) {
+Result<Decision> decision_after(Store& store, const Incarnation& self, Transaction write,
+                                const records::Migration& move) {
   const std::string& id = move.status().id();
   write.ordered = true;
   write.reads = {{KeyRange::only(keys::outcome(id))},
                  {KeyRange::only(keys::arrivals(id))},
                  {KeyRange::under(keys::word(id))},
                  {KeyRange::only(keys::group(id))},
+                 {KeyRange::only(keys::incarnation(self.host))},
                  {KeyRange::under(keys::vm_on(move.status().source()))},
                  {KeyRange::under(keys::vm_on(move.status().destination()))}};
   ASSIGN_OR_RETURN(const auto after, store.transact(write));
   if (!after.has(keys::group(id)))
     return error(Code::kDataLoss, "etcd has forgotten migration {}", id);
+  RETURN_IF_ERROR(check_current(self, after));
   ASSIGN_OR_RETURN(Decision decision, decision_in(after, id));
   for (const records::Vm& vm : move.vms()) {
     if (decision.arrivals && !stands(after, after_move(vm, move)) &&
@@ -67,18 +70,14 @@ Result<Decision> Registry::list_arrivals(const Incarnation& self, const records:
   list.mutable_vms()->Add(arrivals.begin(), arrivals.end());
   list.set_by_source(self.host == move.status().source());
   const std::string key = keys::arrivals(move.status().id());
-  ASSIGN_OR_RETURN(
-      Decision decision,
-      decision_after(*store_,
-                     {.conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
-                      .writes = {{key, list.SerializeAsString()}}},
-                     move));
-  if (decision.arrivals) return decision;
-  return error(Code::kAborted, "another agent has taken the name {}", self.host);
+  return decision_after(*store_, self,
+                        {.conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
+                         .writes = {{key, list.SerializeAsString()}}},
+                        move);
 }
 
-Result<Decision> Registry::decision(const records::Migration& move) {
-  return decision_after(*store_, {}, move);
+Result<Decision> Registry::decision(const Incarnation& self, const records::Migration& move) {
+  return decision_after(*store_, self, {}, move);
 }
 
 Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,

@@ -144,7 +144,7 @@ class Registry {
   Result<Decision> list_arrivals(const Incarnation& self, const records::Migration& move,
                                  std::span<const std::string> arrivals);
   // How far it has come. Only this and `list_arrivals` say which VMs are gone.
-  Result<Decision> decision(const records::Migration& move);
+  Result<Decision> decision(const Incarnation& self, const records::Migration& move);
   // Makes the source the owner again, and returns the new records of those that still exist. Name
   // only VMs that the list leaves out, or that the destination has refused.
   Result<std::vector<records::Vm>> take_back(const Incarnation& self,

@@ -46,12 +46,12 @@ Status Migrations::recover() {
 
   const Locked locked(host_.lock);
   for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
-    if (vm->metadata().quarantined) quarantine(*vm);
+    if (vm->metadata().quarantined) keep_in_quarantine(*vm);
   }
   take_up(std::move(unsettled));
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
     if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
-    if (awaits_outcome(*vm)) quarantine(*vm);
+    if (awaits_outcome(*vm)) keep_in_quarantine(*vm);
   }
   return ok();
 }

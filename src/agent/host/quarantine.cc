@@ -19,7 +19,7 @@ Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string
 
 }  // namespace
 
-void quarantine(Vm& vm) {
+void keep_in_quarantine(Vm& vm) {
   vm.activity = Activity::kQuarantined;
   spdlog::warn("migration={} VM {} is kept, stopped, because it is {}",
                vm.metadata().migration.str(), vm.name(), vm.describe_activity());
@@ -36,7 +36,9 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   }
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
-  record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 1);
+  // The very next epoch is that of a guest that its source takes back, and hosts must tell the two
+  // apart.
+  record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 2);
   Status recorded;
   host.lock.unlocked([&] {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.

@@ -14,7 +14,8 @@
 
 namespace caravan {
 
-void quarantine(Vm& vm) REQUIRES(host_lock);
+// For a copy that a new agent finds.
+void keep_in_quarantine(Vm& vm) REQUIRES(host_lock);
 bool is_quarantined(const Vm& vm) REQUIRES(host_lock);
 
 // Without the lock.

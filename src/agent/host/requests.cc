@@ -77,7 +77,8 @@ class Answerer {
   }
 
   Result<Event> operator()(const protocol::Read& read) const {
-    ASSIGN_OR_RETURN(const Decision decision, host_.registry.decision(record_of(read.round)));
+    ASSIGN_OR_RETURN(const Decision decision,
+                     host_.registry.decision(host_.self, record_of(read.round)));
     return news_of(read.round, decision);
   }
 

@@ -14,6 +14,7 @@ namespace {
 using namespace protocol;
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kQuarantinePollInterval = 1s;  // That can last for days.
 
 Terms terms_of(const records::Migration& record) {
   Terms terms{.source = record.status().source(), .destination = record.status().destination()};
@@ -73,7 +74,11 @@ template <typename Protocol>
 std::shared_ptr<Vm> Settlement<Protocol>::copy_of(GuestIndex guest) const {
   const records::Vm& record = record_.vms(static_cast<int>(raw(guest)));
   std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
-  return vm && raw(vm->metadata().id) == record.uid() ? vm : nullptr;
+  if (!vm || raw(vm->metadata().id) != record.uid()) return nullptr;
+  // What a later migration has put in quarantine is none of this one's business.
+  const bool ours =
+      migration_of(vm->metadata().migration.str()) == migration_of(record_.status().id());
+  return ours || !vm->metadata().quarantined ? vm : nullptr;
 }
 
 template <typename Protocol>
@@ -88,7 +93,8 @@ bool Settlement<Protocol>::advance() {
   const std::optional<Request> request =
       protocol_.registry_request(std::bind_front(&Settlement::look, this));
   if (hopeless_ || (!request && protocol_.finished())) return false;
-  if (!protocol_.finished() && !clock_) keep_time();
+  const bool finished = protocol_.finished();
+  if (!finished && !clock_) keep_time();
   locked.unlock();
 
   if (request) {
@@ -102,7 +108,7 @@ bool Settlement<Protocol>::advance() {
     locked.unlock();
     if (std::exchange(last_request_, request->index()) != request->index()) return true;
   }
-  host_.platform.sleep(kPollInterval);
+  host_.platform.sleep(finished ? kQuarantinePollInterval : kPollInterval);
   return true;
 }
 

@@ -1,7 +1,6 @@
 #include "migration/protocol/commit.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "migration/protocol/timing.h"
 
@@ -49,11 +48,11 @@ void note_commit(const Progress& progress, Turn& turn) {
 // Counts as moved those of `guests` that are still kept, and tells their loans this news.
 template <typename News>
 void let_go(const Guests& guests, Progress& progress, Turn& turn) {
-  const Guests rest = without(progress.kept, guests);
-  for (const GuestIndex guest : without(std::exchange(progress.kept, rest), rest)) {
+  for (const GuestIndex guest : among(progress.kept, guests)) {
     ++progress.guests_moved;
     turn.raise(News{guest});
   }
+  progress.kept = without(progress.kept, guests);
 }
 
 // What both ends do in every state but the last.
@@ -207,9 +206,7 @@ Guests home_bound(const Settling& state) {
   return without(state.round.guests, without(state.arrivals, state.refused.value_or(Guests{})));
 }
 
-Guests to_take_back(const Settling& state) {
-  return without(state.progress.kept, without(state.round.guests, home_bound(state)));
-}
+Guests to_take_back(const Settling& state) { return among(state.progress.kept, home_bound(state)); }
 
 State settle(Settling state, Turn& turn) {
   if (!to_take_back(state).empty()) return state;
@@ -371,9 +368,8 @@ Next on(Listing state, const Listed& listed, Turn& turn) {
   for (const GuestIndex guest : runnable(without(spares, vouched), turn.look))
     turn.raise(Unvouched{guest});
 
-  const Guests left_out = without(state.round.guests, listed.arrivals);
-  let_go<Deleted>(without(listed.gone, left_out), progress, turn);
-  const Guests arriving = without(progress.kept, left_out);
+  let_go<Deleted>(among(listed.gone, listed.arrivals), progress, turn);
+  const Guests arriving = among(progress.kept, listed.arrivals);
   const Guests refused = without(arriving, runnable(arriving, turn.look));
   let_go<Moved>(without(arriving, refused), progress, turn);
   turn.raise(Settled{state.round, without(listed.arrivals, refused), refused});

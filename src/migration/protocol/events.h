@@ -27,6 +27,10 @@ inline Guests without(Guests guests, const Guests& others) {
   return guests;
 }
 
+inline Guests among(const Guests& guests, const Guests& others) {
+  return without(guests, without(guests, others));
+}
+
 // Guests commit in rounds. By default the whole group is the only one, and has the number 0. With
 // `--commit each` rounds count from 1, and each is a migration of its own to the registry.
 struct Round {

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import ABORTED, DONE, PAGE, SPLITTER, UNSETTLED, wait_until
+from harness import ABORTED, DONE, FAILED, PAGE, SPLITTER, UNSETTLED, wait_until
 
 from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
 from .drain import CROWD, FEW, STREAMS, Drain
@@ -123,6 +123,21 @@ def test_a_guest_that_dies_while_it_is_being_listed_runs_at_home(drain):
     assert_all_but_the_victim_run_on_the_destination(drain)
     assert drain.placement() == {(SOURCE, "running"), (DESTINATION, "running")}
     drain.finish()
+
+
+def test_a_guest_that_is_revived_by_force_does_not_run_on_its_destination_too(drain):
+    strike(drain, "confirmed", "kill-destination-agent")
+    assert_told_unconfirmed(drain)
+    id = drain.report()["id"]
+    assert (
+        drain.rig.cli("migration", "cancel", id, expect=FAILED)["quarantined_vms"] == drain.movers
+    )
+    drain.rig.cli("vm", "revive", drain.victim, "--host", drain.hosts[SOURCE].name, "--force")
+    drain.rig.heal()
+    assert drain.placement() == {(SOURCE, "running"), (DESTINATION, "running")}
+    assert drain.hosts[DESTINATION].show()["vms"] == len(drain.movers)  # With its resident.
+    wait_until(lambda: not drain.quarantined_on(SOURCE), "the destination's word")
+    drain.witnesses.assert_consistent(lambda name: 1)
 
 
 def test_a_destination_that_has_lost_a_guest_and_its_source_keeps_the_rest(drain):

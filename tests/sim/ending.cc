@@ -36,13 +36,15 @@ std::string find_unsettled(World& world) {
 
 // The one case that needs an operator: a guest was confirmed, and then destroyed.
 void discard_copies_of_the_dead(World& world) {
-  for (auto& [name, life] : world.oracle.lives()) {
-    if (life.move == nullptr || !life.move->source->healthy()) continue;
-    const Move::Member& member = life.move->member(name);
-    const std::shared_ptr<Vm> vm = life.move->source->agent().hypervisor().find(name);
-    if (vm && is_quarantined(*vm) && member.fate == Move::Fate::kConfirmed &&
-        (member.struck_there || life.struck))
-      discard(*life.move->source, name).IgnoreError();
+  for (const Move& move : world.oracle.moves()) {
+    for (const Move::Member& member : move.members) {
+      if (!move.source->healthy()) continue;
+      const std::string& name = member.life->spec.name;
+      const std::shared_ptr<Vm> vm = move.source->agent().hypervisor().find(name);
+      if (vm && is_quarantined(*vm) && vm->metadata().migration.str().starts_with(move.id) &&
+          member.fate == Move::Fate::kConfirmed && (member.struck_there || member.life->struck))
+        discard(*move.source, name).IgnoreError();
+    }
   }
 }
 

@@ -6,7 +6,7 @@
 build/test/simulate --seeds 10000 --all-paths    # what CI runs
 build/test/simulate --trace --from 34197         # one seed, with every message and fault
 build/test/sim_test                              # scripted interleavings
-tests/sim/mutants/run.py                         # planted bugs
+./dev mutants                                    # planted bugs
 ```
 
 A seed replays exactly, but only on the same code: any change to the order of events makes it another
@@ -158,7 +158,15 @@ whether a scripted test fails too.
 | confirmed-unanswered | 475 | P4: a VM is lost | yes |
 | deleted-guest-arrives | 57 | a deleted VM lives on | yes |
 
-## A planted bug that is no longer caught
+## Planted bugs that went unnoticed
 
-At 89a9d5f, neither 10,000 seeds, the scripted tests nor the exploration catch `timeout-only-while-copying`, which seeds caught before
-guests could be recalled. We have not yet found whether the bug has become harmless or the judge has a gap.
+At 89a9d5f nothing caught `timeout-only-while-copying`, and three `Outage` tests passed without meeting their fault. Both had one cause.
+Since guests could be recalled, they wait on loan for etcd for only 2 s. The planted bug then does harm only if the timeout passes and etcd comes back
+within those 2 s, which none of 10,000 seeds brings about, and the tests struck after 6 s, when every guest was at home. A scripted test now
+has the timeout pass at 700 ms and etcd return at 950 ms, and the `Outage` tests assert where the guests are before they strike.
+
+Nobody had noticed, because CI only checked that the edits still applied. It now plants every bug. The runner used to plant one at a time, and
+ran every judge to its end, first without any bug. Now it plants several side by side in scratch copies that share the compiler's cache, and stops at the first
+catch. Only that one seed or test is then run without the bug. All 51 took 58 core-minutes when none had been compiled before, and 188 s on
+24 cores of a busy machine, which included the 10,000 seeds that missed this bug. A share that rotates with the commit was written and then
+dropped, since the whole fits. The six bugs that are planted in headers took 75 to 90 s each, and most others about 10 s.

@@ -32,6 +32,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [compression.md](compression.md) | Going below the floor on real memory |
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |
 | [conceding.md](conceding.md) | How an only copy is kept when a source comes back with part of its group |
+| [orphans.md](orphans.md) | How a template's frames stay known, and arriving copies end, when the destination's agent dies |
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |

@@ -38,6 +38,7 @@ void Hypervisor::finish_adoption() {
   store_->finish_recovery();
   for (const auto& vm : copies()) {
     if (vm->metadata().standing == Standing::kResident) vm->take_residence();
+    if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }
 }

@@ -55,6 +55,7 @@ Status Importer::place_shares() {
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
   }
+  if (in<Building>()) receiver_->claim_templates();
   return ok();
 }
 
@@ -287,7 +288,8 @@ void Importer::report_if_audited(GuestIndex guest) {
 void Importer::close() {
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);
-  templates_ = any_moved() ? Templates::kToIndex : Templates::kDone;
+  const auto stays = [](const auto& vm) { return vm->metadata().standing != Standing::kGone; };
+  templates_ = std::ranges::any_of(group_, stays) ? Templates::kToIndex : Templates::kDone;
 }
 
 bool Importer::tidy_some() {

@@ -157,6 +157,8 @@ def test_of_two_copies_in_quarantine_either_will_do(cluster, chosen, other):
         cluster.cli("vm", "discard", name, "--host", other)
     writers.assert_nothing_lost()
     assert cluster.placement() == {(chosen, "running")}
+    # Its frames are still known to be the template's.
+    assert [each["name"] for each in cluster.hosts[chosen].show()["templates"]] == ["web"]
     cluster.assert_no_leaks()
 
 

@@ -73,6 +73,17 @@ def test_a_lent_guest_serves_nothing_after_its_lease(cluster, herd, fault):
     assert cluster.placement() == {("a", "running")}
 
 
+def test_arriving_copies_end_though_their_agent_stays_down(cluster, herd, mode):
+    b = cluster.hosts["b"]
+    id = cluster.begin_slow_drain(*mode)
+    wait_until(lambda: len(b.followers()) == len(herd), "every copy to have a process")
+    b.kill_agent()
+    assert cluster.outcome(id)["state"] == "aborted"
+    # The host's memory goes with the last process that holds it.
+    wait_until(lambda: not b.followers(), "the copies to end", FREE_S)
+    assert cluster.placement() == {("a", "running")}
+
+
 @pytest.mark.sanitize
 def test_the_destination_frees_everything_when_the_source_dies(cluster, herd, mode):
     a, b = cluster.hosts.values()

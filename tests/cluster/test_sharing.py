@@ -14,6 +14,7 @@ from harness import (
     snapshot,
     wait_until,
 )
+from harness.daemon import process_state
 
 TEMPLATE_PAGES = 1024
 
@@ -55,6 +56,29 @@ def test_a_template_that_arrives_in_parts_is_put_together(cluster, mode):
 
     cluster.cli("vm", "delete", *names)
     b.wait_for_frames(0)  # Nothing but the guests kept those frames alive.
+
+
+@pytest.mark.parametrize("point", ["proposing", "won", "confirming", "confirmed"])
+def test_a_template_that_arrived_is_known_to_the_next_agent(cluster, point):
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    names = apply_herd(cluster, "--paused", count=3, private_overlap=0)
+    before, used = snapshot(cluster, names), a.show()["frames_used"]
+    (b.directory / point).touch()
+    id = cluster.begin("drain", "a", "--to", "b", "--bandwidth", "80mbit")
+    wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
+    a.freeze_agent()  # Or it might take the guests back.
+    b.kill_agent()
+    b.start()
+    wait_until(lambda: not b.show()["vms_in_doubt"], "b to take over")
+    a.thaw()
+    assert cluster.outcome(id)["state"] == "committed"
+
+    cluster.cli("host", "uncordon", "a")
+    for name in names:
+        cluster.cli("migrate", name, "--to", "a")
+    snapshot(cluster, names).assert_equals(before)
+    a.wait_for_frames(used)
 
 
 def test_creating_a_template_completes_the_part_that_arrived(cluster):

@@ -35,6 +35,12 @@ void Copy::kill() {
   machine_.doorbell().wake_all();
 }
 
+void Copy::agent_died() {
+  if (parent_ != Parent::kAlive) return;
+  parent_ = Parent::kDead;
+  ring();
+}
+
 std::shared_ptr<Socket> Copy::connect() {
   return sockets_[++connections_] = std::make_shared<Socket>(Socket{WaitList(scheduler_)});
 }
@@ -56,6 +62,10 @@ void Copy::live() {
 
 Guest::Effects Copy::run_batch() {
   rung_ = false;
+  if (parent_ == Parent::kDead) {
+    parent_ = Parent::kKnownDead;
+    guest_->agent_died(machine_.now());
+  }
   read_sockets();
   const auto progress = [&] { return control().cpu.steps + control().pages_dirtied; };
   const uint64_t before = progress();

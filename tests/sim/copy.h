@@ -45,6 +45,7 @@ class Copy {
 
   void ring();
   void kill();
+  void agent_died();  // Only the first is the one that started it.
   std::shared_ptr<Socket> connect();
 
   bool rang_agent = false;  // The agent resets it.
@@ -68,6 +69,7 @@ class Copy {
 
   WaitList doorbell_{scheduler_};
   bool rung_ = false;
+  enum class Parent { kAlive, kDead, kKnownDead } parent_ = Parent::kAlive;
   std::map<int, std::shared_ptr<Socket>> sockets_;
   int connections_ = 0;
 };

@@ -57,6 +57,7 @@ void Machine::end_agent() {
 void Machine::kill_agent() {
   end_agent();
   for (Circuit& circuit : world_.network.circuits()) circuit.hang_up(agent_->process());
+  for (Copy& copy : copies_) copy.agent_died();
 }
 
 void Machine::crash() {

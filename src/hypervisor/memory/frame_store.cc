@@ -50,7 +50,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
   store->free_list_.assume_all_warm();
   for (const auto& [slot, entry] : store->templates_.entries()) {
     if (!store->templates_.held(slot)) continue;
-    for (const FrameId frame : entry.frames.slots()) store->recover(frame);
+    for (const FrameId frame : entry.frames.slots()) store->recover(frame, /*audited=*/true);
   }
   return store;
 }
@@ -61,19 +61,17 @@ FrameStore::FrameStore(Arena arena)
       free_list_(arena_),
       records_(capacity() + 1UL) {}
 
-void FrameStore::recover(FrameId frame) {
-  if (frame == kZeroFrame || records_[frame].references++ > 0) return;
+void FrameStore::recover(FrameId frame, bool audited) {
+  if (frame == kZeroFrame) return;
+  if (audited) templates_.accept_claim(frame);
+  if (records_[frame].references++ > 0) return;
   free_list_.remove(frame);
   peak_ = ++used_;
 }
 
 void FrameStore::finish_recovery() {
   const FramesLocked locked(*this);
-  for (const auto& [slot, entry] : templates_.entries()) {
-    for (const FrameId frame : entry.frames.slots()) {
-      if (references(frame) == 0) templates_.erase(frame);
-    }
-  }
+  templates_.erase_if([this](FrameId frame) REQUIRES(frames_lock) { return !in_use(frame); });
 }
 
 uint32_t FrameStore::room() const {
@@ -110,7 +108,7 @@ void FrameStore::prefault_records(uint32_t count) const {
   for (uint32_t first = 0; first < count; first += kStep) {
     const uint32_t frames = std::min(kStep, count - first);
     prefault(record_slots_.subspan(first, frames));
-    prefault(templates_.origins().subspan(first, frames));
+    prefault(templates_.marks().subspan(first, frames));
     prefault(std::span(arena_.ledger_file().at(first), frames));
   }
 }

@@ -42,9 +42,10 @@ class FrameStore : public FramesMutex {
   static Result<std::unique_ptr<FrameStore>> create(
       uint32_t capacity, const std::optional<std::filesystem::path>& file = std::nullopt);
   // Takes over an earlier agent's arena, with its templates. Every other frame counts as free until
-  // it is `recover`ed; when that is done, call `finish_recovery`.
+  // it is `recover`ed; when that is done, call `finish_recovery`. A guest that has passed its
+  // audit vouches for its frames, so their claims to be a template's pages are accepted.
   static Result<std::unique_ptr<FrameStore>> adopt(Arena arena);
-  void recover(FrameId frame) REQUIRES(frames_lock);
+  void recover(FrameId frame, bool audited) REQUIRES(frames_lock);
   void finish_recovery() EXCLUDES(frames_lock);
 
   const Arena& arena() const { return arena_; }

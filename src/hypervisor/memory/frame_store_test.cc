@@ -72,6 +72,12 @@ TEST_F(FrameStoreTest, MemoryGoesBackOnceItHasLainFreeForAWholeAge) {
   EXPECT_EQ(blocks_after_aging(), 0);
 }
 
+std::unique_ptr<FrameStore> successor_of(const FrameStore& store) {
+  Fd frames(::dup(store.arena().frames_file().fd()));
+  Fd ledger(::dup(store.arena().ledger_file().fd()));
+  return FrameStore::adopt(Arena::map(std::move(frames), std::move(ledger)).value()).value();
+}
+
 TEST_F(FrameStoreTest, ASuccessorKeepsOnlyTheTemplateFramesThatAreStillMapped) {
   const TemplateIdentity identity{"base", "abc", 2};
   const TemplateSlot slot = store->templates().open(identity).value();
@@ -79,17 +85,33 @@ TEST_F(FrameStoreTest, ASuccessorKeepsOnlyTheTemplateFramesThatAreStillMapped) {
   store->templates().insert({slot, PageNumber{0}}, mapped);
   store->templates().insert({slot, PageNumber{1}}, allocate());
 
-  const Arena& arena = store->arena();
-  const auto successor = FrameStore::adopt(Arena::map(Fd(::dup(arena.frames_file().fd())),
-                                                      Fd(::dup(arena.ledger_file().fd())))
-                                               .value())
-                             .value();
-  successor->recover(mapped);
+  const auto successor = successor_of(*store);
+  successor->recover(mapped, /*audited=*/true);
   successor->finish_recovery();
   EXPECT_EQ(successor->used(), 1U);
   EXPECT_TRUE(std::ranges::equal(successor->templates().find(identity)->frames.slots(),
                                  std::vector({mapped, kZeroFrame})));
   EXPECT_EQ(successor->templates().find({"base", "other", 2}), nullptr);
+}
+
+TEST_F(FrameStoreTest, OfSeveralClaimsToAPageASuccessorAcceptsTheAuditedOne) {
+  const TemplateSlot slot = store->templates().open({"base", "abc", 1}).value();
+  const FrameId unaudited = allocate();
+  const FrameId audited = allocate();
+  const FrameId unmapped = allocate();
+  for (const FrameId frame : {unaudited, audited, unmapped})
+    store->templates().claim({slot, PageNumber{0}}, frame);
+  EXPECT_FALSE(store->templates().origin(audited));
+  EXPECT_NE(store->templates().open({"other", "def", 1}), slot);
+
+  const auto successor = successor_of(*store);
+  successor->recover(unaudited, /*audited=*/false);
+  successor->recover(audited, /*audited=*/true);
+  successor->finish_recovery();
+  successor->release(unaudited);
+  const TemplateIndex::Entry& entry = successor->templates().entries().at(slot);
+  EXPECT_EQ(entry.frames[PageNumber{0}], audited);
+  EXPECT_EQ(entry.claims, 0U);
 }
 
 }  // namespace

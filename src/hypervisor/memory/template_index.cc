@@ -1,29 +1,35 @@
 #include "hypervisor/memory/template_index.h"
 
 #include <atomic>
+#include <utility>
 
 namespace caravan {
+namespace {
+
+constexpr TemplateSlot kNoSlot{0};
+
+}  // namespace
 
 size_t TemplateIndex::ledger_bytes(uint32_t capacity) {
-  return (kMaxTemplates + 1) * sizeof(Label) + (capacity + 1UL) * sizeof(Origin);
+  return (kMaxTemplates + 1) * sizeof(Label) + (capacity + 1UL) * sizeof(Mark);
 }
 
 TemplateIndex::TemplateIndex(std::byte* ledger, uint32_t capacity)
     : labels_(reinterpret_cast<Label*>(ledger), kMaxTemplates + 1),
-      origins_(reinterpret_cast<Origin*>(ledger + labels_.size_bytes()), capacity + 1UL) {
+      marks_(reinterpret_cast<Mark*>(ledger + labels_.size_bytes()), capacity + 1UL) {
   // Slots are handed out from 1 up, so the first that was never used is the end.
-  for (uint32_t slot = 1; slot <= kMaxTemplates && labels_[slot].pages != 0; ++slot) {
+  for (uint16_t slot = 1; slot <= kMaxTemplates && labels_[slot].pages != 0; ++slot) {
     const Label& label = labels_[slot];
     entries_.emplace(TemplateSlot{slot},
                      Entry{{label.name.str(), label.digest.str(), label.pages}});
   }
   if (entries_.empty()) return;
   for (uint32_t frame = 1; frame <= capacity; ++frame) {
-    if (const std::optional<Origin> found = origin(FrameId{frame})) {
-      Entry& entry = entries_.at(found->slot);
-      entry.frames[found->page] = FrameId{frame};
-      ++entry.present;
-    }
+    const Mark mark = marks_[frame];
+    if (mark.slot == kNoSlot) continue;
+    Entry& entry = entries_.at(mark.slot);
+    ++(mark.only_claimed ? entry.claims : entry.present);
+    if (!mark.only_claimed) entry.frames[mark.page] = FrameId{frame};
   }
 }
 
@@ -47,8 +53,9 @@ std::optional<TemplateSlot> TemplateIndex::held_as(std::string_view name) const 
 }
 
 std::optional<TemplateIndex::Origin> TemplateIndex::origin(FrameId frame) const {
-  const Origin origin = origins_[raw(frame)];
-  return origin.slot == TemplateSlot{0} ? std::nullopt : std::optional(origin);
+  const Mark mark = marks_[raw(frame)];
+  if (mark.slot == kNoSlot || mark.only_claimed) return std::nullopt;
+  return Origin{mark.slot, mark.page};
 }
 
 std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity) {
@@ -56,7 +63,7 @@ std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity
 
   auto slot = static_cast<TemplateSlot>(entries_.size() + 1);
   for (const auto& [used, entry] : entries_) {
-    if (entry.present == 0 && !held(used)) slot = used;
+    if (entry.present + entry.claims == 0 && !held(used)) slot = used;
   }
   if (raw(slot) > kMaxTemplates) return std::nullopt;
 
@@ -68,25 +75,46 @@ std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity
   return slot;
 }
 
-void TemplateIndex::insert(Origin place, FrameId frame) {
-  Entry& entry = entries_.at(place.slot);
-  FrameId& indexed = entry.frames[place.page];
-  if (indexed != kZeroFrame || origin(frame) || held(place.slot)) return;
-  indexed = frame;
-  ++entry.present;
-  // The slot is what makes an origin count, so it goes last in case the agent is killed here.
-  origins_[raw(frame)].page = place.page;
+void TemplateIndex::claim(Origin origin, FrameId frame) {
+  Mark& mark = marks_[raw(frame)];
+  if (mark.slot != kNoSlot) return;
+  ++entries_.at(origin.slot).claims;
+  mark.page = origin.page;
+  mark.only_claimed = true;
+  // The slot is what makes a mark count, so it goes last in case the agent is killed here.
   std::atomic_signal_fence(std::memory_order_release);
-  origins_[raw(frame)].slot = place.slot;
+  mark.slot = origin.slot;
+}
+
+void TemplateIndex::accept_claim(FrameId frame) {
+  Mark& mark = marks_[raw(frame)];
+  if (mark.slot == kNoSlot || !mark.only_claimed) return;
+  Entry& entry = entries_.at(mark.slot);
+  if (entry.frames[mark.page] != kZeroFrame || held(mark.slot)) return erase(frame);
+  entry.frames[mark.page] = frame;
+  --entry.claims;
+  ++entry.present;
+  mark.only_claimed = false;
+}
+
+void TemplateIndex::insert(Origin origin, FrameId frame) {
+  claim(origin, frame);
+  accept_claim(frame);
 }
 
 void TemplateIndex::erase(FrameId frame) {
-  const std::optional<Origin> found = origin(frame);
-  if (!found) return;
-  origins_[raw(frame)].slot = TemplateSlot{0};
-  Entry& entry = entries_.at(found->slot);
-  entry.frames[found->page] = kZeroFrame;
-  --entry.present;
+  Mark& mark = marks_[raw(frame)];
+  if (mark.slot == kNoSlot) return;
+  Entry& entry = entries_.at(std::exchange(mark.slot, kNoSlot));
+  --(mark.only_claimed ? entry.claims : entry.present);
+  if (!mark.only_claimed) entry.frames[mark.page] = kZeroFrame;
+}
+
+void TemplateIndex::erase_if(absl::FunctionRef<bool(FrameId)> unused) {
+  if (entries_.empty()) return;
+  for (uint32_t frame = 1; frame < marks_.size(); ++frame) {
+    if (marks_[frame].slot != kNoSlot && unused(FrameId{frame})) erase(FrameId{frame});
+  }
 }
 
 }  // namespace caravan

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -25,13 +27,17 @@ struct TemplateIdentity {
 };
 
 // A template's place in one host's index.
-enum class TemplateSlot : uint32_t {};
+enum class TemplateSlot : uint16_t {};
 
 // Which frames of this host are which pages of which templates, in both directions.
 //
 // The index counts no references, and a host may have any part of a template. A frame leaves the
 // index when it is freed or about to be written, so an indexed frame always has the template's
 // bytes. What cannot be recomputed is kept in the arena's ledger, and outlives the agent.
+//
+// Of a frame that comes from another host, there is at first only that host's *claim* that it is a
+// template's page. Nothing is looked up by a claim until it is accepted, once the frame has been
+// audited. Claims are in the ledger too, so that is open to any later agent.
 //
 // The set of templates changes only with both the host's lock and frames_lock, so either serves for
 // reading it. Which are held needs the host's lock.
@@ -40,7 +46,14 @@ class TemplateIndex {
   static constexpr uint32_t kMaxTemplates = 1024;
 
   struct Origin {
+    TemplateSlot slot;
+    PageNumber page;
+  };
+
+  // What the ledger says of a frame.
+  struct Mark {
     TemplateSlot slot;  // 0 for a frame that belongs to no template.
+    bool only_claimed;
     PageNumber page;
   };
 
@@ -50,6 +63,7 @@ class TemplateIndex {
     // unless the template is held.
     SparseArray<PageNumber, FrameId> frames{identity.pages};
     uint32_t present GUARDED_BY(frames_lock) = 0;
+    uint32_t claims GUARDED_BY(frames_lock) = 0;
   };
 
   static size_t ledger_bytes(uint32_t capacity);
@@ -59,15 +73,21 @@ class TemplateIndex {
   const Entry* find(const TemplateIdentity& identity) const;
   std::optional<TemplateSlot> slot_of(const TemplateIdentity& identity) const;
   std::optional<Origin> origin(FrameId frame) const REQUIRES(frames_lock);
-  std::span<Origin> origins() const { return origins_; }
+  std::span<Mark> marks() const { return marks_; }
 
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
-  // frames may make way for another, so a slot is not to be kept across a yield.
+  // frames or claims may make way for another, so a slot is not to be kept across a yield.
   std::optional<TemplateSlot> open(const TemplateIdentity& identity) REQUIRES(frames_lock);
-  // Does nothing if the page already has a frame here, or the frame another page, or if the
-  // template is held: then what it lacks are its pages of zeros.
+  // Does nothing if the frame is indexed or claimed already.
+  void claim(Origin origin, FrameId frame) REQUIRES(frames_lock);
+  // Indexes a claimed frame, unless its page has one here already, or the template is held: then
+  // what it lacks are its pages of zeros.
+  void accept_claim(FrameId frame) REQUIRES(frames_lock);
+  // Both at once, for a frame whose bytes are known to be the template's.
   void insert(Origin origin, FrameId frame) REQUIRES(frames_lock);
-  void erase(FrameId frame) REQUIRES(frames_lock);
+  void erase(FrameId frame) REQUIRES(frames_lock);  // Or its claim.
+  // Erases the frames, and the claims on them, that are `unused`.
+  void erase_if(absl::FunctionRef<bool(FrameId)> unused) REQUIRES(frames_lock);
 
   // A held template is whole, and the hold counts as a reference to each of its frames.
   bool held(TemplateSlot slot) const { return labels_[raw(slot)].held; }
@@ -83,7 +103,7 @@ class TemplateIndex {
   };
 
   std::span<Label> labels_;
-  std::span<Origin> origins_;
+  std::span<Mark> marks_;
   std::map<TemplateSlot, Entry> entries_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -72,12 +73,13 @@ void GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
 Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) const {
   ASSIGN_OR_RETURN(Doorbell to_guest, Doorbell::create());
   ASSIGN_OR_RETURN(Doorbell from_guest, Doorbell::create());
+  ASSIGN_OR_RETURN(const ProcessHandle agent, ProcessHandle::open(::getpid()));
   // In the order of GuestFd.
   ASSIGN_OR_RETURN(
       ProcessHandle process,
       spawner_.spawn({"--vm", vm.name()}, {arena_.frames_file().fd(), arena_.ledger_file().fd(),
                                            SimulatedGuest::of(vm).region().fd(), to_guest.fd(),
-                                           from_guest.fd(), listener.get()}));
+                                           from_guest.fd(), listener.get(), agent.fd()}));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
 }
 

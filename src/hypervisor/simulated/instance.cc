@@ -3,10 +3,10 @@
 namespace caravan {
 namespace {
 
-void recover_frames(FrameStore& store, const PageTable& table) {
+void recover_frames(FrameStore& store, const PageTable& table, bool audited) {
   const FramesLocked locked(store);
   for (uint32_t page = 0; page < table.pages(); ++page)
-    store.recover(table.get(PageNumber{page}).frame);
+    store.recover(table.get(PageNumber{page}).frame, audited);
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ std::shared_ptr<Vm> SimulatedGuest::adopt(Hypervisor& host, GuestRegion region) 
   const Metadata& metadata = AgentArea::of(region).metadata;
   if (metadata.standing == Standing::kGone || host.find(metadata.name.str())) return nullptr;
   SimulatedLending::redo_checkpoint(region);
-  recover_frames(host.store(), region.page_table());
+  recover_frames(host.store(), region.page_table(), metadata.standing != Standing::kArriving);
   return host.adopt(std::make_unique<SimulatedGuest>(host, std::move(region)));
 }
 

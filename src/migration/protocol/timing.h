@@ -58,7 +58,7 @@ inline constexpr Duration kFreeingWait = 20ms;
 // this long is frozen, and the others should not stay on loan for it.
 inline constexpr Duration kStuckLimit = 10s;
 
-// An arriving guest whose agent has died exits this long after its migration would have ended.
+// An arriving guest whose agent stands still exits this long after its migration would have ended.
 inline constexpr Duration kOrphanLimit = 3500ms;
 static_assert(kSilenceLimit < kOrphanLimit, "an agent that stood still finds its link lost first");
 

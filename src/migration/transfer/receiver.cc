@@ -300,7 +300,18 @@ void Receiver::unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_pag
   group_[guest]->memory().unprotect(pages);
 }
 
+void Receiver::claim_templates() {
+  each_template_frame([this](TemplateIndex::Origin origin, FrameId frame)
+                          REQUIRES(frames_lock) { store_.templates().claim(origin, frame); });
+}
+
 void Receiver::index_templates() {
+  each_template_frame([this](TemplateIndex::Origin origin, FrameId frame) REQUIRES(frames_lock) {
+    if (!store_.arena().absent(frame)) store_.templates().insert(origin, frame);
+  });
+}
+
+void Receiver::each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit) {
   for (const wire::Offer::Template& offered : offer_.templates()) {
     for (uint32_t first = 0; first < offered.pages(); first += kSliceEntries) {
       host_.environment().yield();
@@ -309,10 +320,8 @@ void Receiver::index_templates() {
       if (!slot) break;
       for (uint32_t page = first; page < std::min(first + kSliceEntries, offered.pages()); ++page) {
         const FrameIdentity share = shares_[ShareId{offered.first_share() + page}];
-        if (share.frame != kZeroFrame && store_.current(share) &&
-            !store_.arena().absent(share.frame)) {
-          store_.templates().insert({*slot, PageNumber{page}}, share.frame);
-        }
+        if (share.frame != kZeroFrame && store_.current(share))
+          visit({*slot, PageNumber{page}}, share.frame);
       }
     }
   }

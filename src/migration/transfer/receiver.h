@@ -37,6 +37,8 @@ class Receiver {
   // Gives a slice of the other shares their frames, in the order that they will be sent. Returns
   // whether there are more. Once there are none, shares may land and Maps may be installed.
   Result<bool> place_some();
+  // Then this notes which of those frames are said to be a template's. It yields.
+  void claim_templates();
   // Shares are pinned until the tables hold them. This drops a slice of those pins.
   void unpin_some() { pins_.drop(kSliceEntries); }
   bool pins_shares() const { return pins_.size() > 0; }
@@ -61,8 +63,8 @@ class Receiver {
   // Makes those of these pages that arrived as private writable, to save the guest a fault.
   void unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page);
 
-  // After the commit: indexes the template frames that arrived, for later groups to link. It
-  // yields.
+  // Once only audited guests are left: indexes the template frames that arrived, for later groups
+  // to link. It yields.
   void index_templates();
 
   const wire::Offer& offer() const { return offer_; }
@@ -93,6 +95,8 @@ class Receiver {
   Status check(ShareId share) const REQUIRES(frames_lock);
   // The frame that each page of a Map shares, or kPrivatePage.
   Result<std::vector<FrameId>> decode(const wire::Map& map) const;
+  // Visits each share that is a template's page, and still has the frame that it was given.
+  void each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit);
   void protect_slice(GuestIndex guest);
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);

@@ -109,6 +109,12 @@ class Daemon:
         ending = self._ending()
         return ending.si_status if ending and ending.si_code == os.CLD_EXITED else None
 
+    def followers(self):
+        """The other living processes of its group."""
+        pids = map(int, filter(str.isdigit, os.listdir("/proc")))
+        members = {pid for pid in pids if _state_and_group(pid)[1] == self.pid}
+        return {pid for pid in members - {self.pid} if process_state(pid) not in (None, "Z")}
+
     def log(self):
         return self.log_path.read_text(errors="replace")
 

@@ -95,7 +95,8 @@ struct ControlBlock {
   std::atomic<uint64_t> moved_to = 0;
   // The guest has gone for good. The process lets go of the arena and only redirects.
   std::atomic<bool> retired = false;
-  // The process exits by itself at this instant. It is put off without a ring.
+  // The process exits by itself at this instant. It is put off without a ring. The guest brings
+  // it forward if it finds that its agent has died (Guest::agent_died).
   std::atomic<Instant> exit_at = kNever;
 
   // Set by the agent. The guest clears it and rings, gate or no gate, which shows that it lives.

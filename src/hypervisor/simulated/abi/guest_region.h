@@ -22,6 +22,7 @@ enum GuestFd : int {
   kGuestDoorbellFd,  // The agent rings; the guest listens.
   kAgentDoorbellFd,  // The guest rings; the agent listens.
   kListenerFd,       // The client port, already listening.
+  kAgentProcessFd,   // A pidfd of the agent that started it.
 };
 
 // The shared memory of one guest:

@@ -17,6 +17,9 @@ constexpr int kRequestsPerBatch = 64;
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
 constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 
+// This outlasts any lease, so that clients are sent home before they find the port closed.
+constexpr Duration kOutliveAgentBy = 3s;
+
 }  // namespace
 
 Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena) {
@@ -64,6 +67,13 @@ Guest::Effects Guest::run(Instant now) {
   effects_.exit = now >= exit_at;
   effects_.wake_at = std::min(effects_.wake_at, exit_at);
   return effects_;
+}
+
+void Guest::agent_died(Instant now) {
+  Instant exit_at = control_.exit_at;
+  if (exit_at == kNever || control_.retired) return;
+  // What the next agent has written meanwhile stands.
+  control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
 }
 
 void Guest::discard_if_told() {

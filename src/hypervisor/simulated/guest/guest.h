@@ -41,6 +41,8 @@ class Guest {
   // agent rings, and after moving a connection's bytes. The lease is checked against `now`, so take
   // that after the last Connection::receive.
   Effects run(Instant now);
+  // The agent that started it has exited, and is not merely frozen. Call `run` next.
+  void agent_died(Instant now);
 
  private:
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec);

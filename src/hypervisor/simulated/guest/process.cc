@@ -31,6 +31,7 @@ class EventLoop {
     if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
       return os_error("cannot wait for the agent and for clients");
     }
+    watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);  // An agent of an older version passes none.
     while (true) {
       accept_clients();
       for (auto& [id, client] : clients_) receive(client);
@@ -135,6 +136,8 @@ class EventLoop {
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       if (event.data.fd == kGuestDoorbellFd) {
         own_doorbell_.reset();
+      } else if (event.data.fd == kAgentProcessFd) {
+        guest_.agent_died(Clock::now());
       } else if (event.data.fd == kListenerFd) {
         clients_waiting_ = true;
       } else {

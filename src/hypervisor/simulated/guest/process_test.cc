@@ -27,10 +27,11 @@ class Process : public testing::Test, public FakeAgent {
  protected:
   Process() : FakeAgent(kPages, kBoot) {
     control.started = true;
-    pid_ = must(spawn({CARAVAN_GUEST, "--agent", "127.0.0.1:1", "--vm", "a"},
-                      {{SpawnOptions::kDevNull, STDOUT_FILENO, STDERR_FILENO,
-                        arena.frames_file().fd(), arena.ledger_file().fd(), region.fd(),
-                        guest_doorbell_.fd(), agent_doorbell_.fd(), listener_.get()}}));
+    pid_ = must(
+        spawn({CARAVAN_GUEST, "--agent", "127.0.0.1:1", "--vm", "a"},
+              {{SpawnOptions::kDevNull, STDOUT_FILENO, STDERR_FILENO, arena.frames_file().fd(),
+                arena.ledger_file().fd(), region.fd(), guest_doorbell_.fd(), agent_doorbell_.fd(),
+                listener_.get(), must(watch_process(::getpid())).get()}}));
   }
 
   ~Process() override {

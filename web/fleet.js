@@ -18,7 +18,7 @@ export async function load(get) {
   return overview;
 }
 
-export function draw({ hosts, migrations, roll, only_host }) {
+export function draw({ hosts, migrations, rolls, only_host }) {
   const running = migrations.filter(isRunning).sort((a, b) => b.in_doubt - a.in_doubt);
   const ended = migrations.filter((status) => !isRunning(status)).slice(0, 5);
   const hint = [`This is ${only_host} alone. For every host, run `, h("code", "caravan web")];
@@ -27,7 +27,7 @@ export function draw({ hosts, migrations, roll, only_host }) {
     heading("Fleet", null, only_host && hint),
     summary(hosts, running),
     h("div", running.length > 0 && card("Under way", null, h("div.moves", running.map(move)))),
-    h("div", roll && rollCard(roll)),
+    h("div", rolls.map(rollCard)),
     hostsCard(hosts, running),
     ended.length > 0 &&
       card("Recent migrations", h("a", { href: "#/migrations" }, "All"), migrationTable(ended)),

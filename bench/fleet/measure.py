@@ -39,7 +39,7 @@ def roll(parallel, bandwidth, hook):
     flags += ["--bandwidth", bandwidth, "--return-timeout", "30s"]
     service = hook.removeprefix("sleep ") + "s"
     planning_s, plan = _timed("fleet", "roll", *flags, "--dry-run", "--service-time", service)
-    seconds, done = _timed("fleet", "roll", *flags, "--exec", hook, check=False)
+    seconds, done = _timed("fleet", "roll", *flags, "--exec", hook, "--yes", check=False)
     listing_s, migrations = _timed("migration", "list")
     drains = [each for each in migrations if each["started_unix_ms"] >= done["started_unix_ms"]]
     committed = [drain for drain in drains if drain["state"] == "committed"]

@@ -63,3 +63,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is full, and {{ $value }} VMs cannot write."
+
+      - alert: CaravanRollHasNoRunner
+        expr: |
+          caravan_roll_runner_up == 0
+          and ignoring (state) caravan_roll_state{state="running"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing runs roll {{ $labels.roll }}."
+
+      - alert: CaravanRollNeedsAttention
+        expr: caravan_roll_state{state=~"halted|incomplete"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Roll {{ $labels.roll }} is {{ $labels.state }}."

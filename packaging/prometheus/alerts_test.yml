@@ -89,3 +89,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "a is full, and 2 VMs cannot write."}
+
+  - input_series:
+      - {series: 'caravan_roll_state{roll="r-1",state="running"}', values: 1x10}
+      - {series: 'caravan_roll_runner_up{roll="r-1"}', values: 0x10}
+      - {series: 'caravan_roll_state{roll="r-2",state="running"}', values: 0x10}
+      - {series: 'caravan_roll_state{roll="r-2",state="halted"}', values: 1x10}
+      - {series: 'caravan_roll_runner_up{roll="r-2"}', values: 0x10}
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CaravanRollHasNoRunner
+        exp_alerts:
+          - exp_labels: {severity: warning, roll: r-1}
+            exp_annotations: {summary: Nothing runs roll r-1.}
+      - eval_time: 10m
+        alertname: CaravanRollNeedsAttention
+        exp_alerts:
+          - exp_labels: {severity: warning, roll: r-2, state: halted}
+            exp_annotations: {summary: Roll r-2 is halted.}

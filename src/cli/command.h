@@ -104,6 +104,7 @@ void add_etcd_commands(Program& program);
 void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
 void add_migration_commands(Program& program);
+void add_rule_commands(Program& program);  // After the VMs'.
 void add_scenario_commands(Program& program);
 void add_template_commands(Program& program);
 void add_vm_commands(Program& program);

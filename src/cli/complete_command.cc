@@ -8,6 +8,8 @@
 
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "control/fleet/roll_store.h"
+#include "control/fleet/rule_store.h"
 
 namespace caravan {
 namespace {
@@ -106,6 +108,12 @@ Result<Words> names_of(const std::string& kind, const Program& program) {
   } else if (kind == "VM") {
     ASSIGN_OR_RETURN(const auto vms, client.registry().vms());
     for (const records::Vm& vm : vms) names.push_back(vm.name());
+  } else if (kind == "roll") {
+    ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(client.store()));
+    for (const api::Roll& head : heads) names.push_back(head.id());
+  } else if (kind == "rule") {
+    ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
+    for (const api::Rule& rule : rules) names.push_back(rule.name());
   } else if (kind == "migration") {
     ASSIGN_OR_RETURN(const auto migrations, client.registry().migrations());
     for (const MigrationEntry& each : migrations) names.push_back(each.record.status().id());

@@ -25,17 +25,19 @@ CLI::Validator valid_name(const std::string& kind) {
   return {[kind](const std::string& name) { return message_of(check_name(kind, name)); }, "", kind};
 }
 
+Status parse_label(const std::string& pair, std::map<std::string, std::string>& labels) {
+  RETURN_IF_ERROR(parse_text(pair).status());
+  const size_t equals = pair.find('=');
+  if (equals == 0 || equals == std::string::npos)
+    return invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair);
+  labels[pair.substr(0, equals)] = pair.substr(equals + 1);
+  return ok();
+}
+
 void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help) {
   const auto store = [&labels, flag](const std::vector<std::string>& pairs) {
-    for (const std::string& pair : pairs) {
-      reject_unless_ok(flag, parse_text(pair).status());
-      const size_t equals = pair.find('=');
-      if (equals == 0 || equals == std::string::npos) {
-        reject_unless_ok(flag, invalid("'{}' is not KEY=VALUE: try one like site=oslo", pair));
-      }
-      labels[pair.substr(0, equals)] = pair.substr(equals + 1);
-    }
+    for (const std::string& pair : pairs) reject_unless_ok(flag, parse_label(pair, labels));
   };
   command.add_option_function<std::vector<std::string>>(flag, store, help)->type_name("KEY=VALUE");
 }

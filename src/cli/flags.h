@@ -43,6 +43,8 @@ CLI::Option* add_name(CLI::App& command, const std::string& flag, const std::str
   return command.add_option(flag, target, help)->check(valid_name(kind))->type_name("NAME");
 }
 
+// Adds a KEY=VALUE to `labels`.
+Status parse_label(const std::string& pair, std::map<std::string, std::string>& labels);
 // An option that takes KEY=VALUE, any number of times.
 void add_labels(CLI::App& command, const std::string& flag,
                 std::map<std::string, std::string>& labels, const std::string& help);

@@ -1,17 +1,24 @@
 // caravan fleet.
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
+#include <iostream>
 
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/fleet_views.h"
-#include "cli/migration_flags.h"
+#include "cli/roll_flags.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
+#include "control/fleet/launch.h"
 #include "control/fleet/roll_store.h"
+#include "control/fleet/rule_store.h"
 #include "control/fleet/runner.h"
 
 namespace caravan {
@@ -20,141 +27,198 @@ namespace {
 using api::Roll;
 using Names = std::vector<std::string>;
 
-struct RollFlags {
-  std::map<std::string, std::string> selector;
-  std::string exec;
-  uint32_t max_parallel = 1;
-  uint32_t max_per_site = 0;
-  std::optional<uint32_t> max_unavailable;
-  std::optional<uint32_t> max_failures;
-  uint32_t retries = 3;
-  Duration backoff = 2s;
-  Duration return_timeout = 15min;
-  bool expect_restart = false;
-  api::MigrationOptions migration;
+struct StartFlags {
+  RollFlags options;
   bool dry_run = false;
+  bool yes = false;
   Duration service_time = 0s;
+};
+
+struct SteerFlags {
+  std::string id;  // Empty leaves the choice to `choose`.
+  Names hosts;
+  bool detach = false;
+};
+
+struct ListFlags {
+  size_t limit = 20;
 };
 
 std::atomic<bool> leaving = false;
 
-api::RollOptions options_from(const RollFlags& flags) {
-  api::RollOptions options;
-  options.mutable_selector()->insert(flags.selector.begin(), flags.selector.end());
-  options.set_exec(flags.exec);
-  options.set_max_parallel(flags.max_parallel);
-  options.set_max_per_site(flags.max_per_site);
-  options.set_max_unavailable(flags.max_unavailable.value_or(flags.max_parallel));
-  options.set_retries(flags.retries);
-  options.set_backoff_ms(flags.backoff / 1ms);
-  options.set_return_timeout_ms(flags.return_timeout / 1ms);
-  options.set_expect_restart(flags.expect_restart);
-  *options.mutable_migration() = flags.migration;
-  return options;
-}
-
-Result<Report> report(const Result<Roll>& roll) {
-  RETURN_IF_ERROR(roll.status());
-  return Report{as_json(*roll), format_details(*roll)};
-}
+Report report(const Roll& roll) { return {as_json(roll), format_details(roll)}; }
 
 // Succeeds if the roll ends as `hoped`. A second signal ends the process at once.
 Result<Report> run(const Client& client, const Roll& roll, std::optional<std::string> hook,
-                   Roll::State hoped) {
+                   Roll::State hoped, const Names& remarks = {}) {
   on_interrupt([](int signal) {
     leaving = true;
     std::signal(signal, SIG_DFL);
   });
   std::signal(SIGPIPE, [](int) {});  // Unlike ignoring it, this is not passed on to hooks.
-  const auto say = [](const std::string& line) { tell(line + "\n"); };
-  say(fmt::format("Roll {}: {}", roll.id(), enum_name(roll.state())));
-  ASSIGN_OR_RETURN(const Roll last, run_roll(client, {roll, std::move(hook), leaving, say}));
+  RollLog log([](const std::string& line) { tell(line + "\n"); });
+  log.count(roll);
+  log.say(roll.id(), enum_name(roll.state()));
+  for (const std::string& remark : remarks) log.say(roll.id(), remark);
+  ASSIGN_OR_RETURN(const Roll last, run_roll(client, {roll, std::move(hook), leaving, log}));
   return Report{as_json(last), format_details(last),
                 last.state() == hoped ? Exit::kDone : Exit::kFailed};
 }
 
-Result<Report> roll(const Client& client, const RollFlags& flags) {
-  constexpr uint32_t kHostsForEachFailure = 20;
-  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/flags.dry_run));
-  ASSIGN_OR_RETURN(Roll roll, make_roll(fmt::format("r-{:08x}", fresh_seed() >> 32),
-                                        options_from(flags), fleet, unix_ms()));
-  roll.mutable_options()->set_max_failures(
-      flags.max_failures.value_or(roll.hosts_size() / kHostsForEachFailure));
-  if (flags.dry_run) {
-    const api::RollForecast expected = forecast(roll, fleet, flags.service_time);
-    return Report{as_json(expected), format_details(expected)};
+Result<Report> take_over(const Client& client, const Roll& found, RollFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, amend_roll(client, found.id(), [&](const auto& options) {
+                     return flags.over(options);
+                   }));
+  return run(client, roll, found.options().exec(), Roll::DONE,
+             format_changes(found.options(), roll.options()));
+}
+
+bool agrees_to(const std::string& question) {
+  tell(question + " [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  return answer == "y" || answer == "yes";
+}
+
+Result<Report> roll(const Client& client, StartFlags& flags) {
+  const api::RollOptions wanted = flags.options.over_defaults(0);
+  ASSIGN_OR_RETURN(const std::optional<Roll> same, find_same_roll(client.store(), wanted));
+  if (same && !flags.dry_run) return take_over(client, *same, flags.options);
+
+  const bool asks = !flags.dry_run && !flags.yes && ::isatty(STDIN_FILENO) != 0;
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/flags.dry_run || asks));
+  const std::string id = fmt::format("r-{:08x}", fresh_seed() >> 32);
+  ASSIGN_OR_RETURN(Roll roll, make_roll(id, wanted, fleet, unix_ms()));
+  *roll.mutable_options() = flags.options.over_defaults(roll.hosts_size());
+  if (flags.dry_run || asks) {
+    ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
+    const api::RollForecast plan = forecast(roll, fleet, rules, flags.service_time);
+    if (flags.dry_run) return Report{as_json(plan), format_details(plan)};
+    RETURN_IF_ERROR(check_sites_are_free(client.store(), roll));
+    tell(format_details(plan));
+    if (!agrees_to(format_question(roll))) return error(Code::kCancelled, "nothing was done");
+    roll.set_started_unix_ms(unix_ms());
   }
   ASSIGN_OR_RETURN(roll, start_roll(client, roll));
-  return run(client, roll, flags.exec, Roll::DONE);
+  if (roll.id() != id) return take_over(client, roll, flags.options);
+  return run(client, roll, wanted.exec(), Roll::DONE);
 }
 
-Result<Report> status(const Client& client) {
-  const Result<StoredRoll> stored = read_roll(client.store());
-  if (absl::IsNotFound(stored.status()))
-    return Report{Json{{"state", "none"}}, "There has been no roll.\n"};
-  RETURN_IF_ERROR(stored.status());
-  return report(stored->roll);
+// Those that are open, or else the latest.
+Result<Rolls> rolls_in_hand(Store& store) {
+  ASSIGN_OR_RETURN(Rolls heads, read_roll_heads(store));
+  if (std::ranges::any_of(heads, is_open)) {
+    std::erase_if(heads, std::not_fn(is_open));
+  } else if (!heads.empty()) {
+    heads = {heads.back()};
+  }
+  return heads;
 }
 
-Result<Report> pause(const Client& client) {
-  return report(change_roll(client.store(),
-                            [&](Roll& roll) { return pause_roll(roll, client.operator_name()); }));
+// The roll that was named, or the current one of the hosts that were, or the only one in hand.
+Result<std::string> choose(Store& store, const SteerFlags& flags) {
+  if (!flags.id.empty()) return flags.id;
+  if (!flags.hosts.empty()) {
+    ASSIGN_OR_RETURN(Rolls current, read_current_rolls(store));
+    for (auto roll = current.rbegin(); roll != current.rend(); ++roll) {
+      if (find_host(*roll, flags.hosts.front()) != nullptr) return roll->id();
+    }
+  }
+  ASSIGN_OR_RETURN(const Rolls heads, rolls_in_hand(store));
+  if (heads.size() == 1) return heads.front().id();
+  if (heads.empty())
+    return error(Code::kNotFound, "there has been no roll; see `caravan fleet roll --help`");
+  Names ids;
+  for (const Roll& head : heads)
+    ids.push_back(fmt::format("{} ({})", head.id(), format_sites(head)));
+  return invalid("{} rolls have not ended, so name one: {}", ids.size(), absl::StrJoin(ids, ", "));
 }
 
-Result<Report> resume(const Client& client, const bool& detach) {
+Result<Roll> change(const Client& client, const SteerFlags& flags,
+                    const std::function<Status(Roll&)>& order) {
+  ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
+  return change_roll(client.store(), id, order);
+}
+
+Result<Report> list(const Client& client, const ListFlags& flags) {
+  ASSIGN_OR_RETURN(Rolls rolls, read_roll_heads(client.store()));
+  size_t surplus = rolls.size() - std::min(rolls.size(), flags.limit);
+  std::erase_if(rolls,
+                [&](const Roll& head) { return surplus > 0 && surplus-- && !is_open(head); });
+  ASSIGN_OR_RETURN(rolls, with_hosts(client.store(), std::move(rolls)));
+  return Report{as_json(rolls), format_list(rolls)};
+}
+
+// Of several, the JSON is the newest's, and names the others.
+Result<Report> status(const Client& client, const SteerFlags& flags) {
+  if (!flags.id.empty()) {
+    ASSIGN_OR_RETURN(const StoredRoll stored, read_roll(client.store(), flags.id));
+    return report(stored.roll);
+  }
+  ASSIGN_OR_RETURN(Rolls rolls, rolls_in_hand(client.store()));
+  if (rolls.empty()) return Report{Json{{"state", "none"}}, "There has been no roll.\n"};
+  ASSIGN_OR_RETURN(rolls, with_hosts(client.store(), std::move(rolls)));
+  Report all = report(rolls.back());
+  rolls.pop_back();
+  Json& others = (*all.json)["other_open_rolls"] = Json::array();
+  for (const Roll& other : rolls) {
+    others.push_back(other.id());
+    all.text += "\n" + format_details(other);
+  }
+  return all;
+}
+
+Result<Report> pause(const Client& client, const SteerFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
+                     return pause_roll(stored, client.operator_name());
+                   }));
+  return report(roll);
+}
+
+Result<Report> resume(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(
-      const Roll roll, change_roll(client.store(), [&](Roll& stored) {
-        if (detach || stored.seal() == seal_of(stored, client.security()))
+      const Roll roll, change(client, flags, [&](Roll& stored) {
+        if (flags.detach || stored.seal() == seal_of(stored, client.security()))
           return resume_roll(stored);
         return error(
             Code::kPermissionDenied,
-            "roll {} was not stored with this operator's key, so its hook is not trusted; use "
-            "`caravan fleet resume --detach`, then `caravan fleet roll` with its selector and hook",
+            "roll {0} was not stored with this operator's key, so its hook is not trusted; use "
+            "`caravan fleet resume {0} --detach`, then `caravan fleet roll` with its selector and "
+            "hook",
             stored.id());
       }));
-  return detach ? report(roll) : run(client, roll, roll.options().exec(), Roll::DONE);
+  if (flags.detach) return report(roll);
+  return run(client, roll, roll.options().exec(), Roll::DONE);
 }
 
-Result<Report> cancel(const Client& client) {
-  ASSIGN_OR_RETURN(const Roll roll, change_roll(client.store(), [&](Roll& stored) {
+Result<Report> cancel(const Client& client, const SteerFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
                      return cancel_roll(stored, client.operator_name());
                    }));
   return run(client, roll, std::nullopt, Roll::CANCELLED);
 }
 
 template <Status (*kOrder)(Roll&, const Names&)>
-Result<Report> order(const Client& client, const Names& hosts) {
-  return report(change_roll(client.store(), [&](Roll& roll) { return kOrder(roll, hosts); }));
+Result<Report> order(const Client& client, const SteerFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
+                     return kOrder(stored, flags.hosts);
+                   }));
+  return report(roll);
 }
 
 void add_roll(Program& program, CLI::App& group) {
   CLI::App& command = add_command(
-      group, "roll", "Cordon, drain, service and uncordon every host; or stand by for such a roll",
+      group, "roll", "Cordon, drain, service and uncordon every host; or take such a roll over",
       "caravan fleet roll --max-parallel 20 --dry-run --service-time 5m\n"
-      "caravan fleet roll --selector site=oslo --exec 'ssh \"$1\" ./patch'");
-  RollFlags& flags = program.on<RollFlags>(command, roll);
-  add_labels(command, "--selector", flags.selector, "Only hosts with this label");
-  add_parsed(command, "--exec", "CMD", flags.exec, parse_text,
-             "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST");
-  add_count(command, "--max-parallel", flags.max_parallel, 1, "Drains at once (default: 1)");
-  add_count(command, "--max-per-site", flags.max_per_site, 1, "Drains at once in one site");
-  add_count(command, "--max-unavailable", flags.max_unavailable, 1,
-            "Hosts out of service at once (default: as --max-parallel)");
-  add_count(command, "--max-failures", flags.max_failures, 0,
-            "Halt when more hosts than this have failed (default: 1 in 20)");
-  add_count(command, "--retries", flags.retries, 0, "Of a drain, never of a hook (default: 3)");
-  add_parsed(command, "--backoff", "TIME", flags.backoff, parse_duration,
-             "Before the first retry; it doubles (default: 2s)");
-  add_parsed(command, "--return-timeout", "TIME", flags.return_timeout, parse_duration,
-             "How long an agent has to return after its hook (default: 15m)");
-  command.add_flag("--expect-restart", flags.expect_restart,
-                   "Wait for a new agent, as after a hook that only begins a reboot");
-  add_migration_flags(command, flags.migration);
-  CLI::Option* const dry_run = command.add_flag(
-      "--dry-run", flags.dry_run, "Give the waves, the spares needed and the time; do nothing");
+      "caravan fleet roll --selector site=oslo --window 22:00-06:00 --exec 'ssh \"$1\" ./patch'");
+  StartFlags& flags = program.on<StartFlags>(command, roll);
+  flags.options.add_to(command);
+  command.add_flag("--dry-run", flags.dry_run,
+                   "Give the waves, the spares needed and the time; do nothing");
+  command.add_flag("-y,--yes", flags.yes, "On a terminal, do not show the plan and ask first");
   add_parsed(command, "--service-time", "TIME", flags.service_time, parse_duration,
-             "What a dry run allows for a hook and the host's return")
-      ->needs(dry_run);
+             "What the plan allows for a hook and the host's return");
 }
 
 }  // namespace
@@ -162,23 +226,36 @@ void add_roll(Program& program, CLI::App& group) {
 void add_fleet_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "fleet", "Service many hosts, a few at a time");
   add_roll(program, group);
-  program.on(add_command(group, "status", "Show the latest roll", "caravan fleet status"), status);
-  program.on(add_command(group, "pause", "Begin no more hosts", "caravan fleet pause"), pause);
-  CLI::App& resuming =
-      add_command(group, "resume", "Go on with the roll, and run it if nobody else does",
-                  "caravan fleet resume");
-  resuming.add_flag("--detach", program.on<bool>(resuming, resume), "Leave the running to others");
-  program.on(add_command(group, "cancel", "Abort its drains, and wait for hosts being serviced",
-                         "caravan fleet cancel"),
-             cancel);
+  CLI::App& listing = add_command(group, "list", "List rolls, oldest first", "caravan fleet list");
+  add_count(listing, "--limit", program.on<ListFlags>(listing, list).limit, 1,
+            "The newest so many, and any that have not ended (default: 20)");
 
-  CLI::App& retry = add_command(group, "retry", "Give failed or interrupted hosts another turn",
-                                "caravan fleet retry h7");
-  add_name(retry, "hosts", "host", program.on<Names>(retry, order<retry_hosts>),
-           "Default: all that failed");
-  CLI::App& accept = add_command(group, "accept", "Take such hosts as serviced, without their hook",
-                                 "caravan fleet accept h7");
-  add_name(accept, "hosts", "host", program.on<Names>(accept, order<accept_hosts>), "")->required();
+  const auto add = [&](const char* name, auto action, const char* summary) {
+    CLI::App& command = add_command(group, name, summary, fmt::format("caravan fleet {}", name));
+    SteerFlags& flags = program.on<SteerFlags>(command, action);
+    add_name(command, "id", "roll", flags.id, "Default: the one that has not ended, or the latest");
+    return std::pair(&command, &flags);
+  };
+  add("status", status, "Show a roll");
+  add("pause", pause, "Begin no more hosts");
+  const auto [resuming, resumed] =
+      add("resume", resume, "Go on with a roll, and run it if nobody else does");
+  resuming->add_flag("--detach", resumed->detach, "Leave the running to others");
+  add("cancel", cancel, "Abort its drains, and wait for hosts being serviced");
+
+  const auto add_for_hosts = [&](const char* name, auto action, const char* summary,
+                                 const char* help) {
+    CLI::App& command = add_command(group, name, summary, fmt::format("caravan fleet {} h7", name));
+    SteerFlags& flags = program.on<SteerFlags>(command, action);
+    add_name(command, "--roll", "roll", flags.id, "Default: the latest of these hosts");
+    return add_name(command, "hosts", "host", flags.hosts, help);
+  };
+  add_for_hosts("retry", order<retry_hosts>,
+                "Give failed, interrupted or skipped hosts another turn",
+                "Default: all that failed or were skipped");
+  add_for_hosts("accept", order<accept_hosts>, "Take such hosts as serviced, without their hook",
+                "")
+      ->required();
 }
 
 }  // namespace caravan

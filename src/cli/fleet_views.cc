@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "cli/table.h"
 #include "control/fleet/roll.h"
+#include "control/fleet/roll_log.h"
 
 namespace caravan {
 namespace {
@@ -24,17 +25,56 @@ std::string format_first(std::vector<Row> rows) {
 
 std::string advice_on(const api::Roll& roll) {
   std::string advice;
+  for (const api::RollHost& host : roll.hosts()) {
+    if (is_over(roll) && host.has_lodgers() && host.step() == api::RollHost::DONE) {
+      advice += fmt::format("For want of a spare, these were put with another host's VMs: {}.\n",
+                            absl::StrJoin(host.lodgers(), " "));
+    }
+  }
   if (roll.state() >= api::Roll::CANCELLED) return advice;
-  if (count_hosts(roll, api::RollHost::FAILED) + count_hosts(roll, api::RollHost::INTERRUPTED) >
-      0) {
-    advice =
-        "Look at each failed or interrupted host, then run `caravan fleet retry HOST` or\n"
+  if (std::ranges::any_of(roll.hosts(), is_stuck)) {
+    advice +=
+        "Look at each failed, interrupted or skipped host, then run `caravan fleet retry HOST` or\n"
         "`caravan fleet accept HOST`.\n";
   }
   if (roll.state() == api::Roll::CANCELLING) return advice;
   if (roll.state() != api::Roll::RUNNING || !roll.runner_alive())
-    advice += "To go on, run `caravan fleet resume`.\n";
+    advice += fmt::format("To go on, run `caravan fleet resume {}`.\n", roll.id());
   return advice;
+}
+
+std::string format_hook_outputs(const api::Roll& roll) {
+  constexpr size_t kMostShown = 3;
+  std::string text;
+  size_t count = 0;
+  for (const api::RollHost& host : roll.hosts()) {
+    if (host.hook_output().empty() || ++count > kMostShown) continue;
+    text += fmt::format("The hook of {} ended with:\n    {}\n\n", host.name(),
+                        absl::StrJoin(host.hook_output(), "\n    "));
+  }
+  if (count <= kMostShown) return text;
+  return text + fmt::format("-o json gives {} more.\n\n", count - kMostShown);
+}
+
+std::string format_steps(const api::Roll& roll) {
+  Row counts;
+  for (int number = 0; number < api::RollHost::Step_ARRAYSIZE; ++number) {
+    const auto step = static_cast<api::RollHost::Step>(number);
+    if (const uint32_t count = count_hosts(roll, step))
+      counts.push_back(fmt::format("{} {}", count, enum_name(step)));
+  }
+  return absl::StrJoin(counts, ", ");
+}
+
+std::string format_length(const api::Roll& roll) {
+  const int64_t until_ms = roll.ended_unix_ms() != 0 ? roll.ended_unix_ms() : unix_ms();
+  return format_duration((until_ms - roll.started_unix_ms()) * 1ms);
+}
+
+std::string format_window(const api::Roll& roll) {
+  if (roll.opens_unix_ms() == 0) return roll.options().window();
+  return fmt::format("{}; closed until {}", roll.options().window(),
+                     format_time(roll.opens_unix_ms()));
 }
 
 }  // namespace
@@ -58,29 +98,68 @@ std::string format_details(const api::Roll& roll) {
   std::vector<Row> hosts = {{"HOST", "STEP", "TO", "NOTE"}};
   for (const api::RollHost& host : roll.hosts()) {
     if (!is_under_way(host) && host.reason().empty()) continue;
-    hosts.push_back({host.name(), enum_name(host.step()), host.destination(), host.reason()});
+    hosts.push_back({host.name(), enum_name(host.step()),
+                     host.step() == api::RollHost::REFILLING ? "" : host.destination(),
+                     host.reason()});
   }
   // Those in trouble come first, or many drains would push them off the table.
   std::stable_partition(hosts.begin(), hosts.end(),
                         [](const Row& row) { return !row.back().empty(); });
-  Row counts;
-  for (int number = 0; number < api::RollHost::Step_ARRAYSIZE; ++number) {
-    const auto step = static_cast<api::RollHost::Step>(number);
-    if (const uint32_t count = count_hosts(roll, step))
-      counts.push_back(fmt::format("{} {}", count, enum_name(step)));
-  }
-  const int64_t until_ms = roll.ended_unix_ms() != 0 ? roll.ended_unix_ms() : unix_ms();
   std::vector<Row> rows = {{"roll", roll.id()},
                            {"state", enum_name(roll.state())},
                            {"reason", roll.reason()},
+                           {"sites", format_sites(roll)},
+                           {"started", format_time(roll.started_unix_ms())},
                            {"started by", roll.started_by()},
-                           {"hosts", absl::StrJoin(counts, ", ")},
-                           {"time", format_duration((until_ms - roll.started_unix_ms()) * 1ms)},
+                           {"window", format_window(roll)},
+                           {"hosts", format_steps(roll)},
+                           {"time", format_length(roll)},
                            {"runner", is_over(roll)         ? ""
                                       : roll.runner_alive() ? roll.runner()
                                                             : "none"}};
   std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
-  return format_first(std::move(hosts)) + format_table(rows) + advice_on(roll);
+  return format_first(std::move(hosts)) + format_hook_outputs(roll) + format_table(rows) +
+         advice_on(roll);
+}
+
+std::string format_list(const std::vector<api::Roll>& rolls) {
+  std::vector<Row> rows = {{"ID", "STATE", "SITES", "STARTED", "BY", "TIME", "HOSTS"}};
+  for (const api::Roll& roll : rolls) {
+    rows.push_back({roll.id(), enum_name(roll.state()), format_sites(roll),
+                    format_time(roll.started_unix_ms()), roll.started_by(), format_length(roll),
+                    format_steps(roll)});
+  }
+  return format_table(rows);
+}
+
+std::string format_sites(const api::Roll& roll) {
+  constexpr int kMostNamed = 3;
+  if (roll.sites_size() > kMostNamed) return count_of(roll.sites_size(), "site");
+  return absl::StrJoin(roll.sites(), ",", [](std::string* text, const std::string& site) {
+    *text += site.empty() ? "-" : site;
+  });
+}
+
+std::string format_question(const api::Roll& roll) {
+  const api::RollOptions& options = roll.options();
+  return fmt::format(
+      "\nDrain {}{}, and run {}?", options.selector().empty() ? "the whole fleet of " : "",
+      count_of(roll.hosts_size(), "host"),
+      options.exec().empty() ? "no hook" : fmt::format("`{}` for each", options.exec()));
+}
+
+std::vector<std::string> format_changes(const api::RollOptions& before,
+                                        const api::RollOptions& after) {
+  const Json earlier = as_json(before).flatten();
+  const Json later = as_json(after).flatten();
+  std::vector<std::string> lines;
+  for (const auto& [path, value] : later.items()) {
+    const Json was = earlier.value(path, Json());
+    if (was == value) continue;
+    lines.push_back(fmt::format("{} was {}, and is now {}", path.substr(path.rfind('/') + 1),
+                                to_line(was), to_line(value)));
+  }
+  return lines;
 }
 
 std::string format_details(const api::RollForecast& forecast) {
@@ -90,7 +169,7 @@ std::string format_details(const api::RollForecast& forecast) {
     Row moves;
     for (int i = 0; i < std::min(wave.moves_size(), kMovesShown); ++i) {
       const api::RollForecast::Move& move = wave.moves(i);
-      moves.push_back(move.host() +
+      moves.push_back((move.refill() ? "part of " : "") + move.host() +
                       (move.destination().empty() ? " (empty)" : " to " + move.destination()));
     }
     if (wave.moves_size() > kMovesShown) moves.emplace_back("...");
@@ -98,9 +177,16 @@ std::string format_details(const api::RollForecast& forecast) {
                      format_duration(from_seconds(wave.moves(0).starts_after_s())),
                      std::to_string(wave.moves_size()), absl::StrJoin(moves, ", ")});
   }
-  std::vector<Row> rows = {{"time", "about " + format_duration(from_seconds(forecast.seconds()))},
-                           {"spares", fmt::format("{}; {} would keep every allowed drain busy",
-                                                  forecast.spares(), forecast.spares_needed())}};
+  std::vector<Row> rows = {
+      {"time", "about " + format_duration(from_seconds(forecast.seconds()))},
+      {"spares", fmt::format("{}; {} would keep every allowed drain busy", forecast.spares(),
+                             forecast.spares_needed())},
+      {"VMs that move", fmt::format("{}, of which {} more than once", forecast.vms_moved(),
+                                    forecast.vms_moved_again())},
+      {"most on a host", fmt::format("{} now, and {} afterwards", forecast.most_vms_before(),
+                                     forecast.most_vms_after())}};
+  if (!forecast.skipped().empty())
+    rows.push_back({"a rule keeps a VM on", absl::StrJoin(forecast.skipped(), " ")});
   if (!forecast.stranded().empty())
     rows.push_back({"no room, or unreachable", absl::StrJoin(forecast.stranded(), " ")});
   return format_first(std::move(waves)) + format_table(rows);

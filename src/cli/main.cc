@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   add_vm_commands(program);
   add_scenario_commands(program);
   add_migration_commands(program);
+  add_rule_commands(program);
   add_fleet_commands(program);
   add_web_command(program);
   add_bench_command(program);

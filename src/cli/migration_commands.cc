@@ -28,6 +28,7 @@ struct MoveFlags {
   bool dry_run = false;
   bool detach = false;
   bool split = false;
+  bool ignore_rules = false;
 };
 
 std::atomic<bool> interrupted = false;
@@ -103,6 +104,7 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
                    flags.source);
   }
   RETURN_IF_ERROR(client.registry().host(flags.destination).status());
+  // Kept so that the calls below share a connection.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
 
   api::StartMigrationRequest request;
@@ -115,7 +117,8 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   *request.mutable_options() = flags.options;
   request.mutable_options()->set_dry_run(flags.dry_run);
   catch_interrupts();
-  ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+  ASSIGN_OR_RETURN(Migration status,
+                   start_migration(client, flags.source, request, flags.ignore_rules));
   const std::optional<Instant> deadline = deadline_for(flags.options);
   if (!flags.dry_run) {
     ASSIGN_OR_RETURN(status, wait_until_recorded(client, status));
@@ -154,7 +157,7 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
 }
 
 Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
-  DrainOrder order{flags.source, flags.vms, flags.options, flags.split};
+  DrainOrder order{flags.source, flags.vms, flags.options, flags.split, flags.ignore_rules};
   order.options.set_dry_run(flags.dry_run);
   catch_interrupts();
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
@@ -330,6 +333,7 @@ void add_set(Program& program, CLI::App& group) {
 
 void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
+  command.add_flag("--ignore-rules", flags.ignore_rules, "Move them even if a rule forbids it");
   CLI::Option* const dry_run = command.add_flag(
       "--dry-run", flags.dry_run, "Say whether it fits and how long it should take; move nothing");
   command

@@ -1,9 +1,5 @@
 #include "cli/views.h"
 
-#include <absl/strings/str_join.h>
-
-#include <map>
-
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
@@ -14,9 +10,8 @@ namespace {
 
 using std::to_string;
 
-std::string labels_of(const api::Host& host) {
-  const std::map<std::string, std::string> sorted(host.labels().begin(), host.labels().end());
-  return absl::StrJoin(sorted, ",", absl::PairFormatter("="));
+std::string labels_of(const auto& thing) {
+  return format_labels({thing.labels().begin(), thing.labels().end()});
 }
 
 std::string frames_and_bytes(uint64_t frames) {
@@ -61,11 +56,12 @@ std::string format_list(const std::vector<api::Template>& templates) {
 }
 
 std::string format_list(const std::vector<api::Vm>& vms) {
-  std::vector<Row> rows = {{"NAME", "HOST", "STATE", "SIZE", "ADDRESS", "STEPS", "NOTE"}};
+  std::vector<Row> rows = {{"NAME", "HOST", "STATE", "SIZE", "ADDRESS", "STEPS", "LABELS", "NOTE"}};
   for (const api::Vm& vm : vms) {
     const bool seen = has_figures(vm);
     rows.push_back({vm.name(), vm.host(), enum_name(vm.state()), format_frames(vm.pages()),
-                    seen ? vm.address() : "-", seen ? to_string(vm.steps()) : "-", note_on(vm)});
+                    seen ? vm.address() : "-", seen ? to_string(vm.steps()) : "-", labels_of(vm),
+                    note_on(vm)});
   }
   return format_table(rows);
 }
@@ -112,6 +108,7 @@ std::string format_details(const api::Vm& vm) {
                              {"pid", to_string(vm.pid())},
                              {"steps", to_string(vm.steps())}});
   }
+  if (!vm.labels().empty()) rows.push_back({"labels", labels_of(vm)});
   if (const std::string note = note_on(vm); !note.empty()) rows.push_back({"note", note});
   return format_table(rows);
 }

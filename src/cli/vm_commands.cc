@@ -12,6 +12,7 @@
 #include "cli/views.h"
 #include "control/client/apply.h"
 #include "control/client/vms.h"
+#include "control/fleet/rule_store.h"
 #include "hypervisor/simulated/scenario/layout.h"
 
 namespace caravan {
@@ -23,6 +24,7 @@ struct NewVmFlags {
   GuestSet set{.count = 1};
   std::string host;
   bool paused = false;
+  Labels labels;
   std::vector<const WorkloadKey*> given;
 };
 
@@ -47,6 +49,24 @@ Result<Report> report_one(const Result<std::vector<api::Vm>>& vms) {
   return Report{as_json(vms->at(0)), format_details(vms->at(0))};
 }
 
+Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentClient& agent,
+                                             const api::CreateVmsRequest& request,
+                                             const NewVmFlags& flags) {
+  const std::string& name = flags.set.workload.name;
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
+  ASSIGN_OR_RETURN(const Clearance clearance,
+                   ask_clearance(client, bindings_of(name, flags.labels, rules), flags.host));
+  if (!clearance.obstacle.empty())
+    return error(Code::kFailedPrecondition, "{}; choose another host", clearance.obstacle);
+  RETURN_IF_ERROR(agent.create_vms(request).status());
+  const Result<records::Vm> vm = client.registry().vm(name);
+  const Status labelled =
+      vm.ok() ? change_labels(client.store(), *vm, {flags.labels}) : vm.status();
+  if (labelled.ok()) return show_vms(client, {name});
+  return error(labelled.code(), "{} was made, but may lack its labels ({}); see `caravan vm label`",
+               name, message_of(labelled));
+}
+
 Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
   RETURN_IF_ERROR(validate(flags.set.workload));
   if (pages < kMinGuestPages) {
@@ -57,7 +77,8 @@ Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
   api::CreateVmsRequest request = request_for(flags.set, {flags.set.workload});
   request.set_paused(flags.paused);
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  return report_one(agent.create_vms(request));
+  return report_one(flags.labels.empty() ? agent.create_vms(request)
+                                         : create_labelled(client, agent, request, flags));
 }
 
 Result<Report> create(const Client& client, const NewVmFlags& flags) {
@@ -142,6 +163,7 @@ void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   WorkloadSpec& workload = flags.set.workload;
   add_name(command, "name", "VM", workload.name, "The new VM")->required();
   command.add_flag("--paused", flags.paused, "Do not start it");
+  add_labels(command, "--label", flags.labels, "A label of its own, for rules to select it by");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
              "With its name, decides what it does (default: 1)");
   for (const WorkloadKey& key : workload_keys()) {
@@ -203,6 +225,7 @@ void add_vm_commands(Program& program) {
   VmFilter& filter = program.on<VmFilter>(listing, list);
   add_name(listing, "--host", "host", filter.host, "Only this host's");
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
+  add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
 
   const auto add = [&]<typename Flags>(const char* name,

@@ -1,6 +1,7 @@
 // caravan web.
 
 #include "agent/web/page.h"
+#include "agent/web/roll_metrics.h"
 #include "base/cached.h"
 #include "base/signals.h"
 #include "cli/command.h"
@@ -44,8 +45,7 @@ class FleetOutlook final : public Outlook {
     ASSIGN_OR_RETURN(overview.hosts, list_hosts(client_));
     ASSIGN_OR_RETURN(overview.migrations,
                      list_migrations(client_, {.limit = Overview::kMostEnded, .all_open = true}));
-    if (Result<StoredRoll> stored = read_roll(client_.store()); stored.ok())
-      overview.roll = std::move(stored->roll);
+    overview.rolls = read_current_rolls(client_.store()).value_or(Rolls());
     return overview;
   }
 
@@ -54,12 +54,22 @@ class FleetOutlook final : public Outlook {
   Cached<Result<Overview>> overview_{400ms, 1, [this] { return read_overview(); }};
 };
 
+Result<HttpReply> metrics(const Client& client) {
+  ASSIGN_OR_RETURN(const Rolls rolls, read_current_rolls(client.store()));
+  Scrape scrape;
+  add_rolls(scrape, rolls);
+  return HttpReply{scrape.text(), Scrape::kContentType};
+}
+
 Result<Report> serve(const WebFlags& flags, const Program& program) {
   const sigset_t endings = hold_endings();
-  ASSIGN_OR_RETURN(Client client, program.connect());
-  FleetOutlook outlook(std::move(client));
+  ASSIGN_OR_RETURN(const Client client, program.connect());
+  FleetOutlook outlook(client);
   HttpServer server(flags.server_names);
   add_page(server, outlook);
+  // Prometheus calls it by whatever name it has for it.
+  server.get(
+      "/metrics", [&](auto&) { return metrics(client); }, HttpServer::Names::kAny);
   ASSIGN_OR_RETURN(const Endpoint address, server.start(flags.listen));
   const std::string url = url_of(address);
   tell(fmt::format("The page is at {}\n", url));

@@ -29,6 +29,10 @@
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
 //   claims/HOST/ID            when it started, for as long as that host may need its keys
 //
+//   labels/NAME               records::Labels, of a VM
+//   rules/NAME                api::Rule
+//   placing/HOST              there while a command sends it VMs that a rule keeps apart
+//
 //   unused                    never written: erasing it makes a transaction count as a write
 //
 // permissions.h says who may write which. A new family of keys must be added there.
@@ -80,6 +84,10 @@ inline std::string open(Name host, Name id = "") { return open() + host + "/" + 
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }
 inline std::string claims() { return "/caravan/claims/"; }
 inline std::string claim(Name host, Name id = "") { return claims() + host + "/" + id; }
+
+inline std::string labels(Name vm = "") { return "/caravan/labels/" + vm; }
+inline std::string rule(Name name = "") { return "/caravan/rules/" + name; }
+inline std::string placing(Name host) { return "/caravan/placing/" + host; }
 
 inline std::string unused() { return "/caravan/unused"; }
 

@@ -8,7 +8,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 # Only now are its asserts rewritten.
-from harness import MODES, Cluster, apply_herd, free_address  # noqa: E402
+from harness import MODES, Cluster, Fleet, apply_herd, fetch, free_address, wait_until  # noqa: E402
 
 pytest_plugins = ["faults.tally"]
 
@@ -36,6 +36,12 @@ def herd(cluster):
     return apply_herd(cluster)
 
 
+@pytest.fixture
+def fleet(cluster):
+    with contextlib.ExitStack() as closing:
+        yield Fleet(cluster, closing)
+
+
 @pytest.fixture(params=MODES)
 def mode(request):
     """Runs the test once for each mode, as flags for `drain`, `migrate` or `bench`."""
@@ -56,3 +62,14 @@ def http(cluster):
         cluster.add_host(name, flags=("--http", address))
     apply_herd(cluster)
     return addresses
+
+
+@pytest.fixture
+def web(cluster):
+    """`caravan web`, with its `address`."""
+    address = free_address()
+    words = ("web", "--listen", address, "--server-name", "ops.example")
+    with cluster.cli.daemon(cluster.directory / "web", *words) as server:
+        server.address = address
+        wait_until(lambda: fetch(address, "/")[0] == 200, "the page")
+        yield server

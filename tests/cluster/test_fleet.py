@@ -1,88 +1,14 @@
 """Rolling maintenance."""
 
-import contextlib
-import itertools
+import pty
+import re
+import subprocess
+from datetime import datetime, timedelta, timezone
 
 import pytest
-from harness import FAILED, Writers, wait_until, write_scenario
+from harness import BAD_INPUT, DONE, FAILED, Writers, wait_until
 
-
-class Fleet:
-    """Sites of full hosts and spares, and rolls whose hook the test can watch and hold up."""
-
-    def __init__(self, cluster, closing):
-        self.cluster = cluster
-        self._closing = closing
-        self._numbers = itertools.count()
-        self._hook_log = cluster.directory / "hooks"
-        self._hook_log.touch()
-        self.hook = (
-            f'echo "$1" >>{self._hook_log}; '
-            f'while test -e "{cluster.directory}/$1/hold"; do sleep 0.05; done'
-        )
-
-    def add_site(self, site, full, spares):
-        """Hosts SITE0, SITE1 and so on, the spares last. None has room for two hosts' guests."""
-        names = [f"{site}{i}" for i in range(full + spares)]
-        for name in names:
-            self.cluster.add_host(name, "3MiB", flags=("--label", f"site={site}"))
-        for name in names[:full]:
-            guests = {"name": name, "template": "web", "count": 3, "writes_per_s": 2}
-            path = write_scenario(
-                self.cluster.directory / f"{name}.toml",
-                [{"name": "web", "size": "1MiB"}],
-                [guests | {"reads_per_s": 2, "cow_fraction": 0}],
-            )
-            self.cluster.cli(
-                "scenario", "apply", path, "--source", name, "--destination", names[-1]
-            )
-
-    def start(self, *words):
-        """Runs `caravan fleet WORDS` in the background."""
-        directory = self.cluster.directory / f"runner-{next(self._numbers)}"
-        runner = self._closing.enter_context(self.cluster.cli.daemon(directory, "fleet", *words))
-        self._closing.callback(lambda: print(runner.log()))  # Shown if the test has failed.
-        return runner
-
-    def roll(self, *flags):
-        runner = self.start("roll", "--exec", self.hook, *flags)
-        wait_until(lambda: self.status().get("runner"), "the roll to begin")
-        return runner
-
-    def hold(self, host):
-        """Its hook does not end until the returned file is removed."""
-        path = self.cluster.directory / host / "hold"
-        path.touch()
-        self._closing.callback(path.unlink, missing_ok=True)
-        return path
-
-    def hooked(self):
-        return self._hook_log.read_text().split()
-
-    def status(self):
-        return self.cluster.cli("fleet", "status")
-
-    def steps(self):
-        return {host["name"]: host["step"] for host in self.status()["hosts"]}
-
-    def wait_for(self, state):
-        wait_until(lambda: self.status()["state"] == state, f"the roll to be {state}")
-
-    def wait_for_drain(self, site=""):
-        def copying():
-            drains = self.cluster.cli("migration", "list")
-            return [d for d in drains if d["state"] == "copying" and d["source"].startswith(site)]
-
-        return wait_until(copying, "a drain")[0]
-
-    def hosts_that_are(self, state):
-        return {h["name"] for h in self.cluster.cli("host", "list") if h["state"] == state}
-
-
-@pytest.fixture
-def fleet(cluster):
-    with contextlib.ExitStack() as closing:
-        yield Fleet(cluster, closing)
+ROOMY = "16MiB"  # For the VMs of several hosts.
 
 
 def test_twenty_hosts_are_rolled_though_a_host_and_the_runner_die(cluster, fleet):
@@ -199,3 +125,135 @@ def test_a_roll_halts_when_too_many_hooks_fail(cluster, fleet):
     assert list(fleet.steps().values()) == ["failed", "failed", "pending", "pending"]
     assert fleet.hosts_that_are("cordoned") == {"oslo0", "oslo1"}
     assert "has not ended" in cluster.cli.error("fleet", "roll", expect=FAILED)
+
+
+@pytest.mark.parametrize("spares, moves", [(0, {1: 32, 2: 8}), (1, {1: 40}), (3, {1: 40})])
+def test_ten_hosts_of_four_vms_are_that_again_afterwards(cluster, fleet, spares, moves):
+    fleet.add_site("oslo", full=10, spares=spares, memory=ROOMY, vms=4)
+    before = fleet.groups()
+    roll = ("fleet", "roll", "--max-parallel", 3)
+    plan = cluster.cli(*roll, "--dry-run")
+    assert (plan["vms_moved"], plan["vms_moved_again"]) == (40, moves.get(2, 0))
+    assert plan["most_vms_before"] == plan["most_vms_after"] == 4
+
+    with Writers(cluster, [name for name in cluster.vms() if name.endswith("-0")]) as writers:
+        cluster.cli(*roll, "--exec", fleet.hook)
+    writers.assert_nothing_lost()
+    assert fleet.groups() == before and fleet.moves() == moves
+    assert sorted(fleet.hooked()) == sorted(cluster.hosts)
+
+
+@pytest.mark.sanitize
+def test_doubled_up_vms_are_parted_though_every_runner_dies_in_a_move(cluster, fleet):
+    fleet.add_site("oslo", full=2, spares=0, memory=ROOMY)
+    before = fleet.groups()
+    runner = fleet.roll("--bandwidth", "3mbit")
+    seen = set()
+    for _ in range(3):  # Two drains, and the refill.
+        wait_until(lambda: fleet.wait_for_drain()["id"] not in seen, "the next move")
+        seen.add(fleet.wait_for_drain()["id"])
+        runner.kill()
+        runner = fleet.start("resume")
+    fleet.wait_for("done")
+    assert fleet.groups() == before and fleet.moves() == {2: 6}
+
+
+@pytest.mark.sanitize
+def test_sites_roll_at_once_and_are_steered_and_listed_apart(cluster, fleet):
+    held = {}
+    for site in ("oslo", "lima"):
+        fleet.add_site(site, full=1, spares=1)
+        held[site] = fleet.hold(f"{site}1")
+        fleet.roll("--selector", f"site={site}")
+        wait_until(lambda: f"{site}1" in fleet.hooked(), f"a hook in {site}")
+    oslo, lima = (roll["id"] for roll in cluster.cli("fleet", "list"))
+    assert (fleet.status()["id"], fleet.status()["other_open_rolls"]) == (lima, [oslo])
+    assert oslo in cluster.cli.error("fleet", "roll", expect=FAILED)
+    assert f"{oslo} (oslo), {lima} (lima)" in cluster.cli.error("fleet", "pause")
+
+    cluster.cli("fleet", "pause", oslo)
+    for path in held.values():
+        path.unlink()
+    wait_until(lambda: fleet.status(lima)["state"] == "done", "lima to be done")
+    assert fleet.status()["state"] == "paused" and "oslo0" not in fleet.hooked()
+    cluster.cli("fleet", "resume")
+    cluster.cli("fleet", "roll")
+    listed = [(roll["sites"], roll["state"]) for roll in cluster.cli("fleet", "list")]
+    assert listed == [(["oslo"], "done"), (["lima"], "done"), (["lima", "oslo"], "done")]
+    assert len(cluster.cli("fleet", "list", "--limit", 2)) == 2
+    assert "no roll 'r-0'" in cluster.cli.error("fleet", "status", "r-0")
+
+
+def window_from_now(first_hour, last_hour):
+    now = datetime.now(timezone.utc)
+    return "-".join(f"{now + timedelta(hours=h):%H:%M}" for h in (first_hour, last_hour))
+
+
+@pytest.mark.sanitize
+def test_a_roll_waits_for_its_window_and_its_runner_follows_new_flags(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=3)
+    later = ("--window", window_from_now(2, 3))
+    assert cluster.cli("fleet", "roll", "--dry-run", *later)["seconds"] > 7000
+    first = fleet.roll(*later, "--retries", 7, "--mode", "precopy", "--bandwidth", "1gbit")
+    wait_until(lambda: "waits for its window" in first.log(), "the runner to say so")
+    assert set(fleet.steps().values()) == {"pending"} and fleet.status()["opens_unix_ms"]
+
+    held = [fleet.hold(host) for host in cluster.hosts]
+    second = fleet.roll("--window", window_from_now(-1, 1), "--max-parallel", 3, "--mode", "auto")
+    wait_until(lambda: len(fleet.hooked()) == 3, "three hooks at once")
+    roll = fleet.status()
+    assert f":{first.pid}:" in roll["runner"]
+    assert "max_parallel was 1, and is now 3" in second.log()
+    migration = roll["options"]["migration"]
+    assert (migration["mode"], migration["bandwidth_bits_per_s"]) == ("auto", 10**9)
+    assert roll["options"]["retries"] == 7
+    for path in held:
+        path.unlink()
+    wait_until(lambda: first.exit_code() == second.exit_code() == DONE, "both to succeed")
+
+
+def on_a_terminal(cluster, answer, *flags):
+    keyboard, terminal = pty.openpty()
+    with open(keyboard, "wb", 0) as keys, open(terminal) as stdin:
+        keys.write(answer)
+        command = cluster.cli.command("fleet", "roll", *flags)
+        return subprocess.run(
+            command, env=cluster.cli.environment, stdin=stdin, capture_output=True, text=True
+        )
+
+
+def test_on_a_terminal_a_roll_shows_its_plan_and_asks(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1)
+    for answer in (b"\n", b"no\n", b"\x04"):
+        asked = on_a_terminal(cluster, answer)
+        assert "oslo0 to oslo1" in asked.stderr and "whole fleet of 2 hosts" in asked.stderr
+        assert asked.returncode == FAILED and fleet.status()["state"] == "none"
+    assert on_a_terminal(cluster, b"y\n").returncode == DONE
+    assert on_a_terminal(cluster, b"no\n", "--yes").returncode == DONE
+    assert [roll["state"] for roll in cluster.cli("fleet", "list")] == ["done", "done"]
+    cluster.cli("fleet", "roll", "--window", "", expect=BAD_INPUT)
+
+
+def test_each_line_names_its_host_and_a_failed_hooks_last_lines_are_kept(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1)
+    hook = 'seq 30; test "$1" = oslo1 || { echo disk full >&2; exit 3; }'
+    lines = cluster.cli.run("fleet", "roll", "--exec", hook, expect=FAILED).stderr.splitlines()
+    roll = fleet.status()
+    shape = rf"\d{{4}}-\d\d-\d\dT\d\d:\d\d:\d\dZ (\[\d/2\] (oslo\d|{roll['id']})[:|] .+)"
+    said = [re.fullmatch(shape, line)[1] for line in lines]
+    assert {"[0/2] oslo1| 30", "[1/2] oslo0: draining to oslo1"} <= set(said)
+    assert said[-2:] == ["[1/2] oslo0| disk full", "[1/2] oslo0: failed (its hook exited with 3)"]
+
+    kept = [host["hook_output"] for host in roll["hosts"]]
+    assert kept == [[*map(str, range(22, 31)), "disk full"], []]
+    assert b"    30\n    disk full\n" in cluster.cli.run("fleet", "status").stdout
+
+
+def test_a_hook_that_prints_outlives_its_runner(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    held, ended = fleet.hold("oslo0"), cluster.directory / "ended"
+    runner = fleet.start("roll", "--exec", f"{fleet.hook}; echo still here && touch {ended}")
+    wait_until(fleet.hooked, "the hook")
+    runner.kill()
+    held.unlink()
+    wait_until(ended.exists, "the hook to end")

@@ -61,9 +61,10 @@ def held_roll(cluster):
 
 def plant_in_roll(cluster, roll, name):
     """Makes `name` a member that is due for its hook. Returns which writes succeeded."""
-    head = etcdctl(cluster, "operator", "get", "--print-value-only", "/caravan/roll/head").stdout
+    head_key = f"/caravan/roll/heads/{roll.id}"
+    head = etcdctl(cluster, "operator", "get", "--print-value-only", head_key).stdout
     record = f'name: "{name}" api_address: "127.0.0.1:1"'
-    step = f'name: "{name}" roll: "{roll.id}" step: SERVICING'
+    step = f'name: "{name}" step: SERVICING'
     written = []
     if name != "h2":
         written.append(put(cluster, f"/caravan/hosts/{name}/record", record, "records.Host"))
@@ -71,9 +72,9 @@ def plant_in_roll(cluster, roll, name):
         time.sleep(3)
     members = "\n".join(dict.fromkeys(("h1", "h2", name)))
     return written + [
-        put(cluster, "/caravan/roll/members", members.encode()),
-        put(cluster, f"/caravan/roll/hosts/{name}", step, "api.RollHost"),
-        put(cluster, "/caravan/roll/head", head[:-1]),  # Makes the runner read it all again.
+        put(cluster, f"/caravan/roll/members/{roll.id}", members.encode()),
+        put(cluster, f"/caravan/roll/hosts/{roll.id}/{name}", step, "api.RollHost"),
+        put(cluster, head_key, head[:-1]),  # Makes the runner read it all again.
     ]
 
 
@@ -121,8 +122,9 @@ def test_the_guides_etcd_keeps_a_host_from_rolls_and_from_other_hosts_keys(make_
     cluster.add_hosts("h1", "h10")
     for key in ("record", "incarnation", "cordoned", "struck/1", "removals", "templates/web"):
         assert not put(cluster, f"/caravan/hosts/h10/{key}", b"1")
-    assert not put(cluster, "/caravan/roll/head", b"1")
-    assert b"permission denied" in etcdctl(cluster, "host-h1", "get", "/caravan/roll/head").stderr
+    for key in ("/caravan/roll/heads/r-1", "/caravan/rules/r", "/caravan/labels/vm"):
+        assert not put(cluster, key, b"1")
+        assert b"permission denied" in etcdctl(cluster, "host-h1", "get", key).stderr
     assert b"permission denied" in etcdctl(cluster, "host-h1", "auth", "disable").stderr
 
     cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")
@@ -155,7 +157,8 @@ def test_damaged_records_stop_no_listing_no_agent_and_no_drain(cluster, herd):
         "moving/m-1",
         "migrations/m-1/record",
         "open/a/m-1",
-        "roll/head",
+        "roll/heads/r-1",
+        "labels/junk",
     ):
         assert put(cluster, f"/caravan/{key}", b"\xff\xff")
     status = f'source: "a" destination: "b" reason: "{ESCAPE}" started_by: "{ESCAPE}"'
@@ -166,7 +169,7 @@ def test_damaged_records_stop_no_listing_no_agent_and_no_drain(cluster, herd):
         assert put(cluster, f"/caravan/{key}", b"9" * 15)
     assert put(cluster, "/caravan/hosts/b/cordoned", b"by \x1b[2J\xff")
 
-    listings = [(noun, "list") for noun in ("host", "vm", "template", "migration")]
+    listings = [(noun, "list") for noun in ("host", "vm", "template", "migration", "fleet")]
     for command in (*listings, ("host", "show", "b"), ("migration", "show", "m-3")):
         assert b"\x1b" not in cluster.cli.run(*command).stdout
         cluster.cli(*command)

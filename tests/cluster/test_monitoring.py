@@ -67,11 +67,35 @@ def test_prometheus_follows_a_drain(cluster, http, tmp_path):
         assert not prometheus.query("resets(caravan_wire_bytes_total[1h]) > 0")
 
 
-def test_every_metric_is_well_formed_and_documented(cluster, http):
+def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):
+    fleet.add_site("oslo", full=0, spares=3)
+    held = fleet.hold("oslo1")
+    with Prometheus(tmp_path / "prometheus", [web.address]) as prometheus:
+        runner = fleet.roll()
+        roll = f'roll="{fleet.status()["id"]}"'
+        for step in ("done", "servicing", "pending"):
+            prometheus.wait_for(f'caravan_roll_hosts{{{roll},step="{step}"}} == 1')
+        prometheus.wait_for(f"caravan_roll_runner_up{{{roll}}} == 1")
+
+        runner.kill()
+        held.unlink()
+        prometheus.wait_for(f'ALERTS{{alertname="CaravanRollHasNoRunner",{roll}}}')
+        cluster.cli("fleet", "resume", expect=FAILED)
+        prometheus.wait_for(f'ALERTS{{alertname="CaravanRollNeedsAttention",{roll}}}')
+        cluster.cli("fleet", "accept", "oslo1")
+        cluster.cli("fleet", "resume")
+        prometheus.wait_for(f'caravan_roll_state{{{roll},state="done"}} == 1 unless on () ALERTS')
+
+
+def test_every_metric_is_well_formed_and_documented(cluster, http, web):
+    cluster.add_host("c", flags=("--label", "site=lima"))
+    cluster.cli("fleet", "roll", "--selector", "site=lima")
     cluster.begin_slow_drain()
-    _, text = fetch(http["a"], "/metrics", Host="a.example")
-    subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-    served = set(re.findall(r"# TYPE (\w+)", text))
+    served = set()
+    for address in (http["a"], web.address):
+        _, text = fetch(address, "/metrics", Host="a.example")
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+        served |= set(re.findall(r"# TYPE (\w+)", text))
     assert served == names_in((ROOT / "docs/monitoring.md").read_text())
     assert served >= names_in((RULES / "alerts.yml").read_text())
 

@@ -4,7 +4,7 @@ import json
 import socket
 
 import pytest
-from harness import REFUSED, SCENARIOS, fetch, free_address, wait_until
+from harness import REFUSED, SCENARIOS, fetch, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
@@ -48,17 +48,6 @@ def browser(tmp_path):
         driver.set_window_size(1280, 900)
         yield Browser(driver)
         assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
-
-
-@pytest.fixture
-def web(cluster):
-    """`caravan web`, with its `address`."""
-    address = free_address()
-    words = ("web", "--listen", address, "--server-name", "ops.example")
-    with cluster.cli.daemon(cluster.directory / "web", *words) as server:
-        server.address = address
-        wait_until(lambda: fetch(address, "/")[0] == 200, "the page")
-        yield server
 
 
 def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, herd, web, browser):

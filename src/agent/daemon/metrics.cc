@@ -1,45 +1,15 @@
 #include "agent/daemon/metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include <algorithm>
 #include <limits>
 
+#include "agent/web/scrape.h"
 #include "base/json/json.h"
 
 namespace caravan {
 namespace {
 
-using prometheus::MetricType;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-// The samples of one scrape. Every figure is kept elsewhere already, so nothing here has a memory.
-class Scrape {
- public:
-  void gauge(const std::string& name, const std::string& help, double value, Labels labels = {}) {
-    sample(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
-  }
-  void counter(const std::string& name, const std::string& help, double value, Labels labels = {}) {
-    sample(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
-  }
-  prometheus::ClientMetric::Histogram& histogram(const std::string& name, const std::string& help) {
-    return sample(name, help, MetricType::Histogram, {}).histogram;
-  }
-
-  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  prometheus::ClientMetric& sample(const std::string& name, const std::string& help,
-                                   MetricType type, Labels labels) {
-    prometheus::MetricFamily wanted{"caravan_" + name, help, type};
-    auto family = std::ranges::find(families_, wanted.name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) family = families_.insert(family, std::move(wanted));
-    return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
+using Labels = Scrape::Labels;
 
 void add_memory(Scrape& scrape, const api::Host& host, const api::Census& census) {
   const uint64_t cap = host.memory_cap_bytes() / kPageBytes;

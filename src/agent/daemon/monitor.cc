@@ -2,6 +2,7 @@
 
 #include "agent/daemon/describe.h"
 #include "agent/daemon/metrics.h"
+#include "agent/web/scrape.h"
 
 namespace caravan {
 
@@ -47,7 +48,7 @@ Result<HttpReply> Monitor::metrics() const {
                                .census = census_->get(),
                                .migrations = migrations_->history(),
                                .registry_answers = registry_answers_}),
-                   "text/plain; version=0.0.4; charset=utf-8"};
+                   Scrape::kContentType};
 }
 
 Result<Overview> Monitor::overview() {

@@ -38,11 +38,14 @@ Json summaries_of(std::vector<api::Migration> migrations) {
   return summaries;
 }
 
-// The hook's command line may hold a secret, and anybody may read the page.
-Json progress_of(api::Roll roll) {
-  roll.clear_options();
-  roll.clear_seal();
-  return as_json(roll);
+// The hook's command line or its output may hold a secret, and anybody may read the page.
+Json progress_of(std::vector<api::Roll> rolls) {
+  for (api::Roll& roll : rolls) {
+    roll.clear_options();
+    roll.clear_seal();
+    for (api::RollHost& host : *roll.mutable_hosts()) host.clear_hook_output();
+  }
+  return as_json(rolls);
 }
 
 }  // namespace
@@ -56,7 +59,7 @@ void add_page(HttpServer& server, Outlook& outlook) {
     ASSIGN_OR_RETURN(Overview overview, outlook.overview());
     for (api::Host& host : overview.hosts) host.clear_templates();
     return json_reply({{"only_host", overview.only_host},
-                       {"roll", overview.roll ? progress_of(*overview.roll) : Json()},
+                       {"rolls", progress_of(std::move(overview.rolls))},
                        {"hosts", as_json(overview.hosts)},
                        {"migrations", summaries_of(std::move(overview.migrations))}});
   });

@@ -2,7 +2,6 @@
 
 // The web page: the files of web/, and the JSON that they ask for.
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,8 +16,8 @@ struct Overview {
 
   std::vector<api::Host> hosts;
   std::vector<api::Migration> migrations;
-  std::optional<api::Roll> roll;
-  std::string only_host;  // Set by an agent, which tells of itself alone.
+  std::vector<api::Roll> rolls;  // Each site's current one.
+  std::string only_host;         // Set by an agent, which tells of itself alone.
 };
 
 struct HostDetail {

@@ -37,10 +37,7 @@ api::Host as_published(const HostEntry& entry) {
 }  // namespace
 
 bool matches(const api::Host& host, const Selector& selector) {
-  return std::ranges::all_of(selector, [&](const auto& wanted) {
-    const auto label = host.labels().find(wanted.first);
-    return label != host.labels().end() && label->second == wanted.second;
-  });
+  return has_labels({host.labels().begin(), host.labels().end()}, selector);
 }
 
 Result<std::vector<api::Host>> published_hosts(const Client& client) {

@@ -2,16 +2,16 @@
 
 // Hosts as an operator sees them: the registry's record, with the agent's figures.
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "control/client/client.h"
+#include "control/client/labels.h"
 
 namespace caravan {
 
 // Labels that a host must all have.
-using Selector = std::map<std::string, std::string>;
+using Selector = Labels;
 bool matches(const api::Host& host, const Selector& selector);
 
 struct HostFilter {

@@ -187,10 +187,20 @@ Result<std::vector<Sighting>> look_for(const Client& client, const Names& names)
   return sightings;
 }
 
-Result<Vms> to_vms(const Result<std::vector<Sighting>>& sightings) {
+std::vector<records::Vm> records_of(const std::vector<Sighting>& sightings) {
+  std::vector<records::Vm> records(sightings.size());
+  std::ranges::transform(sightings, records.begin(), &Sighting::record);
+  return records;
+}
+
+Result<Vms> to_vms(const Client& client, const Result<std::vector<Sighting>>& sightings) {
   if (!sightings.ok()) return sightings.status();
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records_of(*sightings)));
   Vms vms;
-  for (const Sighting& sighting : *sightings) vms.push_back(sighting.vm);
+  for (const Sighting& sighting : *sightings) {
+    const Labels& own = labels.at(sighting.record.name());
+    vms.emplace_back(sighting.vm).mutable_labels()->insert(own.begin(), own.end());
+  }
   return vms;
 }
 
@@ -212,6 +222,10 @@ Result<Vms> change_state(const Client& client, const Names& names,
   for (const auto& [host, answer] : answers) {
     RETURN_IF_ERROR(answer.status());
     after.insert(after.end(), answer->begin(), answer->end());
+  }
+  for (api::Vm& vm : after) {
+    const auto earlier = std::ranges::find(before, vm.name(), &api::Vm::name);
+    if (earlier != before.end()) *vm.mutable_labels() = earlier->labels();
   }
   return after;
 }
@@ -243,12 +257,18 @@ Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
     }
     std::erase_if(records, [&](const records::Vm& vm) { return !owners.contains(vm.host()); });
   }
+  if (!filter.labels.empty()) {
+    ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), records));
+    std::erase_if(records, [&](const records::Vm& vm) {
+      return !has_labels(labels.at(vm.name()), filter.labels);
+    });
+  }
   if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
-  return to_vms(look_for(client, records));
+  return to_vms(client, look_for(client, records));
 }
 
 Result<Vms> show_vms(const Client& client, const Names& names) {
-  return to_vms(look_for(client, names));
+  return to_vms(client, look_for(client, names));
 }
 
 Status check_not_migrating(const api::Vm& vm) {
@@ -290,10 +310,13 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   }
   ASSIGN_OR_RETURN(const auto answers, call_each_host(client, by_host, &AgentClient::delete_vms));
   for (const auto& [host, deleted] : answers) RETURN_IF_ERROR(deleted);
-  if (removed.empty()) return ok();
-  RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
-  ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
-  return delete_vms(client, moved, force);
+  if (!removed.empty()) {
+    RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
+    ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
+    RETURN_IF_ERROR(delete_vms(client, moved, force));
+  }
+  erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
+  return ok();
 }
 
 // The record is read first. Whatever makes the VM run on a host after that host has answered must

@@ -14,6 +14,7 @@ namespace caravan {
 struct VmFilter {
   std::string host;   // Their owner. Empty is any.
   Selector selector;  // Of their owners.
+  Labels labels;      // Their own.
   size_t limit = 0;   // The first so many by name. 0 is all.
 };
 

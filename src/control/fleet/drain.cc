@@ -13,6 +13,7 @@
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
 #include "control/fleet/placement.h"
+#include "control/fleet/rule_store.h"
 
 namespace caravan {
 namespace {
@@ -60,14 +61,16 @@ std::string why_none_fits(const std::string& source, const api::Placement& place
 }
 
 // A refusal that no destination had to give. It is recorded like any other.
-Result<Migration> refuse(const Client& client, const DrainOrder& order, const api::Census& group,
-                         const api::Placement& placement) {
+Result<Migration> refuse(const Client& client, const std::string& source,
+                         const api::StartMigrationRequest& request, const api::Census& group,
+                         const std::string& reason) {
   Migration status;
   status.set_id(migration_id(fresh_seed()));
   status.set_state(Migration::REFUSED);
-  status.set_reason(why_none_fits(order.source, placement));
-  status.set_source(order.source);
-  status.set_mode(order.options.mode());
+  status.set_reason(reason);
+  status.set_source(source);
+  status.set_destination(request.destination());
+  status.set_mode(request.options().mode());
   status.set_started_by(client.operator_name());
   status.set_started_unix_ms(unix_ms());
   status.set_footprint_bytes(need_bytes(group, api::Host()));
@@ -75,21 +78,54 @@ Result<Migration> refuse(const Client& client, const DrainOrder& order, const ap
     status.add_vms(guest.name());
     status.set_unshared_bytes(status.unshared_bytes() + guest.pages() * kPageBytes);
   }
-  if (order.options.dry_run()) return status;
+  if (request.options().dry_run()) return status;
   RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/true));
   return status;
+}
+
+api::StartMigrationRequest request_for(const DrainOrder& order, const std::string& destination) {
+  api::StartMigrationRequest request;
+  request.set_destination(destination);
+  request.set_drain(true);
+  request.mutable_vms()->Assign(order.staying.begin(), order.staying.end());
+  *request.mutable_options() = order.options;
+  return request;
+}
+
+// A drain names the VMs that stay, and any other migration those that go.
+bool moves(const api::StartMigrationRequest& request, const std::string& vm) {
+  return (std::ranges::count(request.vms(), vm) > 0) != request.drain();
+}
+
+Bindings movers_among(Bindings bindings, const api::StartMigrationRequest& request) {
+  std::erase_if(bindings, [&](const Binding& each) { return !moves(request, each.vm); });
+  return bindings;
+}
+
+Result<Migration> refuse_by_rule(const Client& client, const std::string& source,
+                                 const api::StartMigrationRequest& request,
+                                 const std::string& obstacle) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client.registry().vms_on(source));
+  std::vector<std::string> staying;
+  for (const records::Vm& vm : vms) {
+    if (!moves(request, vm.name())) staying.push_back(vm.name());
+  }
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
+  ASSIGN_OR_RETURN(const api::Census group, agent.survey(staying));
+  return refuse(client, source, request, group,
+                obstacle + "; leave that VM out, see `caravan rule list`, or use --ignore-rules");
 }
 
 // All groups start before any is followed, so that none depends on the caller staying.
 Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
                     std::vector<Migration>& started) {
   for (const api::Placement::Group& group : placement.split()) {
-    ASSIGN_OR_RETURN(const AgentClient source, client.agent(whole.source));
     api::StartMigrationRequest request;
     request.set_destination(group.destination());
     *request.mutable_vms() = group.vms();
     *request.mutable_options() = whole.options;
-    ASSIGN_OR_RETURN(Migration status, source.start_migration(request));
+    ASSIGN_OR_RETURN(Migration status,
+                     start_migration(client, whole.source, request, whole.ignore_rules));
     started.push_back(std::move(status));
   }
   bool admitted = false;
@@ -199,23 +235,36 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
 
 }  // namespace
 
+Result<Migration> start_migration(const Client& client, const std::string& source,
+                                  const api::StartMigrationRequest& request, bool ignore_rules) {
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
+  ASSIGN_OR_RETURN(const RuleMap rules, ignore_rules ? RuleMap() : read_rule_map(client, source));
+  const Bindings group = movers_among(rules.on(source), request);
+  if (const std::string held = why_held(group); !held.empty())
+    return refuse_by_rule(client, source, request, held);
+  ASSIGN_OR_RETURN(const Clearance clearance, ask_clearance(client, group, request.destination()));
+  if (!clearance.obstacle.empty())
+    return refuse_by_rule(client, source, request, clearance.obstacle);
+  ASSIGN_OR_RETURN(const Migration started, agent.start_migration(request));
+  return clearance.turn ? await_admission(client, started) : started;
+}
+
 Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
                               const std::string& destination) {
-  ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
-  api::StartMigrationRequest request;
-  request.set_destination(destination);
-  request.set_drain(true);
-  request.mutable_vms()->Assign(order.staying.begin(), order.staying.end());
-  *request.mutable_options() = order.options;
-  ASSIGN_OR_RETURN(const Migration started, source.start_migration(request));
+  ASSIGN_OR_RETURN(
+      const Migration started,
+      start_migration(client, order.source, request_for(order, destination), order.ignore_rules));
   return await_admission(client, started);
 }
 
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
   ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
+  ASSIGN_OR_RETURN(const RuleMap rules, order.ignore_rules ? RuleMap() : read_rule_map(client));
+  const api::StartMigrationRequest request = request_for(order, "");
+  const Bindings bound = movers_among(rules.on(order.source), request);
   PlacedDrain drain;
-  if (group.guests().empty()) {
+  if (group.guests().empty() || !why_held(bound).empty()) {  // The destination makes no difference.
     ASSIGN_OR_RETURN(drain.migrations.emplace_back(), offer_drain(client, order, ""));
     return drain;
   }
@@ -223,18 +272,27 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   // Admission is atomic, so of two drains that race for a host's room, one is refused and goes on.
   std::set<std::string> refusers;
   std::vector<api::Placement::Candidate> refusals;
+  const auto rule_out = [&](const api::Host& host, const std::string& reason) {
+    refusers.insert(host.name());
+    refusals.push_back(assess(group, host));
+    refusals.back().set_fits(false);
+    refusals.back().set_reason(reason);
+  };
+  const auto is_barred = [&](const api::Host& host) {
+    const std::string barred = rules.why_barred(bound, host.name());
+    if (!barred.empty()) rule_out(host, barred);
+    return !barred.empty();
+  };
   std::vector<api::Host> hosts;
   while (drain.migrations.empty()) {
     ASSIGN_OR_RETURN(hosts, neighbours_for(client, order.source, group, refusers));
+    std::erase_if(hosts, is_barred);
     if (hosts.empty() || !assess(group, hosts.front()).fits()) break;
     ASSIGN_OR_RETURN(const Migration answer, offer_drain(client, order, hosts.front().name()));
     if (answer.state() != Migration::REFUSED) {
       drain.migrations.push_back(answer);
     } else {
-      refusers.insert(answer.destination());
-      refusals.push_back(assess(group, hosts.front()));
-      refusals.back().set_fits(false);
-      refusals.back().set_reason("it refused: " + answer.reason());
+      rule_out(hosts.front(), "it refused: " + answer.reason());
     }
   }
 
@@ -247,13 +305,15 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   }
 
   ASSIGN_OR_RETURN(hosts, neighbours_for(client, order.source, group, {}));
-  const std::vector<api::Placement::Group> split = propose_split(group, std::move(hosts));
+  const std::vector<api::Placement::Group> split =
+      propose_split(group, std::move(hosts), bound, rules);
   if (split.size() > 1) drain.placement.mutable_split()->Add(split.begin(), split.end());
   if (order.split && !drain.placement.split().empty()) {
     ASSIGN_OR_RETURN(drain.migrations, start_split(client, order, drain.placement));
   } else {
-    ASSIGN_OR_RETURN(drain.migrations.emplace_back(),
-                     refuse(client, order, group, drain.placement));
+    ASSIGN_OR_RETURN(
+        drain.migrations.emplace_back(),
+        refuse(client, order.source, request, group, why_none_fits(order.source, drain.placement)));
   }
   return drain;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// Starts drains that name no destination. Once one is admitted it is the two agents' alone, and
-// goes on without the caller.
+// Starts migrations that keep the rules, and finds drains a destination. Once one is admitted it is
+// the two agents' alone, and goes on without the caller.
 
 #include <functional>
 #include <string>
@@ -17,7 +17,13 @@ struct DrainOrder {
   std::vector<std::string> staying;
   api::MigrationOptions options;
   bool split = false;  // If no single host fits, move separate groups.
+  bool ignore_rules = false;
 };
+
+// Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.
+Result<api::Migration> start_migration(const Client& client, const std::string& source,
+                                       const api::StartMigrationRequest& request,
+                                       bool ignore_rules = false);
 
 struct PlacedDrain {
   api::Placement placement;

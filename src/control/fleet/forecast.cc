@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "base/ids.h"
 #include "control/fleet/placement.h"
@@ -35,29 +34,57 @@ void move_vms(api::Host& from, api::Host& to) {
 
 class DryRun {
  public:
-  DryRun(api::Roll roll, Fleet fleet, Duration service_time)
-      : roll_(std::move(roll)), fleet_(std::move(fleet)), service_ms_(service_time / 1ms) {
+  DryRun(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time)
+      : roll_(std::move(roll)),
+        fleet_(std::move(fleet)),
+        rules_(std::move(rules)),
+        service_ms_(service_time / 1ms) {
+    for (const auto& [name, host] : fleet_) {
+      if (host.vms() > 0) groups_[name] = {.home = host, .host = name};
+    }
     roll_.mutable_options()->set_retries(0);
     roll_.mutable_options()->set_max_failures(roll_.hosts_size());
   }
 
   api::RollForecast play() && {
-    const size_t sites = count_spares();
-    for (advance(roll_, fleet_, date_ms()); !is_over(roll_); advance(roll_, fleet_, date_ms())) {
+    forecast_.set_spares(std::ranges::count_if(fleet_, [&](const auto& entry) {
+      const api::Host& host = entry.second;
+      return host.state() == api::Host::READY && host.vms() == 0 && is_at_a_site(host);
+    }));
+    forecast_.set_most_vms_before(most_vms());
+    while (advance(roll_, fleet_, rules_, date_ms()), !is_over(roll_)) {
       for (const RollHost& host : roll_.hosts()) {
         if (is_under_way(host) && !steps_.contains(host.name())) begin_step(host);
       }
       end_next_steps();
     }
     for (const RollHost& host : roll_.hosts()) {
-      if (host.step() != RollHost::DONE) forecast_.add_stranded(host.name());
+      if (host.step() == RollHost::SKIPPED) {
+        forecast_.add_skipped(host.name());
+      } else if (host.step() != RollHost::DONE) {
+        forecast_.add_stranded(host.name());
+      }
     }
+    for (const auto& [name, group] : groups_) {
+      if (group.moves > 0) forecast_.set_vms_moved(forecast_.vms_moved() + group.home.vms());
+      if (group.moves > 1)
+        forecast_.set_vms_moved_again(forecast_.vms_moved_again() + group.home.vms());
+    }
+    forecast_.set_most_vms_after(most_vms());
     forecast_.set_seconds(to_seconds(now_ms_ * 1ms));
-    forecast_.set_spares_needed(drains_ == 0 ? 0 : std::max<size_t>(sites, chains_needed()));
+    forecast_.set_spares_needed(
+        drains_ == 0 ? 0 : std::max<size_t>(roll_.sites_size(), chains_needed()));
     return std::move(forecast_);
   }
 
  private:
+  // The VMs that a host had at the start.
+  struct Group {
+    api::Host home;
+    std::string host;
+    int moves = 0;
+  };
+
   struct Step {
     int64_t ends_ms;
     Status result;
@@ -66,17 +93,18 @@ class DryRun {
   };
 
   // To a roll, the time 0 means never.
-  int64_t date_ms() const { return now_ms_ + 1; }
+  int64_t date_ms() const { return roll_.started_unix_ms() + now_ms_ + 1; }
 
-  // Returns the number of sites.
-  size_t count_spares() {
-    std::set<std::string> sites;
-    for (const RollHost& host : roll_.hosts()) sites.insert(site_of(fleet_.at(host.name())));
-    forecast_.set_spares(std::ranges::count_if(fleet_, [&](const auto& entry) {
-      const api::Host& host = entry.second;
-      return host.state() == api::Host::READY && host.vms() == 0 && sites.contains(site_of(host));
-    }));
-    return sites.size();
+  bool is_at_a_site(const api::Host& host) const {
+    return std::ranges::binary_search(roll_.sites(), site_of(host));
+  }
+
+  uint32_t most_vms() const {
+    uint32_t most = 0;
+    for (const auto& [name, host] : fleet_) {
+      if (is_at_a_site(host)) most = std::max(most, host.vms());
+    }
+    return most;
   }
 
   // A chain has a drain going for only part of its time; for the rest, its spare is being serviced.
@@ -85,12 +113,13 @@ class DryRun {
     const double chains = std::min(roll_.options().max_parallel(), drains_) *
                           (drain_ms + static_cast<double>(service_ms_)) / drain_ms;
     return static_cast<size_t>(
-        std::min<double>(std::ceil(chains), std::min(roll_.options().max_unavailable(), drains_)));
+        std::min<double>(std::ceil(chains), std::min(most_unavailable(roll_.options()), drains_)));
   }
 
   void begin_step(const RollHost& host) {
     Step& step = steps_[host.name()] = {.ends_ms = now_ms_};
     if (host.step() == RollHost::RETURNING) step.ends_ms += service_ms_;
+    if (host.step() == RollHost::REFILLING) refill(step, host.name(), groups_[host.refill_from()]);
     if (host.step() != RollHost::DRAINING) return;
 
     const api::Host& source = fleet_.at(host.name());
@@ -105,12 +134,39 @@ class DryRun {
       }
       step.ends_ms += length;
     }
+    add_move(step, host.name(), step.destination);
+  }
+
+  // Nothing that comes later depends on the hosts' memory, so only their VMs are counted.
+  void refill(Step& step, const std::string& spare, Group& group) {
+    const uint32_t vms = group.home.vms();
+    if (group.host.empty() || fleet_.at(group.host).vms() == vms) return;
+    step.ends_ms += drain_ms(group.home, spare);
+    add_move(step, group.host, spare).set_refill(true);
+    fleet_.at(group.host).set_vms(fleet_.at(group.host).vms() - vms);
+    fleet_.at(spare).set_vms(vms);
+    group.host = spare;
+    ++group.moves;
+  }
+
+  api::RollForecast::Move& add_move(Step& step, const std::string& from, const std::string& to) {
     step.wave = next_wave_;
     if (forecast_.waves_size() == step.wave) forecast_.add_waves();
     api::RollForecast::Move& move = *forecast_.mutable_waves(step.wave)->add_moves();
-    move.set_host(host.name());
-    move.set_destination(step.destination);
+    move.set_host(from);
+    move.set_destination(to);
     move.set_starts_after_s(to_seconds(now_ms_ * 1ms));
+    return move;
+  }
+
+  void drain(const std::string& from, const std::string& to) {
+    move_vms(fleet_.at(from), fleet_.at(to));
+    rules_.move_all(from, to);
+    for (auto& [name, group] : groups_) {
+      if (group.host != from) continue;
+      group.host = to;
+      ++group.moves;
+    }
   }
 
   int64_t drain_ms(const api::Host& source, const std::string& destination) const {
@@ -122,13 +178,15 @@ class DryRun {
   }
 
   void end_next_steps() {
-    if (steps_.empty()) return;
-    const auto end_of = [](const auto& entry) { return entry.second.ends_ms; };
-    now_ms_ = end_of(*std::ranges::min_element(steps_, {}, end_of));
+    std::vector<int64_t> events_ms;
+    for (const auto& [name, step] : steps_) events_ms.push_back(step.ends_ms);
+    if (roll_.opens_unix_ms() != 0)
+      events_ms.push_back(now_ms_ + roll_.opens_unix_ms() - date_ms());
+    if (!events_ms.empty()) now_ms_ = std::ranges::min(events_ms);
     std::erase_if(steps_, [&](const auto& entry) {
       const auto& [name, step] = entry;
       if (step.ends_ms > now_ms_) return false;
-      if (!step.destination.empty()) move_vms(fleet_.at(name), fleet_.at(step.destination));
+      if (!step.destination.empty()) drain(name, step.destination);
       next_wave_ = std::max(next_wave_, step.wave + 1);
       end_step(roll_, fleet_.at(name), step.result, date_ms());
       return true;
@@ -137,6 +195,8 @@ class DryRun {
 
   api::Roll roll_;
   Fleet fleet_;
+  RuleMap rules_;
+  std::map<std::string, Group> groups_;
   const int64_t service_ms_;
   int64_t now_ms_ = 0;
   std::map<std::string, Step> steps_;
@@ -148,8 +208,8 @@ class DryRun {
 
 }  // namespace
 
-api::RollForecast forecast(api::Roll roll, Fleet fleet, Duration service_time) {
-  return DryRun(std::move(roll), std::move(fleet), service_time).play();
+api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time) {
+  return DryRun(std::move(roll), std::move(fleet), std::move(rules), service_time).play();
 }
 
 }  // namespace caravan

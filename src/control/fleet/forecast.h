@@ -7,6 +7,6 @@ namespace caravan {
 
 // Plays a new roll through, with its own state machine, on a model of the fleet. In the model a
 // drain takes what the link needs for the host's published figures, and nothing fails.
-api::RollForecast forecast(api::Roll roll, Fleet fleet, Duration service_time);
+api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time);
 
 }  // namespace caravan

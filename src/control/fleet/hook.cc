@@ -1,16 +1,79 @@
 #include "control/fleet/hook.h"
 
 #include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <openssl/hmac.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
 
 #include "base/check.h"
 #include "base/process.h"
+#include "registry/validation.h"
 
 namespace caravan {
+namespace {
+
+constexpr size_t kLinesKept = 10;
+constexpr size_t kLineBytesKept = 300;
+constexpr size_t kChunkBytes = 4096;
+
+using LineSink = std::function<void(const std::string&)>;
+
+// Follows a file that a hook writes. With a pipe, the hook would die with its reader.
+class Tail {
+ public:
+  Tail(const Fd& file, const LineSink& on_line) : file_(file), on_line_(on_line) {}
+
+  void catch_up() {
+    const off_t end = ::lseek(file_.get(), 0, SEEK_END);
+    std::array<char, kChunkBytes> chunk{};
+    while (offset_ < end) {
+      const ssize_t got = ::pread(file_.get(), chunk.data(), chunk.size(), offset_);
+      if (got <= 0) break;
+      offset_ += got;
+      for (const char c : std::string_view(chunk.data(), got)) {
+        const bool ends = c == '\n' || c == '\r';
+        if (!ends) line_ += c;
+        if (ends || line_.size() >= kChunkBytes) end_line();
+      }
+    }
+    // What has been read takes no memory.
+    ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, offset_);
+  }
+
+  void end_line() {
+    if (!line_.empty()) on_line_(std::exchange(line_, {}));
+  }
+
+ private:
+  const Fd& file_;
+  const LineSink& on_line_;
+  off_t offset_ = 0;
+  std::string line_;
+};
+
+Status run_and_follow(const std::vector<std::string>& command, const LineSink& on_line) {
+  constexpr int kLookIntervalMs = 100;
+  ASSIGN_OR_RETURN(const Fd output, create_memory_file("hook", 0));
+  ::fcntl(output.get(), F_SETFL, O_APPEND);
+  const SpawnOptions options{.descriptors = {SpawnOptions::kDevNull, output.get(), output.get()},
+                             .apart = true};
+  ASSIGN_OR_RETURN(const pid_t child, spawn(command, options));
+  Tail tail(output, on_line);
+  if (const Result<Fd> process = watch_process(child); process.ok()) {
+    pollfd ended{.fd = process->get(), .events = POLLIN};
+    while (::poll(&ended, 1, kLookIntervalMs) <= 0) tail.catch_up();
+  }
+  const int code = wait_for_exit(child);
+  tail.catch_up();
+  tail.end_line();
+  return code == 0 ? ok() : error(Code::kInternal, "its hook exited with {}", code);
+}
+
+}  // namespace
 
 std::string plan_of(const api::Roll& roll) {
   api::Roll plan;
@@ -37,14 +100,16 @@ std::string seal_of(const api::Roll& roll, const Security& security) {
   return absl::BytesToHexString({reinterpret_cast<const char*>(seal.data()), seal.size()});
 }
 
-Status run_hook(const std::string& command, const std::string& host) {
-  const SpawnOptions options{.descriptors = {SpawnOptions::kDevNull, STDERR_FILENO, STDERR_FILENO},
-                             .apart = true};
-  ASSIGN_OR_RETURN(
-      const pid_t child,
-      spawn({"env", "CARAVAN_HOST=" + host, "sh", "-c", command, "hook", host}, options));
-  const int code = wait_for_exit(child);
-  return code == 0 ? ok() : error(Code::kInternal, "its hook exited with {}", code);
+HookEnding run_hook(const std::string& command, const std::string& host, const LineSink& on_line) {
+  std::vector<std::string> last;
+  const auto keep = [&](const std::string& line) {
+    on_line(line);
+    if (last.size() == kLinesKept) last.erase(last.begin());
+    last.push_back(printable(line.substr(0, kLineBytesKept)));
+  };
+  Status result =
+      run_and_follow({"env", "CARAVAN_HOST=" + host, "sh", "-c", command, "hook", host}, keep);
+  return {std::move(result), std::move(last)};
 }
 
 }  // namespace caravan

@@ -7,7 +7,9 @@
 // for. So a stored plan is followed only if it bears a seal that takes the operator's own key to
 // make.
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "proto/fleet.pb.h"
@@ -15,13 +17,18 @@
 
 namespace caravan {
 
-// What the operator ordered, which never changes: the roll's id, options and hosts, as bytes.
+// What the operator has ordered: the roll's id, options and hosts, as bytes.
 std::string plan_of(const api::Roll& roll);
 std::string seal_of(const api::Roll& roll, const Security& security);
 
-// Runs `sh -c command` to its end, with the host's name as $1 and $CARAVAN_HOST. It has a session
-// of its own, so that an interrupt at the terminal does not cut it short, and prints to standard
-// error.
-Status run_hook(const std::string& command, const std::string& host);
+struct HookEnding {
+  Status result;
+  std::vector<std::string> last_lines;  // Few and short enough to be kept in etcd.
+};
+
+// Runs `sh -c command` to its end, with the host's name as $1 and $CARAVAN_HOST, and passes on each
+// line that it prints. Neither an interrupt at the terminal nor this process's death cuts it short.
+HookEnding run_hook(const std::string& command, const std::string& host,
+                    const std::function<void(const std::string& line)>& on_line);
 
 }  // namespace caravan

@@ -9,6 +9,7 @@
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/fleet/drain.h"
+#include "control/fleet/roll.h"
 #include "control/fleet/roll_store.h"
 
 namespace caravan {
@@ -78,11 +79,14 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
   return called_off();
 }
 
-Status HostTask::drain() const {
-  // This process may have been frozen for long enough to be replaced.
-  ASSIGN_OR_RETURN(const api::Roll roll, read_roll_head(client.store()));
-  if (roll.runner() != runner || directive != Directive::kGoOn) return called_off();
+// This process may have been frozen for long enough to be replaced.
+Status HostTask::check_in_charge() const {
+  ASSIGN_OR_RETURN(const api::Roll head, read_roll_head(client.store(), roll));
+  return head.runner() == runner && directive == Directive::kGoOn ? ok() : called_off();
+}
 
+Status HostTask::drain() const {
+  RETURN_IF_ERROR(check_in_charge());
   const DrainOrder order{.source = host.name(), .options = options.migration()};
   api::Migration status;
   if (host.destination().empty()) {
@@ -91,6 +95,42 @@ Status HostTask::drain() const {
   } else {
     ASSIGN_OR_RETURN(status, offer_drain(client, order, host.destination()));
   }
+  return see_through(status);
+}
+
+Status HostTask::refill(const std::vector<std::string>& lodgers) const {
+  for (uint32_t failures = 0;; ++failures) {
+    Status result = take_in(lodgers);
+    if (result.ok() || absl::IsCancelled(result) || failures >= options.retries()) return result;
+    const Instant retry = Clock::now() + backoff_ms(options, failures) * 1ms;
+    for (Poll poll; Clock::now() < retry; poll.pause()) {
+      if (directive != Directive::kGoOn) return result;
+    }
+  }
+}
+
+Status HostTask::take_in(const std::vector<std::string>& lodgers) const {
+  RETURN_IF_ERROR(count_vms_when_quiet().status());
+  std::map<std::string, api::StartMigrationRequest> by_owner;
+  for (const std::string& name : lodgers) {
+    const Result<records::Vm> vm = client.registry().vm(name);
+    if (absl::IsNotFound(vm.status())) continue;
+    RETURN_IF_ERROR(vm.status());
+    if (vm->host() != host.name()) by_owner[vm->host()].add_vms(name);
+  }
+  for (auto& [owner, request] : by_owner) {
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> all, client.registry().vms_on(owner));
+    if (std::ssize(all) == request.vms_size()) continue;
+    request.set_destination(host.name());
+    *request.mutable_options() = options.migration();
+    RETURN_IF_ERROR(check_in_charge());
+    ASSIGN_OR_RETURN(const api::Migration started, start_migration(client, owner, request));
+    RETURN_IF_ERROR(see_through(started));
+  }
+  return ok();
+}
+
+Status HostTask::see_through(api::Migration status) const {
   ASSIGN_OR_RETURN(status, watch_migration(client, status, [&](const api::Migration& latest) {
                      if (directive == Directive::kCancel && !is_final(latest)) cancel(latest);
                      return directive != Directive::kLeave;
@@ -103,7 +143,7 @@ Status HostTask::drain() const {
 
 // The callers go on watching, and ask again.
 void HostTask::cancel(const api::Migration& migration) const {
-  if (const Result<AgentClient> source = client.agent(host.name()); source.ok()) {
+  if (const Result<AgentClient> source = client.agent(migration.source()); source.ok()) {
     source->cancel_migration(migration.id()).IgnoreError();
   }
 }

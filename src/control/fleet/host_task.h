@@ -18,19 +18,25 @@ enum class Directive {
 
 struct HostTask {
   Client client;
+  std::string roll;
   std::string runner;
   api::RollOptions options;
-  api::RollHost host;  // Cordoned.
+  api::RollHost host;  // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
 
   // OK once the host has no VM and no copy of one, and none can arrive.
   Status empty_host() const;
   // OK once its agent answers, and its reference counts are right.
   Status await_return() const;
+  // OK once those of `lodgers` that shared a host with other VMs have come to this one.
+  Status refill(const std::vector<std::string>& lodgers) const;
 
  private:
   Result<uint32_t> count_vms_when_quiet() const;
+  Status check_in_charge() const;
   Status drain() const;
+  Status take_in(const std::vector<std::string>& lodgers) const;
+  Status see_through(api::Migration status) const;
   void cancel(const api::Migration& migration) const;
 };
 

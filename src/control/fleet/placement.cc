@@ -79,6 +79,14 @@ std::vector<Guests> kin_among(const api::Census& group, const Guests& left, bool
   return sets;
 }
 
+Bindings bindings_among(Bindings bound, const api::Census& group, const Guests& guests) {
+  std::erase_if(bound, [&](const Binding& binding) {
+    return std::ranges::none_of(
+        guests, [&](int guest) { return group.guests(guest).name() == binding.vm; });
+  });
+  return bound;
+}
+
 std::vector<Guests> singly(const Guests& guests) {
   std::vector<Guests> sets;
   for (const int guest : guests) sets.push_back({guest});
@@ -133,7 +141,8 @@ void rank(std::vector<api::Host>& hosts, const api::Census& group, const std::st
 }
 
 std::vector<api::Placement::Group> propose_split(const api::Census& group,
-                                                 std::vector<api::Host> hosts) {
+                                                 std::vector<api::Host> hosts,
+                                                 const Bindings& bound, const RuleMap& rules) {
   std::erase_if(hosts, [](const api::Host& host) { return host.state() != api::Host::READY; });
   std::ranges::stable_sort(hosts, std::greater(), free_bytes);
   Guests left;
@@ -143,7 +152,9 @@ std::vector<api::Placement::Group> propose_split(const api::Census& group,
   std::vector<Guests> placed(hosts.size());
   const auto place = [&](const std::vector<Guests>& sets) {
     for (const Guests& set : sets) {
+      const Bindings binding_set = bindings_among(bound, group, set);
       for (size_t i = 0; i < hosts.size(); ++i) {
+        if (!rules.why_barred(binding_set, hosts[i].name()).empty()) continue;
         Guests joined = placed[i];
         joined.insert(set.begin(), set.end());
         if (most_bytes(group, joined, hosts[i]) > free_bytes(hosts[i])) continue;

@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "control/fleet/rules.h"
 #include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
 
@@ -33,9 +34,11 @@ Rating rate(const api::Census& group, const api::Host& host, const std::string& 
 void rank(std::vector<api::Host>& hosts, const api::Census& group, const std::string& source);
 
 // Divides a group among the ready ones of `hosts`, keeping together the VMs that share the most.
-// Empty if even that does not fit.
+// Empty if even that does not fit, or not without breaking a rule. `bound` are the group's.
 std::vector<api::Placement::Group> propose_split(const api::Census& group,
-                                                 std::vector<api::Host> hosts);
+                                                 std::vector<api::Host> hosts,
+                                                 const Bindings& bound = {},
+                                                 const RuleMap& rules = {});
 
 // What a host's figures suggest of its VMs' footprint, without a survey. It errs on the high side.
 api::Census estimate_footprint(const api::Host& host);

@@ -99,6 +99,16 @@ TEST(Split, PartsATemplatesGuestsBeforeItPartsClones) {
   EXPECT_THAT(split[2].vms(), ElementsAre("db-1"));
 }
 
+TEST(Split, KeepsVmsApartThatARuleDoes) {
+  RuleMap rules;
+  rules.add("b", {{"db-9", "databases"}});
+  const auto split = propose_split(herd(), {host_with("a", 540), host_with("b", 500)},
+                                   {{"db-0", "databases"}}, rules);
+  ASSERT_THAT(split, SizeIs(2));
+  EXPECT_THAT(split[0].vms(), ElementsAre("web-0", "web-1"));
+  EXPECT_EQ(split[1].destination(), "a");
+}
+
 TEST(Split, CountsOnlyOnTheTemplateFramesThatMustBeThere) {
   // Of 250 pages, the group maps 200 and the host has 100, so at least 50 are common.
   const auto with_room = [](uint64_t frames) {

@@ -3,21 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/client/hosts.h"
+#include "control/fleet/placement.h"
 #include "control/fleet/schedule.h"
+#include "control/fleet/window.h"
 
 namespace caravan {
 namespace {
 
 using api::Roll;
 using api::RollHost;
-
-RollHost* find_host(Roll& roll, const std::string& name) {
-  auto& hosts = *roll.mutable_hosts();
-  const auto found = std::ranges::find(hosts, name, &RollHost::name);
-  return found == hosts.end() ? nullptr : &*found;
-}
 
 bool too_many_failed(const Roll& roll) {
   return count_hosts(roll, RollHost::FAILED) >
@@ -28,20 +25,19 @@ void finish(RollHost& host, RollHost::Step step, const std::string& reason, int6
   host.set_step(step);
   host.set_reason(reason);
   host.set_ended_unix_ms(now_ms);
+  host.clear_hook_output();
 }
 
 // The host is untouched, and goes back into service until its next attempt.
 void fail_attempt(const api::RollOptions& options, RollHost& host, const std::string& reason,
                   int64_t now_ms) {
-  constexpr uint32_t kMostDoublings = 6;
   const uint32_t earlier = host.failed_attempts();
   host.set_failed_attempts(earlier + 1);
   host.set_cordoned(false);
   if (earlier >= options.retries()) return finish(host, RollHost::FAILED, reason, now_ms);
   host.set_step(RollHost::PENDING);
   host.set_reason(reason);
-  host.set_retry_unix_ms(
-      now_ms + (static_cast<int64_t>(options.backoff_ms()) << std::min(earlier, kMostDoublings)));
+  host.set_retry_unix_ms(now_ms + backoff_ms(options, earlier));
 }
 
 void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t now_ms) {
@@ -66,15 +62,63 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
   return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
 }
 
-void begin(RollHost& host, const std::string& destination, const Fleet& fleet, int64_t now_ms) {
+// The host has been serviced whatever came of this.
+void end_refill(Roll& roll, RollHost& host, const Status& result) {
+  host.set_step(RollHost::DONE);
+  if (!result.ok()) {
+    host.set_reason(fmt::format("the VMs that {} had stay doubled up with others: {}",
+                                host.refill_from(), message_of(result)));
+  }
+  if (RollHost* const origin = find_host(roll, host.refill_from())) {
+    origin->clear_has_lodgers();
+    origin->clear_lodgers();
+  }
+}
+
+void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
+  RollHost& host = *find_host(roll, turn.host);
+  if (turn.kind == Turn::Kind::kRefill) {
+    host.set_step(RollHost::REFILLING);
+    host.set_refill_from(turn.lodgers_of);
+    return;
+  }
+  if (!turn.lodgers_of.empty()) find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
   if (host.started_unix_ms() == 0) {
     host.set_started_unix_ms(now_ms);
     host.set_was_cordoned(fleet.at(host.name()).state() == api::Host::CORDONED);
   }
   host.set_step(RollHost::DRAINING);
-  host.set_destination(destination);
+  host.set_destination(turn.destination);
   host.set_cordoned(true);
   host.clear_reason();
+}
+
+// Its other VMs stay too, since moving them would not let the hook run.
+void skip_the_held(Roll& roll, const RuleMap& rules, int64_t now_ms) {
+  for (RollHost& host : *roll.mutable_hosts()) {
+    if (host.step() != RollHost::PENDING) continue;
+    if (const std::string held = why_held(rules.on(host.name())); !held.empty())
+      finish(host, RollHost::SKIPPED, held, now_ms);
+  }
+}
+
+bool has_work_to_begin(const Roll& roll) {
+  return std::ranges::any_of(roll.hosts(), [](const RollHost& host) {
+    return host.step() == RollHost::PENDING || host.has_lodgers();
+  });
+}
+
+// Returns whether it is open.
+bool note_window(Roll& roll, int64_t now_ms) {
+  const Result<Window> window = Window::parse(roll.options().window());
+  if (!window.ok()) {
+    roll.set_state(Roll::PAUSED);
+    roll.set_reason(message_of(window.status()));
+    return false;
+  }
+  const int64_t opens_ms = window->opens_at(now_ms);
+  if (opens_ms > now_ms && has_work_to_begin(roll)) roll.set_opens_unix_ms(opens_ms);
+  return opens_ms == now_ms;
 }
 
 void note_absences(Roll& roll, const Fleet& fleet, int64_t now_ms) {
@@ -106,14 +150,14 @@ void give_up_on_the_absent(Roll& roll, int64_t now_ms) {
   }
 }
 
-void end_if_over(Roll& roll, int64_t now_ms) {
+// If the roll `may_begin` hosts and has begun no refill, there is no spare for one.
+void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
   if (std::ranges::any_of(roll.hosts(), is_under_way)) return;
   const uint32_t failed = count_hosts(roll, RollHost::FAILED);
-  const uint32_t interrupted = count_hosts(roll, RollHost::INTERRUPTED);
   if (roll.state() == Roll::CANCELLING) {
     roll.set_state(Roll::CANCELLED);
-  } else if (count_hosts(roll, RollHost::PENDING) == 0) {
-    roll.set_state(failed + interrupted == 0 ? Roll::DONE : Roll::INCOMPLETE);
+  } else if (may_begin ? count_hosts(roll, RollHost::PENDING) == 0 : !has_work_to_begin(roll)) {
+    roll.set_state(std::ranges::any_of(roll.hosts(), is_stuck) ? Roll::INCOMPLETE : Roll::DONE);
   } else if (too_many_failed(roll)) {
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,
@@ -141,15 +185,28 @@ void reopen(Roll& roll) {
 
 Result<RollHost*> find_stuck(Roll& roll, const std::string& name) {
   RollHost* const host = find_host(roll, name);
-  if (host != nullptr && host->step() > RollHost::DONE) return host;
-  return invalid("{} is not a failed or interrupted host of roll {}; see `caravan fleet status`",
-                 name, roll.id());
+  if (host != nullptr && is_stuck(*host)) return host;
+  return invalid(
+      "{0} is not a failed, interrupted or skipped host of roll {1}; see `caravan fleet status "
+      "{1}`",
+      name, roll.id());
 }
 
 }  // namespace
 
 uint32_t count_hosts(const Roll& roll, RollHost::Step step) {
   return std::ranges::count(roll.hosts(), step, &RollHost::step);
+}
+
+int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier) {
+  constexpr uint32_t kMostDoublings = 6;
+  return static_cast<int64_t>(options.backoff_ms()) << std::min(earlier, kMostDoublings);
+}
+
+RollHost* find_host(Roll& roll, const std::string& name) {
+  auto& hosts = *roll.mutable_hosts();
+  const auto found = std::ranges::find(hosts, name, &RollHost::name);
+  return found == hosts.end() ? nullptr : &*found;
 }
 
 Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, const Fleet& fleet,
@@ -159,12 +216,13 @@ Result<Roll> make_roll(const std::string& id, const api::RollOptions& options, c
   *roll.mutable_options() = options;
   roll.set_started_unix_ms(now_ms);
   const Selector selector(options.selector().begin(), options.selector().end());
+  std::set<std::string> sites;
   for (const auto& [name, host] : fleet) {
     if (!matches(host, selector)) continue;
-    RollHost& member = *roll.add_hosts();
-    member.set_name(name);
-    member.set_roll(id);
+    roll.add_hosts()->set_name(name);
+    sites.insert(site_of(host));
   }
+  roll.mutable_sites()->Assign(sites.begin(), sites.end());
   if (!roll.hosts().empty()) return roll;
   return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
 }
@@ -189,6 +247,8 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
       if (image.held() || image.on_disk()) member->add_templates(image.name());
     }
     end_drain(roll, *member, result, now_ms);
+  } else if (member->step() == RollHost::REFILLING) {
+    end_refill(roll, *member, result);
   } else if (!result.ok()) {
     finish(*member, RollHost::FAILED, message_of(result), now_ms);  // It stays cordoned.
   } else if (member->step() == RollHost::SERVICING) {
@@ -199,16 +259,19 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
   }
 }
 
-void advance(Roll& roll, const Fleet& fleet, int64_t now_ms) {
+void advance(Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms) {
   if (is_over(roll)) return;
-  if (roll.state() == Roll::RUNNING && !too_many_failed(roll)) {
+  roll.clear_opens_unix_ms();
+  const bool may_begin =
+      roll.state() == Roll::RUNNING && !too_many_failed(roll) && note_window(roll, now_ms);
+  if (may_begin) {
     note_absences(roll, fleet, now_ms);
-    for (const Turn& turn : next_turns(roll, fleet, now_ms)) {
-      begin(*find_host(roll, turn.host), turn.destination, fleet, now_ms);
-    }
+    skip_the_held(roll, rules, now_ms);
+    for (const Turn& turn : next_turns(roll, fleet, rules, now_ms))
+      begin(roll, turn, fleet, now_ms);
     give_up_on_the_absent(roll, now_ms);
   }
-  end_if_over(roll, now_ms);
+  end_if_over(roll, may_begin, now_ms);
 }
 
 Status pause_roll(Roll& roll, const std::string& by) {
@@ -241,7 +304,8 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
     ASSIGN_OR_RETURN(chosen.emplace_back(), find_stuck(roll, name));
   }
   for (RollHost& host : *roll.mutable_hosts()) {
-    if (names.empty() && host.step() == RollHost::FAILED) chosen.push_back(&host);
+    if (names.empty() && is_stuck(host) && host.step() != RollHost::INTERRUPTED)
+      chosen.push_back(&host);
   }
   for (RollHost* host : chosen) {
     finish(*host, RollHost::PENDING, "", 0);

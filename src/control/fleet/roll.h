@@ -3,9 +3,9 @@
 // Rolling maintenance as a state machine. It does no I/O: the whole state is an api::Roll, and what
 // is to be done for a host follows from its step.
 //
-//   PENDING ─▶ DRAINING ─▶ SERVICING ─▶ RETURNING ─▶ DONE
-//      ▲───────────┤           ├─▶ INTERRUPTED │
-//                  └───────────┴───────────────┴─▶ FAILED
+//   PENDING ─▶ DRAINING ─▶ SERVICING ─▶ RETURNING ─▶ DONE ◀─▶ REFILLING
+//    │ ▲───────────┤           ├─▶ INTERRUPTED │
+//    └─▶ SKIPPED   └───────────┴───────────────┴─▶ FAILED
 //
 // A step is stored before its work starts. Draining and waiting for a host's return are safe to do
 // again, so a new runner simply does. A hook is not, so that is left to the operator.
@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "control/fleet/rules.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -23,10 +24,23 @@ namespace caravan {
 using Fleet = std::map<std::string, api::Host>;
 
 inline bool is_over(const api::Roll& roll) { return roll.state() >= api::Roll::HALTED; }
+// An open roll has its sites to itself. One that has halted is over for its runner, but still open.
+inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::HALTED; }
+inline bool is_moving(const api::RollHost& host) {
+  return host.step() == api::RollHost::DRAINING || host.step() == api::RollHost::REFILLING;
+}
+inline bool is_stuck(const api::RollHost& host) { return host.step() > api::RollHost::DONE; }
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
 }
 uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
+// Null if it is not in the roll.
+api::RollHost* find_host(api::Roll& roll, const std::string& name);
+// The wait before a retry, when there have been so many earlier ones.
+int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier);
+inline uint32_t most_unavailable(const api::RollOptions& options) {
+  return options.max_unavailable() > 0 ? options.max_unavailable() : options.max_parallel();
+}
 
 // Of the hosts that the selector picks now. NOT_FOUND if there are none.
 Result<api::Roll> make_roll(const std::string& id, const api::RollOptions& options,
@@ -38,7 +52,7 @@ void take_over(api::Roll& roll, const std::string& runner);
 // The work of `host`'s step has ended so. `host` has the figures from after it.
 void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do.
-void advance(api::Roll& roll, const Fleet& fleet, int64_t now_ms);
+void advance(api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms);
 
 // What an operator does. Hosts that are under way finish in spite of a pause. After a cancel,
 // drains are aborted and no further hook starts.
@@ -46,7 +60,7 @@ void advance(api::Roll& roll, const Fleet& fleet, int64_t now_ms);
 Status pause_roll(api::Roll& roll, const std::string& by);
 Status resume_roll(api::Roll& roll);
 Status cancel_roll(api::Roll& roll, const std::string& by);
-// Gives failed or interrupted hosts a new turn, hook included. No names means all that failed.
+// Gives stuck hosts a new turn, hook included. No names means all that failed or were skipped.
 Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names);
 // Takes their hooks as done, and goes on to wait for their return.
 Status accept_hosts(api::Roll& roll, const std::vector<std::string>& names);

@@ -2,48 +2,63 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <set>
 
+#include "control/fleet/roll.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 
 namespace caravan {
 namespace {
 
-constexpr const char* kRoll = "/caravan/roll/";
-constexpr const char* kHead = "/caravan/roll/head";
-constexpr const char* kMembers = "/caravan/roll/members";
-constexpr const char* kAlive = "/caravan/roll/alive";
-constexpr std::chrono::seconds kRunnerTtl = 5s;
+using keys::Name;
 
-std::string host_key(const std::string& name) { return "/caravan/roll/hosts/" + name; }
+std::string head_key(Name id = "") { return "/caravan/roll/heads/" + id; }
+std::string members_key(Name id) { return "/caravan/roll/members/" + id; }
+std::string host_key(Name id, Name host = "") { return "/caravan/roll/hosts/" + id + "/" + host; }
+std::string alive_key(Name id = "") { return "/caravan/roll/alive/" + id; }
+constexpr const char* kOpened = "/caravan/roll/opened";
 
-Status validate_head(const api::Roll& head, const std::string& /*key*/) {
+Status validate_head(const api::Roll& head, const std::string& key) {
+  if (key != head_key(head.id())) return invalid("it is the record of '{}'", head.id());
   if (!head.hosts().empty()) return invalid("it lists hosts");
   return check_name("roll", head.id());
 }
 
 Status validate_host(const api::RollHost& host, const std::string& key) {
-  if (key != host_key(host.name())) return invalid("it is the record of '{}'", host.name());
+  if (!key.ends_with("/" + host.name())) return invalid("it is the record of '{}'", host.name());
+  RETURN_IF_ERROR(check_name("host", host.name()));
+  for (const std::string& vm : host.lodgers()) RETURN_IF_ERROR(check_name("VM", vm));
   return host.destination().empty() ? ok() : check_name("host", host.destination());
 }
 
-Result<api::Roll> head_in(const Snapshot& snapshot) {
-  if (snapshot.find(kHead) == nullptr) {
-    return error(Code::kNotFound, "there has been no roll; see `caravan fleet roll --help`");
-  }
-  ASSIGN_OR_RETURN(auto roll, decode<api::Roll>(snapshot, kHead, validate_head));
+std::vector<KeyRange> keys_of_head(Name id) {
+  return {KeyRange::only(head_key(id)), KeyRange::only(alive_key(id))};
+}
+
+std::vector<KeyRange> keys_of_roll(Name id) {
+  std::vector<KeyRange> ranges = keys_of_head(id);
+  ranges.insert(ranges.end(), {KeyRange::only(members_key(id)), KeyRange::under(host_key(id))});
+  return ranges;
+}
+
+Result<api::Roll> head_in(const Snapshot& snapshot, Name id) {
+  const Snapshot::Entry* const entry = snapshot.find(head_key(id));
+  if (entry == nullptr)
+    return error(Code::kNotFound, "there is no roll '{}'; see `caravan fleet list`", id);
+  ASSIGN_OR_RETURN(auto roll, decode<api::Roll>(snapshot, head_key(id), validate_head));
   // The hook is a script, and is kept as it was written. Its seal vouches for it.
   api::Roll written;
-  written.ParseFromString(snapshot.find(kHead)->value);
+  written.ParseFromString(entry->value);
   roll.mutable_options()->set_exec(written.options().exec());
-  roll.set_runner_alive(snapshot.find(kAlive) != nullptr);
+  roll.set_runner_alive(snapshot.has(alive_key(id)));
   return roll;
 }
 
 // In order, each once, and without any line that is not a name.
-std::set<std::string> members_in(const Snapshot& snapshot) {
-  const Snapshot::Entry* const members = snapshot.find(kMembers);
+std::set<std::string> members_in(const Snapshot& snapshot, Name id) {
+  const Snapshot::Entry* const members = snapshot.find(members_key(id));
   if (members == nullptr) return {};
   std::set<std::string> names = absl::StrSplit(members->value, '\n');
   std::erase_if(names, [](const std::string& name) { return !check_name("host", name).ok(); });
@@ -51,23 +66,34 @@ std::set<std::string> members_in(const Snapshot& snapshot) {
 }
 
 // If its record is damaged, nobody knows whether its hook has run.
-api::RollHost host_in(const Snapshot& snapshot, const std::string& roll, const std::string& name) {
+api::RollHost host_in(const Snapshot& snapshot, Name id, Name name) {
   api::RollHost host;
-  if (snapshot.has(host_key(name))) {
-    const auto stored = decode<api::RollHost>(snapshot, host_key(name), validate_host);
-    if (stored.ok() && stored->roll() == roll) return *stored;
-    if (!stored.ok()) {
-      host.set_step(api::RollHost::INTERRUPTED);
-      host.set_reason(std::string(message_of(stored.status())));
-    }
+  if (snapshot.has(host_key(id, name))) {
+    const auto stored = decode<api::RollHost>(snapshot, host_key(id, name), validate_host);
+    if (stored.ok()) return *stored;
+    host.set_step(api::RollHost::INTERRUPTED);
+    host.set_reason(std::string(message_of(stored.status())));
   }
   host.set_name(name);
-  host.set_roll(roll);
   return host;
 }
 
-Condition unchanged(const StoredRoll& stored) {
-  return Condition::not_written_since(KeyRange::only(kHead), stored.revision);
+Result<api::Roll> roll_in(const Snapshot& snapshot, Name id) {
+  ASSIGN_OR_RETURN(api::Roll roll, head_in(snapshot, id));
+  for (Name name : members_in(snapshot, id)) *roll.add_hosts() = host_in(snapshot, id, name);
+  return roll;
+}
+
+Condition unchanged(Name id, Revision since) {
+  return Condition::not_written_since(KeyRange::only(head_key(id)), since);
+}
+
+// A host may have been given another site since the one roll began.
+bool overlap(const api::Roll& one, const api::Roll& other) {
+  const auto name = &api::RollHost::name;
+  return std::ranges::find_first_of(one.sites(), other.sites()) != one.sites().end() ||
+         std::ranges::find_first_of(one.hosts(), other.hosts(), {}, name, name) !=
+             one.hosts().end();
 }
 
 // A cordon that is somebody else's stays in their name.
@@ -86,7 +112,7 @@ std::vector<Transaction> changes_of_hosts(const api::Roll& before, const api::Ro
     const api::RollHost& host = after.hosts(i);
     std::string value = host.SerializeAsString();
     if (value == before.hosts(i).SerializeAsString()) continue;
-    parts.push_back({.writes = {{host_key(host.name()), std::move(value)}}});
+    parts.push_back({.writes = {{host_key(after.id(), host.name()), std::move(value)}}});
     const bool begins = host.step() == api::RollHost::DRAINING;
     if (begins || (host.cordoned() != before.hosts(i).cordoned() && !host.was_cordoned()))
       parts.back().parts.push_back(change_of_cordon(after, host));
@@ -94,60 +120,109 @@ std::vector<Transaction> changes_of_hosts(const api::Roll& before, const api::Ro
   return parts;
 }
 
-// The lease under which the key is now written, or kNone if it is another's.
-Result<LeaseId> claim_alive(Store& store) {
-  ASSIGN_OR_RETURN(const LeaseId lease, store.grant_lease(kRunnerTtl));
-  ASSIGN_OR_RETURN(const auto after,
-                   store.transact({.conditions = {Condition::absent(KeyRange::only(kAlive))},
-                                   .writes = {{kAlive, "", lease}},
-                                   .reads = {{KeyRange::only(kAlive)}}}));
-  const Snapshot::Entry* const alive = after.find(kAlive);
-  return alive != nullptr && alive->lease == lease ? lease : LeaseId::kNone;
-}
-
 }  // namespace
 
-Result<StoredRoll> read_roll(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(kRoll)}));
-  ASSIGN_OR_RETURN(api::Roll roll, head_in(snapshot));
-  for (const std::string& name : members_in(snapshot)) {
-    *roll.add_hosts() = host_in(snapshot, roll.id(), name);
+Result<Rolls> read_roll_heads(Store& store) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot,
+                   store.read({KeyRange::under(head_key()), KeyRange::under(alive_key())}));
+  Rolls heads;
+  for (Name id : names_under(snapshot, head_key())) {
+    if (Result<api::Roll> head = head_in(snapshot, id); head.ok())
+      heads.push_back(*std::move(head));
   }
+  std::ranges::stable_sort(heads, {}, &api::Roll::started_unix_ms);
+  return heads;
+}
+
+Result<api::Roll> read_roll_head(Store& store, const std::string& id) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_head(id)));
+  return head_in(snapshot, id);
+}
+
+Result<Rolls> with_hosts(Store& store, Rolls heads) {
+  std::vector<KeyRange> ranges;
+  for (const api::Roll& head : heads)
+    std::ranges::move(keys_of_roll(head.id()), std::back_inserter(ranges));
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(ranges));
+  for (api::Roll& roll : heads) roll = roll_in(snapshot, roll.id()).value_or(roll);
+  return heads;
+}
+
+Result<StoredRoll> read_roll(Store& store, const std::string& id) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
+  ASSIGN_OR_RETURN(api::Roll roll, roll_in(snapshot, id));
   return StoredRoll{std::move(roll), snapshot.revision};
 }
 
-Result<api::Roll> read_roll_head(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot,
-                   store.read({KeyRange::only(kHead), KeyRange::only(kAlive)}));
-  return head_in(snapshot);
+Result<Rolls> read_current_rolls(Store& store) {
+  ASSIGN_OR_RETURN(Rolls heads, read_roll_heads(store));
+  std::map<std::string, const api::Roll*> by_site;
+  for (const api::Roll& head : heads) {
+    for (const std::string& site : head.sites()) {
+      const api::Roll*& current = by_site[site];
+      if (current == nullptr || !is_open(*current)) current = &head;
+    }
+  }
+  Rolls current;
+  std::ranges::copy_if(heads, std::back_inserter(current), [&](const api::Roll& head) {
+    return std::ranges::any_of(head.sites(), [&](Name site) { return by_site[site] == &head; });
+  });
+  return with_hosts(store, std::move(current));
 }
 
 Result<bool> has_changed(Store& store, const StoredRoll& stored) {
-  ASSIGN_OR_RETURN(const bool same, try_write(store, {.conditions = {unchanged(stored)}}));
+  ASSIGN_OR_RETURN(
+      const bool same,
+      try_write(store, {.conditions = {unchanged(stored.roll.id(), stored.revision)}}));
   return !same;
 }
 
+Status check_sites_are_free(Store& store, const api::Roll& roll) {
+  ASSIGN_OR_RETURN(Rolls others, read_roll_heads(store));
+  std::erase_if(others,
+                [&](const api::Roll& head) { return !is_open(head) || head.id() == roll.id(); });
+  ASSIGN_OR_RETURN(others, with_hosts(store, std::move(others)));
+  for (const api::Roll& other : others) {
+    if (!overlap(roll, other)) continue;
+    return error(
+        Code::kFailedPrecondition,
+        "roll {0} has not ended, and a site can have only one roll at a time; see `caravan "
+        "fleet status {0}`, and resume or cancel it, or take it over with its own --selector and "
+        "--exec",
+        other.id());
+  }
+  return ok();
+}
+
 Result<Revision> write_roll(Store& store, const StoredRoll& before, const api::Roll& after) {
+  const bool fresh = before.roll.id().empty();
   api::Roll head = after;
   head.clear_hosts();
   head.clear_runner_alive();
-  Transaction write{.conditions = {unchanged(before)},
-                    .writes = {{kHead, head.SerializeAsString()}}};
-  if (after.id() == before.roll.id()) {
-    write.add_parts(changes_of_hosts(before.roll, after));
-  } else {
+  Transaction write{.conditions = {unchanged(after.id(), before.revision)},
+                    .writes = {{head_key(after.id()), head.SerializeAsString()}}};
+  if (is_open(after) && (fresh || !is_open(before.roll))) {
+    ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(kOpened)}));
+    RETURN_IF_ERROR(check_sites_are_free(store, after));
+    write.conditions.push_back(Condition::not_written_since(KeyRange::only(kOpened), now.revision));
+    write.writes.push_back({kOpened, after.id()});
+  }
+  if (fresh) {
     std::string names;
     for (const api::RollHost& host : after.hosts()) names += host.name() + '\n';
-    write.writes.push_back({kMembers, std::move(names)});
+    write.writes.push_back({members_key(after.id()), std::move(names)});
+  } else {
+    write.add_parts(changes_of_hosts(before.roll, after));
   }
   ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
   return reply.applied ? reply.revision : Revision::kNone;
 }
 
-Result<api::Roll> change_roll(Store& store, const std::function<Status(api::Roll&)>& change) {
+Result<api::Roll> change_roll(Store& store, const std::string& id,
+                              const std::function<Status(api::Roll&)>& change) {
   api::Roll after;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(store));
+    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(store, id));
     after = before.roll;
     RETURN_IF_ERROR(change(after));
     ASSIGN_OR_RETURN(const Revision written, write_roll(store, before, after));
@@ -156,20 +231,25 @@ Result<api::Roll> change_roll(Store& store, const std::function<Status(api::Roll
   return after;
 }
 
-Result<std::unique_ptr<RunnerLease>> RunnerLease::acquire(Store& store) {
-  ASSIGN_OR_RETURN(const LeaseId lease, claim_alive(store));
-  return lease == LeaseId::kNone ? nullptr : std::make_unique<RunnerLease>(store, lease);
+Status forget_old_rolls(Store& store, size_t kept) {
+  ASSIGN_OR_RETURN(Rolls ended, read_roll_heads(store));
+  std::erase_if(ended, is_open);
+  ended.resize(ended.size() - std::min(ended.size(), kept));
+  for (const api::Roll& head : ended) {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(head.id())));
+    if (is_open(head_in(snapshot, head.id()).value_or(head))) continue;
+    std::vector<Transaction> erasures;
+    for (const auto& [key, entry] : snapshot.entries)
+      erasures.push_back({.writes = {Write::erase(key)}});
+    Transaction erasure{.conditions = {unchanged(head.id(), snapshot.revision)}};
+    erasure.add_parts(std::move(erasures));
+    RETURN_IF_ERROR(store.transact(erasure).status());
+  }
+  return ok();
 }
 
-RunnerLease::RunnerLease(Store& store, LeaseId lease)
-    : renewer_([this, &store, lease]() mutable {
-        while (ending_.wait(1s)) {
-          if (lease != LeaseId::kNone && store.renew_lease(lease).value_or(true)) continue;
-          lease = claim_alive(store).value_or(LeaseId::kNone);
-        }
-        if (lease != LeaseId::kNone) store.revoke_lease(lease).IgnoreError();
-      }) {}
-
-RunnerLease::~RunnerLease() { ending_.close(); }
+Result<std::unique_ptr<LeasedKey>> acquire_runner_lease(Store& store, const std::string& id) {
+  return LeasedKey::acquire(store, alive_key(id));
+}
 
 }  // namespace caravan

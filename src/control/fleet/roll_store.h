@@ -1,20 +1,21 @@
 #pragma once
 
-// The fleet's one roll, in etcd under /caravan/roll/:
+// The fleet's rolls, in etcd under /caravan/roll/:
 //
-//   head         api::Roll without its hosts. Every change rewrites it, and is conditional on it.
-//   members      the hosts' names, a line each
-//   hosts/HOST   api::RollHost; if it is absent or of an earlier roll, the host is pending
-//   alive        there while a runner renews its lease
+//   heads/ID        api::Roll without its hosts. Every change rewrites it, and is conditional on
+//   it. members/ID      the hosts' names, a line each hosts/ID/HOST   api::RollHost; if it is
+//   absent, the host is pending alive/ID        there while a runner renews its lease opened
+//   rewritten whenever a roll starts or is taken up again
 //
 // The head names the runner, so one that has been replaced can write nothing. A host's cordon
-// changes in the same transaction as its step, so no crash leaves one behind.
+// changes in the same transaction as its step, so no crash leaves one behind. A roll plans with all
+// the spares of its sites, so no two open rolls have a site or a host in common.
 
 #include <functional>
 #include <string>
-#include <thread>
+#include <vector>
 
-#include "base/notifier.h"
+#include "control/fleet/lease.h"
 #include "proto/fleet.pb.h"
 #include "registry/store.h"
 
@@ -25,29 +26,30 @@ struct StoredRoll {
   Revision revision = Revision::kNone;
 };
 
-// The latest roll, which may be over. NOT_FOUND if there has never been one.
-Result<StoredRoll> read_roll(Store& store);
-// The same without its hosts.
-Result<api::Roll> read_roll_head(Store& store);
+using Rolls = std::vector<api::Roll>;
+
+// A head is a roll without its hosts. All lists have the oldest first.
+Result<Rolls> read_roll_heads(Store& store);
+Result<api::Roll> read_roll_head(Store& store, const std::string& id);
+Result<Rolls> with_hosts(Store& store, Rolls heads);
+Result<StoredRoll> read_roll(Store& store, const std::string& id);
+// For each site, the roll that is open there, or else its last.
+Result<Rolls> read_current_rolls(Store& store);
 Result<bool> has_changed(Store& store, const StoredRoll& stored);
 
+// FAILED_PRECONDITION if another roll is open at one of its sites.
+Status check_sites_are_free(Store& store, const api::Roll& roll);
+
 // Gives the new revision, or kNone if the roll has changed since `before`, if only by an earlier
-// try of this same write. `after` may be a new roll.
+// try of this same write. For a new roll, `before` is empty.
 Result<Revision> write_roll(Store& store, const StoredRoll& before, const api::Roll& after);
 // Reads, changes and writes until that works.
-Result<api::Roll> change_roll(Store& store, const std::function<Status(api::Roll&)>& change);
+Result<api::Roll> change_roll(Store& store, const std::string& id,
+                              const std::function<Status(api::Roll&)>& change);
+// Erases all but the newest `kept` of the rolls that are not open.
+Status forget_old_rolls(Store& store, size_t kept);
 
-// A runner's sign of life, renewed for as long as this exists. It only keeps standbys waiting.
-class RunnerLease {
- public:
-  // Null while another runner has one.
-  static Result<std::unique_ptr<RunnerLease>> acquire(Store& store);
-  RunnerLease(Store& store, LeaseId lease);
-  ~RunnerLease();
-
- private:
-  Notifier ending_;
-  std::jthread renewer_;
-};
+// A runner's sign of life. It only keeps standbys waiting. Null while another runner has one.
+Result<std::unique_ptr<LeasedKey>> acquire_runner_lease(Store& store, const std::string& id);
 
 }  // namespace caravan

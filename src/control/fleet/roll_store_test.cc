@@ -1,33 +1,50 @@
 #include "control/fleet/roll_store.h"
 
 #include "control/fleet/hook.h"
-#include "control/fleet/runner.h"
+#include "control/fleet/launch.h"
+#include "control/fleet/roll.h"
 #include "registry/registry_testing.h"
 
 namespace caravan {
 namespace {
 
 using api::RollHost;
+using testing::ElementsAre;
+
+std::vector<std::string> ids_of(const Result<Rolls>& rolls) {
+  std::vector<std::string> ids;
+  for (const api::Roll& roll : must(rolls)) ids.push_back(roll.id());
+  return ids;
+}
 
 class RollStore : public RegistryFixture {
  protected:
-  Result<api::Roll> start_with(const std::string& id, const std::string& hook) {
+  Result<api::Roll> start_with(const std::string& id, const std::string& hook,
+                               const std::string& site = "") {
     api::RollOptions options;
+    if (!site.empty()) (*options.mutable_selector())["site"] = site;
     options.set_exec(hook);
     options.set_max_parallel(3);
     options.set_max_unavailable(3);
-    return start_roll(client_, must(make_roll(id, options, fleet_, 1)));
+    return start_roll(client_, must(make_roll(id, options, fleet_, ++now_ms_)));
   }
 
   // Moves every host one step on.
   api::Roll stepped(api::Roll roll) {
     for (const auto& [name, host] : fleet_) end_step(roll, host, ok(), 2);
-    advance(roll, fleet_, 2);
+    advance(roll, fleet_, {}, 2);
     return roll;
   }
 
+  Result<api::Roll> set_state(const std::string& id, api::Roll::State state) {
+    return change_roll(*store_, id, [&](api::Roll& roll) {
+      roll.set_state(state);
+      return ok();
+    });
+  }
+
   void step() {
-    const StoredRoll stored = must(read_roll(*store_));
+    const StoredRoll stored = must(read_roll(*store_, "r1"));
     must(write_roll(*store_, stored, stepped(stored.roll)));
   }
 
@@ -36,8 +53,13 @@ class RollStore : public RegistryFixture {
   Client client_{store_, std::nullopt};
   Fleet fleet_ = {{"a", {}}, {"b", {}}};
 
+  std::atomic<int64_t> now_ms_ = 0;
+
   void SetUp() override {
-    for (auto& [name, host] : fleet_) host.set_name(name);
+    for (auto& [name, host] : fleet_) {
+      host.set_name(name);
+      (*host.mutable_labels())["site"] = name;
+    }
   }
 };
 ON_BOTH_STORES(RollStore);
@@ -50,33 +72,86 @@ TEST_P(RollStore, CordonsWithTheStepAndLeavesAnOperatorsCordon) {
   EXPECT_EQ(must(registry_.host("a")).cordoned_by, "anonymous, for roll r1");
   step();
   step();
-  EXPECT_EQ(must(read_roll_head(*store_)).state(), api::Roll::DONE);
+  EXPECT_EQ(must(read_roll_head(*store_, "r1")).state(), api::Roll::DONE);
   EXPECT_FALSE(cordoned("a"));
   EXPECT_EQ(must(registry_.host("b")).cordoned_by, "bo");
 
   must(start_with("r2", ""));
-  EXPECT_EQ(count_hosts(must(read_roll(*store_)).roll, RollHost::PENDING), 2);
+  EXPECT_EQ(count_hosts(must(read_roll(*store_, "r2")).roll, RollHost::PENDING), 2);
 }
 
 TEST_P(RollStore, ARunnerThatMissedAChangeWritesNothing) {
   must(start_with("r1", "patch"));
-  const StoredRoll stale = must(read_roll(*store_));
+  const StoredRoll stale = must(read_roll(*store_, "r1"));
   EXPECT_FALSE(must(has_changed(*store_, stale)));
-  must(change_roll(*store_, [](api::Roll& roll) { return pause_roll(roll, "ada"); }));
+  must(change_roll(*store_, "r1", [](api::Roll& roll) { return pause_roll(roll, "ada"); }));
   EXPECT_TRUE(must(has_changed(*store_, stale)));
   EXPECT_EQ(must(write_roll(*store_, stale, stepped(stale.roll))), Revision::kNone);
   EXPECT_FALSE(cordoned("a"));
 }
 
-TEST_P(RollStore, ThereIsOneRollAndOneRunnerAtATime) {
+TEST_P(RollStore, ASiteHasOneRollAndARollOneRunner) {
   must(start_with("r1", "patch"));
   EXPECT_EQ(must(start_with("r2", "patch")).id(), "r1");
   EXPECT_THAT(start_with("r3", "reboot"), FailsWith(Code::kFailedPrecondition, "r1"));
 
-  auto lease = must(RunnerLease::acquire(*store_));
-  EXPECT_EQ(must(RunnerLease::acquire(*store_)), nullptr);
+  auto lease = must(acquire_runner_lease(*store_, "r1"));
+  EXPECT_EQ(must(acquire_runner_lease(*store_, "r1")), nullptr);
   lease.reset();
-  EXPECT_NE(must(RunnerLease::acquire(*store_)), nullptr);
+  EXPECT_NE(must(acquire_runner_lease(*store_, "r1")), nullptr);
+}
+
+TEST_P(RollStore, SitesRollSideBySideButNoneIsTakenUpAgainUnderAnother) {
+  must(start_with("r1", "patch", "a"));
+  must(start_with("r2", "patch", "b"));
+  EXPECT_THAT(start_with("r3", "patch"), FailsWith(Code::kFailedPrecondition, "r1"));
+  must(set_state("r1", api::Roll::INCOMPLETE));
+  must(start_with("r4", "reboot", "a"));
+  EXPECT_THAT(ids_of(read_current_rolls(*store_)), ElementsAre("r2", "r4"));
+  EXPECT_THAT(set_state("r1", api::Roll::RUNNING), FailsWith(Code::kFailedPrecondition, "r4"));
+
+  must(set_state("r4", api::Roll::DONE));
+  must(set_state("r1", api::Roll::RUNNING));
+  EXPECT_THAT(ids_of(read_current_rolls(*store_)), ElementsAre("r1", "r2"));
+}
+
+TEST_P(RollStore, OfRollsThatRaceForASiteOneStarts) {
+  std::atomic<int> started = 0;
+  std::vector<std::jthread> racers;
+  for (const char* id : {"r1", "r2", "r3", "r4"})
+    racers.emplace_back([&, id] { started += start_with(id, id).ok() ? 1 : 0; });
+  racers.clear();
+  EXPECT_EQ(started, 1);
+}
+
+TEST_P(RollStore, ForgetsOldRollsWholeButNoOpenOne) {
+  must(start_with("r0", "patch", "a"));
+  for (const char* id : {"r1", "r2"}) {
+    must(start_with(id, "patch", "b"));
+    step();
+    must(set_state(id, api::Roll::DONE));
+  }
+  must(forget_old_rolls(*store_, 1));
+  EXPECT_THAT(ids_of(read_roll_heads(*store_)), ElementsAre("r0", "r2"));
+  for (const auto& [key, entry] : must(store_->read({KeyRange::under("/caravan/roll/")})).entries)
+    EXPECT_THAT(key, testing::Not(testing::HasSubstr("r1")));
+}
+
+TEST_P(RollStore, OptionsAreNotChangedUnderAnotherOperatorsRunner) {
+  const TestAuthority authority;
+  const Client other(store_, authority.of_operator());
+  const Amendment hasten = [](api::RollOptions options) {
+    options.set_max_parallel(9);
+    return options;
+  };
+  must(start_with("r1", "patch"));
+  auto lease = must(acquire_runner_lease(*store_, "r1"));
+  must(amend_roll(other, "r1", std::identity()));
+  EXPECT_THAT(amend_roll(other, "r1", hasten), FailsWith(Code::kFailedPrecondition, "another"));
+  lease.reset();
+  const api::Roll amended = must(amend_roll(other, "r1", hasten));
+  EXPECT_EQ(amended.options().max_parallel(), 9);
+  EXPECT_EQ(amended.seal(), seal_of(amended, other.security()));
 }
 
 TEST(Hook, ASealTakesTheOperatorsKeyAndCoversTheCommand) {
@@ -90,8 +165,20 @@ TEST(Hook, ASealTakesTheOperatorsKeyAndCoversTheCommand) {
 }
 
 TEST(Hook, IsToldItsHostAndItsFailureIsExplained) {
-  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1"));
-  EXPECT_THAT(run_hook("exit 7", "h1"), FailsWith(Code::kInternal, "exited with 7"));
+  const auto ignore = [](const std::string&) {};
+  must(run_hook(R"(test "$1 $CARAVAN_HOST" = "h1 h1")", "h1", ignore).result);
+  EXPECT_THAT(run_hook("exit 7", "h1", ignore).result, FailsWith(Code::kInternal, "exited with 7"));
+}
+
+TEST(Hook, AllItsLinesArePassedOnAndTheLastAreKept) {
+  size_t lines = 0;
+  const HookEnding ending = run_hook(R"(seq 5000; sleep 0.2; printf '%0999d\nbad\033\377' 0 >&2)",
+                                     "h1", [&](const std::string&) { ++lines; });
+  EXPECT_EQ(lines, 5002);
+  ASSERT_EQ(ending.last_lines.size(), 10);
+  EXPECT_EQ(ending.last_lines[7], "5000");
+  EXPECT_EQ(ending.last_lines[8], std::string(300, '0'));
+  EXPECT_EQ(ending.last_lines[9], "bad??");
 }
 
 }  // namespace

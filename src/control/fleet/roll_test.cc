@@ -43,7 +43,7 @@ class RollTest : public testing::Test {
     roll_ = must(make_roll("r1", options_, fleet_, now_ms_));
     tick();
   }
-  void tick(int64_t ms = 1) { advance(roll_, fleet_, now_ms_ += ms); }
+  void tick(int64_t ms = 1) { advance(roll_, fleet_, rules_, now_ms_ += ms); }
 
   const RollHost& member(const std::string& name) const {
     return *std::ranges::find(roll_.hosts(), name, &RollHost::name);
@@ -83,6 +83,7 @@ class RollTest : public testing::Test {
   const Status failure_ = error(Code::kAborted, "it broke");
   api::RollOptions options_;
   Fleet fleet_;
+  RuleMap rules_;
   Roll roll_;
   int64_t now_ms_ = 1;
 };
@@ -219,6 +220,67 @@ TEST_F(RollTest, CountsTheWaitsForAnUnreachableHostFromWhenItWent) {
   EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
 }
 
+TEST_F(RollTest, BeginsHostsOnlyInItsWindowAndLetsThemFinish) {
+  constexpr int64_t kHourMs = 1h / 1ms;
+  add_site("a", 0, 2);
+  options_.set_window("01:00-02:00");
+  start();
+  EXPECT_THAT(under_way(), IsEmpty());
+  EXPECT_EQ(roll_.opens_unix_ms(), kHourMs);
+  tick(kHourMs);
+  EXPECT_THAT(under_way(), ElementsAre("a0"));
+  EXPECT_EQ(roll_.opens_unix_ms(), 0);
+  tick(kHourMs);
+  complete("a0");
+  EXPECT_EQ(member("a0").step(), RollHost::DONE);
+  EXPECT_THAT(under_way(), IsEmpty());
+  EXPECT_EQ(roll_.opens_unix_ms(), 25 * kHourMs);
+}
+
+TEST_F(RollTest, ASkippedHostIsNoFailureAndCanBeTriedAgain) {
+  add_site("a", 1, 1);
+  rules_.add("a0", {{"licence", "dongle", api::Rule::STAY}});
+  start();
+  complete("a1");
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
+  EXPECT_EQ(member("a0").reason(), "rule dongle keeps licence where it is");
+
+  rules_ = {};
+  must(retry_hosts(roll_, {}));
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_THAT(under_way(), ElementsAre("a0>a1"));
+}
+
+TEST_F(RollTest, TriesItsOnlySpareAgainBeforeItDoublesUp) {
+  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
+  fleet_["a2"] = host_with("a2", 0, "a");
+  (*fleet_["a0"].mutable_labels())["os"] = (*options_.mutable_selector())["os"] = "old";
+  options_.set_retries(2);
+  start();
+  for (const char* expected : {"a0>a2", "a0>a2", "a0>a1"}) {
+    EXPECT_THAT(under_way(), ElementsAre(expected));
+    end("a0", failure_);
+    tick(2000);
+  }
+}
+
+TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
+  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
+  start();
+  complete("a1");
+  must(pause_roll(roll_, "ada"));
+  complete("a0");
+  EXPECT_EQ(roll_.state(), Roll::PAUSED);
+
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_EQ(member("a0").step(), RollHost::REFILLING);
+  end("a0", failure_);
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+  EXPECT_THAT(member("a0").reason(), testing::HasSubstr("stay doubled up with others: it broke"));
+}
+
 TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
   options_.set_max_per_site(2);
   options_.set_max_failures(100);
@@ -268,7 +330,7 @@ TEST_F(RollTest, ForecastsWavesSparesAndTime) {
   // A drain takes 10 s, of a link that is 90% useful.
   options_.mutable_migration()->set_bandwidth_bits_per_s(kFull * kPageBytes * 8 / 9);
   const api::RollForecast expected =
-      forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, 5s);
+      forecast(must(make_roll("r1", options_, fleet_, 0)), fleet_, rules_, 5s);
   EXPECT_THAT(expected.waves(), SizeIs(4));
   EXPECT_NEAR(expected.seconds(), 5 + 3 * (10 + 5), 0.1);
   EXPECT_THAT(expected.stranded(), ElementsAre("b0"));

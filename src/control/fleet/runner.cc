@@ -1,6 +1,5 @@
 #include "control/fleet/runner.h"
 
-#include <absl/strings/ascii.h>
 #include <google/protobuf/util/message_differencer.h>
 #include <unistd.h>
 
@@ -15,7 +14,7 @@
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
 #include "control/fleet/roll_store.h"
-#include "registry/access.h"
+#include "control/fleet/rule_store.h"
 
 namespace caravan {
 namespace {
@@ -34,14 +33,6 @@ std::string runner_name() {
   std::array<char, 256> machine{};
   ::gethostname(machine.data(), machine.size() - 1);
   return fmt::format("{}:{}:{:08x}", machine.data(), ::getpid(), fresh_seed() >> 32);
-}
-
-std::string describe(const RollHost& host) {
-  std::string line =
-      fmt::format("{}: {}", host.name(), absl::AsciiStrToLower(RollHost::Step_Name(host.step())));
-  if (host.step() == RollHost::DRAINING && !host.destination().empty())
-    line += " to " + host.destination();
-  return host.reason().empty() ? line : fmt::format("{} ({})", line, host.reason());
 }
 
 // The hook may reboot the host, and what was `seen` of it is what its return is held against.
@@ -72,7 +63,7 @@ class Runner {
       const Result<bool> stepped = step();
       if (!stepped.ok() && (!absl::IsUnavailable(stepped.status()) || options_.leaving))
         return stepped.status();
-      if (!stepped.ok()) options_.report(message_of(stepped.status()));
+      if (!stepped.ok()) options_.log.say(options_.roll.id(), message_of(stepped.status()));
       more = stepped.value_or(true);
       if (!more) ended_.close();
     }
@@ -84,21 +75,23 @@ class Runner {
     RollHost::Step step;
     Status result;
     std::vector<api::Host> seen;  // Its host and its destination, afterwards.
+    std::vector<std::string> hook_output;
   };
 
   // Returns whether there is more to do.
   Result<bool> step() {
     RETURN_IF_ERROR(catch_up());
     const api::Roll& roll = stored_.roll;
-    if (roll.id() != options_.roll.id() || is_over(roll) || (in_charge_ && roll.runner() != name_))
-      return false;
-    if (plan_of(roll) != plan_) {
+    if (is_over(roll) || (in_charge_ && roll.runner() != name_)) return false;
+    if (!is_as_ordered(roll)) {
       return error(Code::kDataLoss,
-                   "somebody has rewritten the hosts or options of roll {} in etcd; end it with "
+                   "somebody has rewritten the hosts or options of roll {} in etcd, and not under "
+                   "this operator's key; unless that was another operator, end it with "
                    "`caravan fleet cancel`, and see docs/security.md",
                    roll.id());
     }
     RETURN_IF_ERROR(refresh_fleet());
+    RETURN_IF_ERROR(refresh_rules());
 
     const bool leaving = options_.leaving;
     directive_ = leaving                                 ? Directive::kLeave
@@ -108,7 +101,9 @@ class Runner {
     const std::map<std::string, Ending> endings = endings_;
     lock.unlock();
 
-    ASSIGN_OR_RETURN(const bool stored, store(decide(endings, leaving)));
+    api::Roll next = decide(endings, leaving);
+    RETURN_IF_ERROR(name_lodgers(next));
+    ASSIGN_OR_RETURN(const bool stored, store(std::move(next)));
     if (!stored) return true;
     in_charge_ = true;
     // Hosts whose own agents have just said, under their certificates, that they are empty.
@@ -129,9 +124,28 @@ class Runner {
 
   Status catch_up() {
     ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
-    if (changed) {
-      ASSIGN_OR_RETURN(stored_, read_roll(client_.store()));
-    }
+    if (!changed) return ok();
+    ASSIGN_OR_RETURN(stored_, read_roll(client_.store(), options_.roll.id()));
+    options_.log.count(stored_.roll);
+    next_rules_ = {};  // An operator who retries a host may just have deleted its rule.
+    return ok();
+  }
+
+  bool is_as_ordered(const api::Roll& roll) const {
+    if (plan_of(roll) == plan_) return true;
+    api::Roll amended = options_.roll;
+    *amended.mutable_options() = roll.options();
+    return plan_of(amended) == plan_of(roll) && roll.seal() == seal_of(roll, client_.security()) &&
+           roll.options().exec() == options_.roll.options().exec();
+  }
+
+  // With rules this reads every VM's record, so a large fleet's are read less often. They are only
+  // for planning, since each drain checks them again.
+  Status refresh_rules() {
+    const Instant began = Clock::now();
+    if (began < next_rules_) return ok();
+    ASSIGN_OR_RETURN(rules_, read_rule_map(client_));
+    next_rules_ = began + std::max(kFleetInterval, 20 * (Clock::now() - began));
     return ok();
   }
 
@@ -172,10 +186,25 @@ class Runner {
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (leaving && ending.step != RollHost::SERVICING) continue;
       end_step(next, fleet_.at(name), ending.result, unix_ms());
+      if (!ending.result.ok())
+        find_host(next, name)
+            ->mutable_hook_output()
+            ->Assign(ending.hook_output.begin(), ending.hook_output.end());
     }
     note_cordons(next);
-    if (!leaving) advance(next, fleet_, unix_ms());
+    if (!leaving) advance(next, fleet_, rules_, unix_ms());
     return next;
+  }
+
+  // Before the drain that mixes them with others.
+  Status name_lodgers(api::Roll& next) const {
+    for (int i = 0; i < next.hosts_size(); ++i) {
+      RollHost& host = *next.mutable_hosts(i);
+      if (!host.has_lodgers() || stored_.roll.hosts(i).has_lodgers()) continue;
+      ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, client_.registry().vms_on(host.name()));
+      for (const records::Vm& vm : vms) host.add_lodgers(vm.name());
+    }
+    return ok();
   }
 
   // A host that has just returned is the next destination, before the registry shows it as ready.
@@ -199,13 +228,7 @@ class Runner {
       if (absl::IsUnavailable(after.status()) && !options_.leaving) continue;
       RETURN_IF_ERROR(after.status());
       if (after->roll.runner() != name_ || after->roll.advances() != next.advances()) return false;
-      for (int i = 0; i < next.hosts_size(); ++i) {
-        const RollHost& before = stored_.roll.hosts(i);
-        if (next.hosts(i).step() != before.step() ||
-            next.hosts(i).failed_attempts() != before.failed_attempts()) {
-          options_.report(describe(next.hosts(i)));
-        }
-      }
+      options_.log.say_changes(stored_.roll, next);
       stored_ = *std::move(after);
       return true;
     }
@@ -214,13 +237,18 @@ class Runner {
   Result<StoredRoll> try_store(const api::Roll& next) {
     ASSIGN_OR_RETURN(const Revision written, write_roll(client_.store(), stored_, next));
     if (written != Revision::kNone) return StoredRoll{next, written};
-    return read_roll(client_.store());
+    return read_roll(client_.store(), next.id());
   }
 
   void start_task(const RollHost& host, bool emptied) {
-    const HostTask task{client_, name_, stored_.roll.options(), host, directive_};
-    tasks_[host.name()] = std::jthread([this, task, emptied] {
-      Ending ending = perform(task, emptied);
+    const HostTask task{client_, stored_.roll.id(), name_, stored_.roll.options(),
+                        host,    directive_};
+    std::vector<std::string> lodgers;
+    if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
+      lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
+    tasks_[host.name()] = std::jthread([this, task, emptied, lodgers] {
+      Ending ending = task.host.step() == RollHost::SERVICING ? service(task.host.name(), emptied)
+                                                              : perform(task, lodgers);
       const MutexLock lock(mutex_);
       endings_[task.host.name()] = std::move(ending);
       ended_.signal();
@@ -228,20 +256,34 @@ class Runner {
   }
 
   // etcd's word is not enough for a hook, which may reboot its host.
-  Status service(const std::string& host, bool emptied) const {
-    if (!options_.hook) return error(Code::kCancelled, "the roll was cancelled");
-    if (emptied) return run_hook(*options_.hook, host);
-    return error(Code::kDataLoss, "etcd says that it is drained, but this runner did not drain it");
+  Ending service(const std::string& host, bool emptied) const {
+    constexpr RollHost::Step kStep = RollHost::SERVICING;
+    if (!options_.hook) return {kStep, error(Code::kCancelled, "the roll was cancelled")};
+    if (!emptied) {
+      return {kStep, error(Code::kDataLoss,
+                           "etcd says that it is drained, but this runner did not drain it")};
+    }
+    auto [result, lines] = run_hook(*options_.hook, host, [&](const std::string& line) {
+      options_.log.quote_hook(host, line);
+    });
+    return {.step = kStep, .result = std::move(result), .hook_output = std::move(lines)};
   }
 
-  Ending perform(const HostTask& task, bool emptied) const {
+  // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
+  std::string destination_of(const RollHost& host) const {
+    if (!host.destination().empty() || host.lodgers().empty()) return host.destination();
+    return client_.registry().vm(host.lodgers(0)).value_or(records::Vm()).host();
+  }
+
+  Ending perform(const HostTask& task, const std::vector<std::string>& lodgers) const {
     const RollHost& host = task.host;
-    if (host.step() == RollHost::SERVICING) return {host.step(), service(host.name(), emptied)};
     // Kept so that all of the task's calls share a connection.
     const Result<AgentClient> agent = client_.agent(host.name());
     const bool draining = host.step() == RollHost::DRAINING;
-    Ending ending{host.step(), draining ? task.empty_host() : task.await_return()};
-    for (const std::string& name : {host.name(), draining ? host.destination() : ""}) {
+    Ending ending{host.step(), draining                             ? task.empty_host()
+                               : host.step() == RollHost::REFILLING ? task.refill(lodgers)
+                                                                    : task.await_return()};
+    for (const std::string& name : {host.name(), draining ? destination_of(host) : ""}) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
         ending.seen.push_back(*std::move(seen));
@@ -256,7 +298,9 @@ class Runner {
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
-  StoredRoll stored_;
+  StoredRoll stored_{options_.roll};
+  RuleMap rules_;
+  Instant next_rules_{};
   Fleet fleet_;
   std::map<std::string, Instant> seen_until_;
   Instant next_refresh_{};
@@ -278,54 +322,25 @@ Result<Fleet> read_fleet(const Client& client, bool live) {
   return fleet;
 }
 
-Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
-  roll.set_started_by(client.operator_name());
-  roll.set_seal(seal_of(roll, client.security()));
-  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    const Result<StoredRoll> found = read_roll(client.store());
-    if (!found.ok() && !absl::IsNotFound(found.status())) return found.status();
-    const StoredRoll before = found.value_or(StoredRoll());
-    if (!found.ok() || before.roll.state() > api::Roll::HALTED) {
-      ASSIGN_OR_RETURN(const Revision written, write_roll(client.store(), before, roll));
-      return written != Revision::kNone;
-    }
-    const auto purpose = [](const api::RollOptions& options) {
-      return std::pair(options.exec(),
-                       Selector(options.selector().begin(), options.selector().end()));
-    };
-    if (purpose(before.roll.options()) != purpose(roll.options())) {
-      return error(Code::kFailedPrecondition,
-                   "roll {} has not ended, and has another selector or hook; see `caravan fleet "
-                   "status`, and resume or cancel it",
-                   before.roll.id());
-    }
-    roll = before.roll;
-    return true;
-  }));
-  return roll;
-}
-
 Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
   Store& store = client.store();
+  const std::string& id = options.roll.id();
   std::string announced;
   for (; !options.leaving; std::this_thread::sleep_for(kPollInterval)) {
-    const Result<api::Roll> head = read_roll_head(store);
+    const Result<api::Roll> head = read_roll_head(store, id);
     if (absl::IsUnavailable(head.status())) continue;
     RETURN_IF_ERROR(head.status());
-    if (head->id() != options.roll.id() || is_over(*head)) break;
+    if (is_over(*head)) break;
     if (head->runner_alive()) {
-      if (std::exchange(announced, head->runner()) != head->runner()) {
-        options.report(fmt::format("standing by while {} runs the roll", head->runner()));
-      }
+      if (std::exchange(announced, head->runner()) != head->runner())
+        options.log.say(id, fmt::format("standing by while {} runs it", head->runner()));
       continue;
     }
-    const auto lease = RunnerLease::acquire(store);
+    const auto lease = acquire_runner_lease(store, id);
     if (lease.ok() && *lease != nullptr) RETURN_IF_ERROR(Runner(client, options).run());
   }
-  ASSIGN_OR_RETURN(StoredRoll last, read_roll(store));
-  if (last.roll.id() == options.roll.id()) return std::move(last.roll);
-  return error(Code::kAborted, "roll {} has ended, and {} has begun", options.roll.id(),
-               last.roll.id());
+  ASSIGN_OR_RETURN(StoredRoll last, read_roll(store, id));
+  return std::move(last.roll);
 }
 
 }  // namespace caravan

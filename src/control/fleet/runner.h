@@ -3,28 +3,26 @@
 // Gives the roll's state machine etcd, agents and a shell.
 
 #include <atomic>
-#include <functional>
 #include <optional>
 #include <string>
 
 #include "control/client/client.h"
 #include "control/fleet/roll.h"
+#include "control/fleet/roll_log.h"
 
 namespace caravan {
 
 // As `list_hosts` gives it if `live`, and otherwise from the registry alone.
 Result<Fleet> read_fleet(const Client& client, bool live);
 
-// Stores a new roll, and returns it. If one is going on with the same selector and hook, that one
-// is returned instead; with others, it is an error.
-Result<api::Roll> start_roll(const Client& client, api::Roll roll);
-
 struct RunnerOptions {
-  api::Roll roll;  // As it was ordered. The runner stops if etcd comes to hold another plan.
+  // As it was ordered. The runner stops if etcd comes to hold another plan, unless only the options
+  // differ and they bear this operator's seal.
+  api::Roll roll;
   std::optional<std::string> hook;  // Never taken from etcd. None is for winding a roll down.
   // Once set, nothing new begins, and the runner returns when its hooks have ended.
   const std::atomic<bool>& leaving;
-  std::function<void(const std::string& line)> report;
+  RollLog& log;
 };
 
 // Runs the roll until it is over, or stands by for as long as another process does. Any number of

@@ -3,7 +3,11 @@
 // Which hosts of a roll go next, and where to. It does no I/O.
 //
 // Hosts move in chains: a spare is serviced first, takes a full host's VMs, and that host is the
-// next spare. So a site has as many drains at once as it has spares, and each VM moves once.
+// next spare. So a site has as many drains at once as it has spares, each VM moves once, and every
+// group ends on a host of its own.
+//
+// Only a site that cannot go on otherwise doubles two groups up on one host, which makes a spare.
+// When the site is through, one of the two refills the spare that is left over.
 
 #include <string>
 #include <vector>
@@ -13,13 +17,20 @@
 namespace caravan {
 
 struct Turn {
+  enum class Kind { kDrain, kRefill };
+
   std::string host;
   // Empty if the host has no VMs, or if its figures suggest that they fit nowhere and waiting
   // cannot help. Then a survey will tell.
   std::string destination;
+  // The host whose VMs are to leave again in the end, if the drain may double up. For a refill, the
+  // one whose VMs `host` takes.
+  std::string lodgers_of;
+  Kind kind = Kind::kDrain;
 };
 
 // No two turns, earlier ones included, share a host or a destination.
-std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, int64_t now_ms);
+std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
+                             int64_t now_ms);
 
 }  // namespace caravan

@@ -6,6 +6,7 @@ from .cli import ABORTED, BAD_INPUT, BIN, DONE, FAILED, PATH, REFUSED, ROOT, UNS
 from .clients import GuestClient, Writers
 from .cluster import Cluster, Etcd, Host, free_address
 from .daemon import Daemon, assert_sound, output_of, wait_until
+from .fleet import Fleet
 from .http import fetch, metrics
 from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
 from .scenarios import SCENARIOS, SPLITTER, apply_herd, write_scenario

@@ -1,0 +1,91 @@
+#include "cli/roll_flags.h"
+
+#include "base/units.h"
+#include "cli/flags.h"
+#include "cli/migration_flags.h"
+#include "control/fleet/window.h"
+
+namespace caravan {
+namespace {
+
+using Options = api::RollOptions;
+
+Result<uint64_t> parse_ms(const std::string& text) {
+  ASSIGN_OR_RETURN(const Duration duration, parse_duration(text));
+  return duration / 1ms;
+}
+
+Result<std::string> parse_window(const std::string& text) {
+  if (text == "always") return "";
+  // A script's unset variable must not lift the window.
+  RETURN_IF_ERROR(Window::parse(text.empty() ? " " : text).status());
+  return text;
+}
+
+auto count_from(uint32_t least) { return number_between<uint32_t>(least, 1'000'000); }
+
+}  // namespace
+
+void RollFlags::add_to(CLI::App& command) {
+  const auto add = [&](const std::string& flag, const char* type, auto parse, auto set,
+                       const char* help) {
+    const auto store = [this, flag, parse, set](const std::string& text) {
+      const auto value = parse(text);
+      reject_unless_ok(flag, value.status());
+      std::invoke(set, options_, *value);
+    };
+    command.add_option_function<std::string>(flag, store, help)->type_name(type);
+  };
+  add_labels(command, "--selector", selector_, "Only hosts with this label");
+  add(
+      "--exec", "CMD", parse_text, [](Options& options, auto& text) { options.set_exec(text); },
+      "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST");
+  add("--max-parallel", "N", count_from(1), &Options::set_max_parallel,
+      "Drains at once (default: 1)");
+  add("--max-per-site", "N", count_from(1), &Options::set_max_per_site,
+      "Drains at once in one site");
+  add("--max-unavailable", "N", count_from(1), &Options::set_max_unavailable,
+      "Hosts out of service at once (default: as --max-parallel)");
+  add("--max-failures", "N", count_from(0), &Options::set_max_failures,
+      "Halt when more hosts than this have failed (default: 1 in 20)");
+  add("--retries", "N", count_from(0), &Options::set_retries,
+      "Of a drain, never of a hook (default: 3)");
+  add("--backoff", "TIME", parse_ms, &Options::set_backoff_ms,
+      "Before the first retry; it doubles (default: 2s)");
+  add("--return-timeout", "TIME", parse_ms, &Options::set_return_timeout_ms,
+      "How long an agent has to return after its hook (default: 15m)");
+  add(
+      "--window", "WHEN", parse_window,
+      [](Options& options, auto& text) { options.set_window(text); },
+      "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
+  command.add_flag_function(
+      "--expect-restart", [this](int64_t given) { options_.set_expect_restart(given > 0); },
+      "Wait for a new agent, as after a hook that only begins a reboot");
+  add_migration_flags(command, migration_);
+  flags_ = command.get_options();
+}
+
+// Each flag is simply applied again.
+api::RollOptions RollFlags::over(const api::RollOptions& options) {
+  options_ = options;
+  migration_ = options.migration();
+  for (CLI::Option* const flag : flags_) {
+    if (!flag->empty()) flag->run_callback();
+  }
+  *options_.mutable_migration() = migration_;
+  options_.mutable_selector()->insert(selector_.begin(), selector_.end());
+  return options_;
+}
+
+api::RollOptions RollFlags::over_defaults(uint32_t hosts) {
+  constexpr uint32_t kHostsForEachFailure = 20;
+  Options defaults;
+  defaults.set_max_parallel(1);
+  defaults.set_max_failures(hosts / kHostsForEachFailure);
+  defaults.set_retries(3);
+  defaults.set_backoff_ms(2s / 1ms);
+  defaults.set_return_timeout_ms(15min / 1ms);
+  return over(defaults);
+}
+
+}  // namespace caravan

@@ -1,0 +1,35 @@
+#include "control/fleet/lease.h"
+
+namespace caravan {
+namespace {
+
+// The lease under which the key is now written, or kNone if it is another's.
+Result<LeaseId> claim(Store& store, const std::string& key) {
+  ASSIGN_OR_RETURN(const LeaseId lease, store.grant_lease(LeasedKey::kLife));
+  ASSIGN_OR_RETURN(const auto after,
+                   store.transact({.conditions = {Condition::absent(KeyRange::only(key))},
+                                   .writes = {{key, "", lease}},
+                                   .reads = {{KeyRange::only(key)}}}));
+  const Snapshot::Entry* const held = after.find(key);
+  return held != nullptr && held->lease == lease ? lease : LeaseId::kNone;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LeasedKey>> LeasedKey::acquire(Store& store, const std::string& key) {
+  ASSIGN_OR_RETURN(const LeaseId lease, claim(store, key));
+  return lease == LeaseId::kNone ? nullptr : std::make_unique<LeasedKey>(store, key, lease);
+}
+
+LeasedKey::LeasedKey(Store& store, const std::string& key, LeaseId lease)
+    : renewer_([this, &store, key, lease]() mutable {
+        while (ending_.wait(1s)) {
+          if (lease != LeaseId::kNone && store.renew_lease(lease).value_or(true)) continue;
+          lease = claim(store, key).value_or(LeaseId::kNone);
+        }
+        if (lease != LeaseId::kNone) store.revoke_lease(lease).IgnoreError();
+      }) {}
+
+LeasedKey::~LeasedKey() { ending_.close(); }
+
+}  // namespace caravan

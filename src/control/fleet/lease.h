@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "base/notifier.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+// A key in etcd that one process has at a time, and keeps for as long as this exists. It goes
+// within kLife of that process's death, but also if the process only stands still for so long.
+class LeasedKey {
+ public:
+  static constexpr std::chrono::seconds kLife = 5s;
+
+  // Null while another process has it.
+  static Result<std::unique_ptr<LeasedKey>> acquire(Store& store, const std::string& key);
+  LeasedKey(Store& store, const std::string& key, LeaseId lease);
+  ~LeasedKey();
+
+ private:
+  Notifier ending_;
+  std::jthread renewer_;
+};
+
+}  // namespace caravan

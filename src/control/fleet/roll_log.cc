@@ -1,0 +1,68 @@
+#include "control/fleet/roll_log.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include "base/json/json.h"
+#include "base/units.h"
+#include "control/fleet/roll.h"
+
+namespace caravan {
+namespace {
+
+using api::RollHost;
+
+std::string describe(const RollHost& host, RollHost::Step before) {
+  std::string text = enum_name(host.step());
+  if (host.step() == RollHost::DRAINING && !host.destination().empty())
+    text += " to " + host.destination();
+  if (host.step() == RollHost::REFILLING)
+    text += fmt::format(" with the VMs that {} had", host.refill_from());
+  if (host.step() == RollHost::DONE && before != RollHost::REFILLING && host.started_unix_ms() != 0)
+    text += " after " + format_duration((host.ended_unix_ms() - host.started_unix_ms()) * 1ms);
+  return host.reason().empty() ? text : fmt::format("{} ({})", text, host.reason());
+}
+
+}  // namespace
+
+std::string format_time(int64_t unix_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(unix_ms), absl::UTCTimeZone());
+}
+
+void RollLog::count(const api::Roll& roll) {
+  done_ = count_hosts(roll, RollHost::DONE) + count_hosts(roll, RollHost::REFILLING);
+  hosts_ = roll.hosts_size();
+}
+
+void RollLog::say_changes(const api::Roll& before, const api::Roll& after) {
+  count(after);
+  // What has ended comes before what has begun because of it.
+  for (const bool under_way : {false, true}) {
+    for (int i = 0; i < after.hosts_size(); ++i) {
+      const RollHost& was = before.hosts(i);
+      const RollHost& host = after.hosts(i);
+      if (is_under_way(host) == under_way &&
+          (host.step() != was.step() || host.failed_attempts() != was.failed_attempts())) {
+        say(host.name(), describe(host, was.step()));
+      }
+    }
+  }
+  if (after.opens_unix_ms() != 0 && after.opens_unix_ms() != before.opens_unix_ms())
+    say(after.id(), "waits for its window, until " + format_time(after.opens_unix_ms()));
+}
+
+void RollLog::say(const std::string& subject, const std::string& text) const {
+  write(fmt::format("{}: {}", subject, text));
+}
+
+void RollLog::quote_hook(const std::string& host, const std::string& line) const {
+  write(fmt::format("{}| {}", host, line));
+}
+
+void RollLog::write(const std::string& text) const {
+  const std::string hosts = std::to_string(hosts_);
+  sink_(fmt::format("{} [{:>{}}/{}] {}", format_time(unix_ms()), done_.load(), hosts.size(), hosts,
+                    text));
+}
+
+}  // namespace caravan

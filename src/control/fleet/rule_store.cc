@@ -1,0 +1,107 @@
+#include "control/fleet/rule_store.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "registry/access.h"
+#include "registry/keys.h"
+
+namespace caravan {
+namespace {
+
+Status validate_rule(const api::Rule& rule, const std::string& key) {
+  if (key != keys::rule(rule.name())) return invalid("it is the record of '{}'", rule.name());
+  return check_name("rule", rule.name());
+}
+
+// `find_vms` gives VMs with the host at which each is to be counted.
+template <typename FindVms>
+Result<RuleMap> map_rules(Store& store, const FindVms& find_vms) {
+  RuleMap map;
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(store));
+  if (rules.empty()) return map;
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, find_vms());
+  ASSIGN_OR_RETURN(const auto labels, read_labels(store, vms));
+  for (const records::Vm& vm : vms)
+    map.add(vm.host(), bindings_of(vm.name(), labels.at(vm.name()), rules));
+  return map;
+}
+
+// Those on their way are looked for first, so that none can arrive between the two looks.
+Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const std::string& host) {
+  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(host));
+  ASSIGN_OR_RETURN(std::vector<records::Vm> vms, registry.vms_on(host));
+  for (const MigrationEntry& entry : open) {
+    if (entry.record.status().destination() != host) continue;
+    for (const records::Vm& vm : entry.record.vms()) {
+      if (std::ranges::count(vms, vm.name(), &records::Vm::name) == 0)
+        vms.emplace_back(vm).set_host(host);
+    }
+  }
+  return vms;
+}
+
+Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host) {
+  constexpr Duration kPatience = 1min;
+  for (const Instant began = Clock::now(); Clock::now() - began < kPatience;
+       std::this_thread::sleep_for(100ms)) {
+    auto turn = LeasedKey::acquire(store, keys::placing(host));
+    if (!turn.ok() || *turn != nullptr) return turn;
+  }
+  return error(Code::kUnavailable, "another command is still placing VMs on {}; try again", host);
+}
+
+}  // namespace
+
+Status add_rule(Store& store, const api::Rule& rule) {
+  const std::string key = keys::rule(rule.name());
+  ASSIGN_OR_RETURN(const auto after,
+                   store.transact({.conditions = {Condition::absent(KeyRange::only(key))},
+                                   .writes = {{key, rule.SerializeAsString()}},
+                                   .reads = {{KeyRange::only(key)}}}));
+  ASSIGN_OR_RETURN(const auto stored, decode<api::Rule>(after, key, validate_rule));
+  if (after.applied || google::protobuf::util::MessageDifferencer::Equals(stored, rule))
+    return ok();
+  return error(Code::kAlreadyExists,
+               "another rule is named '{}'; choose another name, or delete that rule first",
+               rule.name());
+}
+
+Status delete_rule(Store& store, const std::string& name) {
+  ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::rule(name))}));
+  if (found.entries.empty())
+    return error(Code::kNotFound, "no rule is named '{}'; see `caravan rule list`", name);
+  return store.transact({.writes = {Write::erase(keys::rule(name))}}).status();
+}
+
+Result<std::vector<api::Rule>> read_rules(Store& store) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store.glance({KeyRange::under(keys::rule())}));
+  std::vector<api::Rule> rules;
+  for (const std::string& name : names_under(snapshot, keys::rule())) {
+    // To pass over a damaged rule would be to break it in silence.
+    ASSIGN_OR_RETURN(rules.emplace_back(),
+                     decode<api::Rule>(snapshot, keys::rule(name), validate_rule));
+  }
+  return rules;
+}
+
+Result<RuleMap> read_rule_map(const Client& client) {
+  return map_rules(client.store(), [&] { return client.registry().vms(); });
+}
+
+Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
+  return map_rules(client.store(), [&] { return vms_on_or_bound_for(client.registry(), host); });
+}
+
+Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
+                                const std::string& host) {
+  Clearance clearance;
+  if (std::ranges::count(group, api::Rule::APART, &Binding::kind) == 0) return clearance;
+  ASSIGN_OR_RETURN(clearance.turn, await_turn(client.store(), host));
+  ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, host));
+  clearance.obstacle = there.why_barred(group, host);
+  return clearance;
+}
+
+}  // namespace caravan

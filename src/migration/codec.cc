@@ -73,7 +73,6 @@ void put(const protocol::Leave& leave, wire::Header& out) {
 void put(const protocol::Word& word, wire::Header& out) {
   out.mutable_word()->set_round(word.round);
   add(word.alive, *out.mutable_word()->mutable_alive());
-  add(word.refused, *out.mutable_word()->mutable_refused());
 }
 
 void put(const protocol::Abort& abort, wire::Header& out) {
@@ -115,8 +114,7 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
     }
     case wire::Header::kWord: {
       ASSIGN_OR_RETURN(protocol::Guests alive, check(in.word().alive(), guests));
-      ASSIGN_OR_RETURN(protocol::Guests refused, check(in.word().refused(), guests));
-      return protocol::Word{in.word().round(), std::move(alive), std::move(refused)};
+      return protocol::Word{in.word().round(), std::move(alive)};
     }
     case wire::Header::kAbort:
       return protocol::Abort{tidy_text(in.abort().reason()),

@@ -164,9 +164,6 @@ void Custody::check_word(Move& move, const Word& word, Time sent_at) {
 void Custody::hear(Move& move, const Word& word) {
   for (const std::string& name : word.alive)
     move.member(name).vouched_for_by.insert(word.speaker->name());
-  for (const std::string& name : word.refused) {
-    if (word.speaker == move.destination) move.member(name).fate = Move::Fate::kLeftOut;
-  }
 }
 
 void Custody::read_words(Move& move, const Etcd::Caller& caller) {

@@ -58,8 +58,7 @@ std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine&
 std::optional<Word> word_in(const Crossing& crossing, const Move& move) {
   if (!crossing.header.has_word()) return std::nullopt;
   const wire::Word& word = crossing.header.word();
-  return Word{crossing.forward ? move.source : move.destination, names_of(word.alive(), move),
-              names_of(word.refused(), move)};
+  return Word{crossing.forward ? move.source : move.destination, names_of(word.alive(), move)};
 }
 
 bool voids_leave(const Crossing& crossing, const std::string& round) {

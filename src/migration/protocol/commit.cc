@@ -229,22 +229,21 @@ State settle(Settling state, Turn& turn) {
 }
 
 // This is the only place where the source frees the copy of a guest that still exists.
-void hear(const Word& word, In<Unconfirmed, Settling> auto& state, Turn& turn) {
-  let_go<Moved>(word.alive, state.progress, turn);
-  if (!state.refused || state.refused->empty()) state.refused = word.refused;
+void hear(const Word& word, Progress& progress, Turn& turn) {
+  let_go<Moved>(word.alive, progress, turn);
 }
 
 // A word for the whole round, which is how nearly every round ends, leaves nothing to ask of etcd.
 Next on(const In<InDoubt, Deciding, Unconfirmed> auto& state, const Word& word, Turn& turn) {
   Unconfirmed next{state.progress, state.round};
-  hear(word, next, turn);
+  hear(word, next.progress, turn);
   if (next.progress.kept.empty()) return between_rounds(next.progress, turn);
   note_commit(next.progress, turn);
   return next;
 }
 
 Next on(Settling state, const Word& word, Turn& turn) {
-  hear(word, state, turn);
+  hear(word, state.progress, turn);
   return settle(state, turn);
 }
 
@@ -252,7 +251,11 @@ template <GaveLeave S>
 Next on(const S& state, const Listed& listed, Turn& turn) {
   Settling next{state.progress, state.round, listed.arrivals};
   if constexpr (requires { state.refused; }) next.refused = state.refused;
-  if (listed.peers_word) hear(*listed.peers_word, next, turn);
+  // What becomes of the others goes by the word in etcd alone, from which every report is made.
+  if (listed.peers_word) {
+    hear(*listed.peers_word, next.progress, turn);
+    next.refused = listed.peers_word->refused;
+  }
   let_go<Moved>(without(listed.gone, home_bound(next)), next.progress, turn);
   return settle(next, turn);
 }
@@ -271,7 +274,7 @@ template <In<Unconfirmed, Settling> S>
 Next on(const S& state, const Cancelled&, Turn& turn) {
   if (turn.facts.peer_present()) return kStay;
   S next = state;
-  hear(Word{}, next, turn);
+  if (!next.refused) next.refused.emplace();
   return next;
 }
 

@@ -44,7 +44,7 @@ struct Abandoning { Progress progress; Round round; };
 struct InDoubt { Progress progress; Round round; };
 // It asks etcd for the outcome. A host that holds none of the guests has no say in that.
 struct Deciding { Progress progress; Round round; std::optional<Outcome> proposal; };
-// The commit has won. `refused` is there once the destination has given its word.
+// The commit has won. `refused` is there once the destination's word is in etcd.
 struct Unconfirmed { Progress progress; Round round; std::optional<Instant> list_at; std::optional<Guests> refused; };
 struct Settling { Progress progress; Round round; Guests arrivals; std::optional<Guests> refused; };
 struct Over { Ended end; };

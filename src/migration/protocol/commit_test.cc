@@ -79,7 +79,7 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
       {InDoubt{kBothKept, kBoth}, Word{0, {kA, kB}},
        "Over(Ended(committed)), !Moved(0), !Moved(1), !Ended(committed)"},
       {InDoubt{kBothKept, kBoth}, Word{0, {kA}, {kB}},
-       "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - [1]), NoteCommit(1), !Moved(0)"},
+       "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - -), NoteCommit(1), !Moved(0)"},
       {unconfirmed, Tick{}, ""},
       {unconfirmed, Abort{}, ""},
       {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)"},
@@ -89,7 +89,9 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
        "Over(Ended(committed)), !Moved(0), !Moved(1), " + settled + ", !Ended(committed)"},
       {waiting, Listed{0, {kA, kB}, {kB}},
        "Settling(Progress(0 1 [] [0]) Round(0 [0 1]) [0 1] -), !Moved(1), " + settled},
-      {waiting, Word{0, {kA}},
+      {waiting, Word{0, {kA}, {kB}},
+       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] -), !Moved(0), " + settled},
+      {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA}}},
        "Over(Ended(committed)), !Moved(0), " + settled +
        ", !GiveUp(aborted), !Unvouched(1), !Ended(committed)"},
       {waiting, Cancelled{}, ""},
@@ -107,7 +109,7 @@ TEST(SourceCommit, TakingBack) {
       {Settling{kBothKept, kBoth, {kB}}, TakenBack{0, {kA}, {{kA, Epoch{3}}}},
        "Settling(Progress(0 0 [] [1]) Round(0 [0 1]) [1] -), NoteEpoch(0 3), !Unenrolled(0), "
        "!Settled(Round(0 [0 1]) [0] [])"},
-      {Settling{kBothKept, kBoth, {kA, kB}}, Word{0, {kA}, {kB}},
+      {Settling{kBothKept, kBoth, {kA, kB}}, Listed{0, {kA, kB}, {}, Word{0, {kA}, {kB}}},
        "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] [1]), !Moved(0)"},
   }));
 }

@@ -49,7 +49,8 @@ struct Returned { GuestIndex guest; uint32_t loan; };  // It executes there no m
 struct Leave { Round round; };            // The source gives up its right to abort these alone.
 struct Declined { uint32_t round; };      // The destination has not taken that leave.
 // Of the guests that the list of arrivals gives its sender: those that it has alive as it speaks,
-// and those that it has never run as its own, and never will. Of any others it cannot say.
+// and those that it has never run as its own, and never will. Of any others it cannot say. A refusal
+// counts only in etcd, so the link does not carry it.
 struct Word { uint32_t round; Guests alive; Guests refused; };
 struct Failing { std::string reason; };   // It will abort, once the round is settled.
 // No further commit can win. It names the last round that did, since that may be news.

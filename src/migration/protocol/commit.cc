@@ -196,8 +196,11 @@ Next on(const S& state, const Abort& last_word, Turn& turn) {
 
 // After the commit.
 
+// A destination that has lost one of a whole group holds its list back, so none is worth waiting
+// for.
 Next on(Unconfirmed state, Tick, Turn& turn) {
-  if (!state.list_at || turn.now < *state.list_at) return kStay;
+  const bool held_back = state.round.number == 0 && turn.facts.peer_failing;
+  if (!state.list_at || (turn.now < *state.list_at && !held_back)) return kStay;
   state.list_at.reset();
   return state;
 }

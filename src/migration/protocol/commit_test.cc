@@ -81,6 +81,7 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
       {InDoubt{kBothKept, kBoth}, Word{0, {kA}, {kB}},
        "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - -), NoteCommit(1), !Moved(0)"},
       {unconfirmed, Tick{}, ""},
+      {unconfirmed, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)", {.peer_failing = true}},
       {unconfirmed, Abort{}, ""},
       {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)"},
 

@@ -19,6 +19,7 @@ void note(const Event& event, Facts& facts, Instant now) {
     facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
   if (const auto* grant = std::get_if<Grant>(&event))
     facts.lease_end = std::min(grant->until, now + kLongestLease);
+  facts.peer_failing |= is<Failing>(event);
   if (facts.trouble) return;
   if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
   if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};

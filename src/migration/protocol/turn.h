@@ -54,6 +54,7 @@ struct Facts {
   std::optional<GiveUp> trouble;
   // On the destination, the end of the newest lease. On the source, when that is surely over.
   Instant lease_end{};
+  bool peer_failing = false;  // It has said so.
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };

@@ -126,9 +126,14 @@ void Hypervisor::tick() {
     store_->free_list().age();
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
-  for (const auto& vm :
-       select([](const Vm& vm) { return !vm.alive() && !vm.outlives_process() && vm.idle(); }))
-    destroy(*vm);
+  // A lent copy in quarantine is whole even if it can get no process, so that is left to an
+  // operator.
+  const auto is_lost = [](const Vm& vm) {
+    const bool spare =
+        vm.activity == Activity::kQuarantined && vm.metadata().standing != Standing::kLent;
+    return !vm.alive() && !vm.outlives_process() && (vm.idle() || spare);
+  };
+  for (const auto& vm : select(is_lost)) destroy(*vm);
   serve_starved();
 }
 

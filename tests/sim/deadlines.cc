@@ -40,7 +40,8 @@ bool must_be_kept(const Vm& vm, Machine& machine) {
   if (!vm.metadata().quarantined) return false;
   const Move& move = machine.world().oracle.move(vm.metadata().migration.str());
   const Move::Member& member = move.member(vm.name());
-  return move.runner(member) == move.source && !member.vouched_for_by.contains(move.source->name());
+  return member.life->whole_on(machine, machine.world().scheduler.now()) &&
+         move.runner(member) == move.source && !member.vouched_for_by.contains(move.source->name());
 }
 
 // The promise has one exception: the source has given leave, or is a new agent that cannot know,

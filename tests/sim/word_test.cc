@@ -95,6 +95,15 @@ TEST_F(Words, ADestinationKeepsItsCopiesIfTheSourceDiesAsItTakesThemBack) {
   EXPECT_TRUE(live_on(destination, vms, 1s));
 }
 
+TEST_F(Words, ACopyThatDiesInQuarantineNeedsNoOperator) {
+  start_and_have_the_group_taken_back();
+  source.crash();
+  AWAIT(quarantined_on(destination));
+  for (const std::string& vm : vms) world.kill(copy(vm, destination));
+  AWAIT(destination.agent().hypervisor().vms().empty());
+  source.restart();
+}
+
 TEST_F(Words, ALateWordEndsAQuarantineOnTheDestinationAcrossARestart) {
   start_and_have_the_group_taken_back();
   source.kill_agent();

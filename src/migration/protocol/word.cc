@@ -23,7 +23,12 @@ Next on(const State&, const auto&, Turn&) { return kStay; }
 
 Next on(const State& state, const Settled& settled, Turn& turn) {
   if (last_round(state) == settled.round.number) return kStay;
-  turn.send(word_on(settled, turn.look));
+  Word word = word_on(settled, turn.look);
+  // The look cannot see orders that have yet to be carried out.
+  for (const Effect& effect : turn.effects) {
+    if (const auto* destroy = std::get_if<Destroy>(&effect)) std::erase(word.alive, destroy->guest);
+  }
+  turn.send(word);
   return State{settled, !settled.taken.empty() || !settled.refused.empty()};
 }
 

@@ -38,8 +38,7 @@ class Protocol {
   // What it wants of the registry. Ask until there is an answer, one request at a time, and for
   // each try come here again. One that has finished may still owe its word, or await the peer's.
   std::optional<Request> registry_request(Look look) const {
-    if (std::optional<Request> wanted = request(state_.word, look)) return wanted;
-    if (at_end(state_.commit)) return std::nullopt;
+    if (state_.word.owed || at_end(state_.commit)) return request(state_.word, look);
     if (std::optional<Request> wanted = request(state_.commit, state_.facts, look)) return wanted;
     if (std::optional<Request> wanted = request(state_.facts.link)) return wanted;
     return request(state_.copy);

@@ -22,6 +22,7 @@ class Search {
     for (pass_ = 0; pass_ <= scope.faults; ++pass_) {
       visit({start, "the start", start.fingerprint(), true});
       std::cout << seen_.size() << " worlds with up to " << pass_ << " faults" << std::endl;
+      if (!stories_.empty()) break;
     }
     for (const auto& [wrong, story] : stories_) ADD_FAILURE() << wrong << "\n" << story.second;
   }
@@ -34,6 +35,7 @@ class Search {
   // Depth first, so the stack is the way that a wrong world came about.
   void visit(const Successor& here) {
     const World& world = here.world;
+    if (goes_in_circles(here)) return keep_story("it goes round in circles");
     auto& [faults, pass] = seen_.try_emplace(here.fingerprint, world.faults(), -1).first->second;
     if (world.faults() > faults || std::exchange(pass, pass_) == pass_) return;
     path_.push_back(&here);
@@ -48,6 +50,16 @@ class Search {
     }
     if (wrong != nullptr) keep_story(wrong);
     path_.pop_back();
+  }
+
+  // Such as by renewing a lease for ever.
+  bool goes_in_circles(const Successor& here) const {
+    bool progress = here.progress;
+    for (auto earlier = path_.rbegin(); progress && earlier != path_.rend(); ++earlier) {
+      if ((*earlier)->fingerprint == here.fingerprint) return true;
+      progress = (*earlier)->progress;
+    }
+    return false;
   }
 
   // The shortest, for each wrong and the faults that bring it about.
@@ -82,8 +94,12 @@ std::set<std::string> explore(Scope scope) {
 using testing::IsSupersetOf;
 
 TEST(Exploration, OneGuest) {
-  EXPECT_THAT(explore({.guests = 1, .start = Start::kReady, .faults = 2, .writes = 1}),
-              IsSupersetOf({"committed", "taken back", "aborted in etcd", "aborted alone"}));
+  EXPECT_THAT(explore({.guests = 1,
+                       .start = Start::kReady,
+                       .faults = 2,
+                       .writes = 1,
+                       .parts_stand_still = false}),
+              IsSupersetOf({"committed", "taken back", "aborted", "quarantined"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {
@@ -94,12 +110,22 @@ TEST(Exploration, TwoGuestsThatCommitTogether) {
 // Rounds multiply the worlds, so a client's write is left to the other two.
 TEST(Exploration, TwoGuestsThatCommitEach) {
   EXPECT_THAT(explore({.guests = 2, .commit_each = true, .start = Start::kReady, .faults = 1}),
-              IsSupersetOf({"committed", "split", "taken back"}));
+              IsSupersetOf({"committed", "parted", "taken back"}));
+}
+
+TEST(Exploration, TheCommitOfOneGuest) {
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
+              IsSupersetOf({"committed", "taken back", "aborted", "quarantined"}));
 }
 
 TEST(Exploration, TheCommitOfTwoGuests) {
-  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 2}),
-              IsSupersetOf({"committed", "split", "taken back"}));
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 3}),
+              IsSupersetOf({"committed", "parted", "taken back", "aborted", "quarantined"}));
+}
+
+TEST(Exploration, TheCommitOfTwoRounds) {
+  EXPECT_THAT(explore({.guests = 2, .commit_each = true, .start = Start::kAudited, .faults = 2}),
+              IsSupersetOf({"committed", "parted", "taken back", "aborted", "quarantined"}));
 }
 
 }  // namespace

@@ -1,58 +1,12 @@
-// What must hold of a world, and how two worlds are told apart.
+// What must hold of a world. The judge goes by what each host really has, and knows none of the
+// protocol's reasons.
 
 #include <algorithm>
 
-#include "base/random.h"
 #include "explore/steps.h"
-#include "migration/protocol/testing.h"
-#include "migration/protocol/timing.h"
 
 namespace caravan::explore {
 namespace {
-
-using Standing = Copy::Standing;
-
-// Calls `number` or `deadline` with everything in the value that a rule could depend on.
-template <typename T>
-void walk(const T& value, const auto& number, const auto& deadline) {
-  const auto into = [&](const auto& part) { walk(part, number, deadline); };
-  if constexpr (In<T, std::string, Duration, destination_copy::Receiving>) {
-    // No rule reads a reason, and the exploration asks for leases in place of that timer.
-  } else if constexpr (std::same_as<T, Renew>) {
-    deadline(value.asked_at + value.length);
-  } else if constexpr (std::same_as<T, source_copy::Copying>) {
-    number(value.granting);
-    number(value.awaits_registry);
-  } else if constexpr (std::same_as<T, source_commit::Recording>) {
-    into(value.progress);
-    into(value.round);
-    deadline(value.since + kRegistryWait);
-  } else if constexpr (std::same_as<T, Instant>) {
-    deadline(value);
-  } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
-    number(static_cast<uint64_t>(value));
-  } else if constexpr (Variant<T>) {
-    number(value.index());
-    std::visit(into, value);
-  } else if constexpr (Optional<T>) {
-    number(value.has_value());
-    if (value) into(*value);
-  } else if constexpr (Pair<T>) {
-    into(value.first);
-  } else if constexpr (std::ranges::range<T>) {
-    number(value.size());
-    for (const auto& element : value) into(element);
-  } else if constexpr (requires { value.protocol; }) {
-    // One that has finished no longer reads the clock, or its facts.
-    const auto& state = value.protocol.state();
-    value.protocol.finished() ? into(state.commit) : into(state);
-    into(state.loans);
-    into(value.members);
-    into(value.call);
-  } else {
-    for_each_field(value, into);
-  }
-}
 
 const Ended* end_of(const Host<SourceProtocol>& source) {
   if (source.parties.empty() || source.parties.front().recovered_round) return nullptr;
@@ -61,81 +15,61 @@ const Ended* end_of(const Host<SourceProtocol>& source) {
   return over != nullptr ? &over->end : nullptr;
 }
 
+bool has(const std::vector<Copy>& copies, Standing standing) {
+  return std::ranges::count(copies, standing, &Copy::standing) > 0;
+}
+
+template <typename P>
+bool finished(const Host<P>& host) {
+  return std::ranges::all_of(host.parties,
+                             [](const auto& party) { return party.protocol.finished(); });
+}
+
 }  // namespace
 
-uint64_t World::fingerprint() const {
-  uint64_t hash = reinterpret_cast<uintptr_t>(violation_);
-  const auto number = [&](uint64_t value) { hash = mix(hash + value + 1); };
-  const auto deadline = [&](Instant at) {
-    number(at == kNever ? 1 : std::max(at - now_, Duration::zero()).count());
+// The list gives each guest of its round to one host, and the destination may refuse its own.
+std::optional<Part> World::settled_owner(GuestIndex guest) const {
+  if (etcd_.lists(guest)) return contains(refused_, guest) ? Part::kSource : Part::kDestination;
+  const auto left_out = [&](const Keys& keys) {
+    return keys.arrivals && contains(keys.guests, guest);
   };
-  const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
-  all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, may_split_);
-  return hash;
+  if (std::ranges::any_of(etcd_.rounds, left_out)) return Part::kSource;
+  return std::nullopt;
 }
 
-std::set<Instant> World::deadlines() const {
-  std::set<Instant> found;
-  const auto deadline = [&](Instant at) {
-    if (at > now_ && at != kNever) found.insert(at);
-  };
-  const auto all = [&](const auto&... parts) {
-    (walk(
-         parts, [](uint64_t) {}, deadline),
-     ...);
-  };
-  all(source_, destination_, link_);
-  return found;
+// As it is sent, over the link or to etcd.
+void World::judge_word(Part host, const Word& word) {
+  add_to(refused_, word.refused);
+  for (const GuestIndex guest : word.alive) {
+    const Copy& copy = copy_on(host, guest);
+    if (!copy.whole() || copy.standing == Standing::kQuarantined)
+      violation_ = "a host says that it has a guest alive, and has not";
+    if (settled_owner(guest) != host)
+      violation_ = "a host gives its word for a guest that is not settled as its own";
+  }
 }
 
-std::string World::describe() const {
-  using protocol::describe;
-  std::string text =
-      fmt::format("    at {}: {} {}\n", describe(now_), describe(link_), describe(etcd_));
-  const auto add = [&](const char* name, const auto& host) {
-    text += fmt::format("    {} {}", name, describe(host.copies));
-    for (const auto& party : host.parties) text += " " + describe(party.protocol.state());
-    text += "\n";
-  };
-  add("source", source_);
-  add("destination", destination_);
-  return text;
+// The one rule. Its only exception is an operator's order.
+void World::judge_end_of_copy(Part host, GuestIndex guest) {
+  const Copy& copy = copy_on(host, guest);
+  if (!copy.whole() || contains(etcd_.deleted, guest)) return;
+  if (host == Part::kSource) {
+    if (!contains(source_.vouched_for, guest))
+      violation_ = "the source ends a whole copy without the destination's word";
+  } else if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort) {
+    if (!contains(destination_.vouched_for, guest))
+      violation_ = "the destination ends a whole copy that has leave, without the source's word";
+  }
 }
 
-bool World::arrived(GuestIndex guest) const {
-  return std::ranges::any_of(etcd_.rounds, [&](const Keys& keys) {
-    return keys.arrivals && std::ranges::count(*keys.arrivals, guest) > 0;
-  });
-}
-
-// The guests for which a word from this host would be true, and given once it is settled who runs
-// them.
-Guests World::truly_has(Part host) const {
-  Guests guests = terms_->all_guests();
-  std::erase_if(guests, [&](GuestIndex guest) {
-    const Copy& copy = (host == Part::kSource ? source_.copies : destination_.copies)[raw(guest)];
-    if (copy.killed || copy.standing == Standing::kNone) return true;
-    if (host == Part::kDestination) return !arrived(guest);
-    return arrived(guest) || !copy.round || !etcd_.rounds[*copy.round].arrivals;
-  });
-  return guests;
-}
-
-// The one rule.
-void World::judge_ending(Part host, GuestIndex guest) {
-  const bool at_source = host == Part::kSource;
-  const Copy& copy = (at_source ? source_.copies : destination_.copies)[raw(guest)];
-  const Copy& other = (at_source ? destination_.copies : source_.copies)[raw(guest)];
-  if (copy.killed || copy.memory.vouched_for) return;
-  if (!at_source && (!copy.round || etcd_.rounds[*copy.round].outcome == Outcome::kAbort)) return;
-  if (at_source) {
-    violation_ = other.killed ? "the source ends a guest's last copy, without a true word"
-                              : "the source ends a copy without a true word";
-  } else if (other.killed && !etcd_.rounds[*copy.round].taken_back) {
-    violation_ = "the destination ends a guest's last copy, by its own list";
-  } else {
-    violation_ = other.killed ? "the destination ends a guest's last copy, without a true word"
-                              : "the destination ends a copy without a true word";
+// Before the commit, an `abort` may win, and so end the copies that the destination has.
+void World::judge_abort_by_source(uint32_t round) {
+  if (round < etcd_.rounds.size() && etcd_.rounds[round].outcome) return;
+  for (const GuestIndex guest : without(terms_->all_guests(), etcd_.deleted)) {
+    const Copy& there = copy_on(Part::kDestination, guest);
+    if (!copy_on(Part::kSource, guest).whole() && there.standing == Standing::kInDoubt &&
+        there.round == round)
+      violation_ = "the source proposes `abort`, though it has lost a guest that has leave";
   }
 }
 
@@ -143,66 +77,75 @@ const char* World::unsafe() const {
   if (violation_ != nullptr) return violation_;
   const Ended* const end = end_of(source_);
   for (const GuestIndex guest : terms_->all_guests()) {
-    const Copy& here = source_.copies[raw(guest)];
-    const Copy& there = destination_.copies[raw(guest)];
+    const Copy& here = copy_on(Part::kSource, guest);
+    const Copy& there = copy_on(Part::kDestination, guest);
+    const bool moved = settled_owner(guest) == Part::kDestination;
     if (executes(here) && executes(there)) return "P3: a guest executes on both hosts";
-    if (here.standing == Standing::kResident && arrived(guest))
+    if (here.standing == Standing::kResident && moved)
       return "P3: the source runs a guest that has moved";
-    if (there.standing == Standing::kResident && !arrived(guest))
-      return "P3: the destination keeps a guest that etcd does not list";
-    if (here.standing != Standing::kNone && !arrived(guest) &&
-        here.memory.version < acknowledged_[raw(guest)])
+    if (there.standing == Standing::kResident && !moved)
+      return "P3: the destination keeps a guest that is not its own";
+    if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
-    if (end != nullptr &&
-        arrived(guest) != is<source_loan::Gone>(source_.parties.front().protocol.loan(guest)))
+    if (end == nullptr || contains(etcd_.deleted, guest)) continue;
+    const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
+    // A copy in quarantine says that the source does not know.
+    if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
-    if (end != nullptr && end->verdict == Verdict::kCommitted && !arrived(guest))
-      return "P9: the source says `committed` of a guest that is not confirmed";
+    if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
+        here.standing != Standing::kQuarantined && !here.killed)
+      return "P9: the source says `committed` of a guest for which it has no word";
   }
   return nullptr;
 }
 
-const char* World::unsettled() const {
-  const auto finished = [](const auto& party) { return party.protocol.finished(); };
-  if (!std::ranges::all_of(source_.parties, finished)) return "the source never finishes";
-  if (!std::ranges::all_of(destination_.parties, finished)) return "the destination never finishes";
+bool World::parted() const {
+  return has(source_.copies, Standing::kResident) && has(destination_.copies, Standing::kResident);
+}
 
-  const bool source_died = source_.life == Host<SourceProtocol>::Life::kDead;
-  for (uint32_t round = 0; round < etcd_.rounds.size(); ++round) {
-    const Keys& keys = etcd_.rounds[round];
-    if (keys.outcome == Outcome::kCommit && !keys.arrivals && !source_died &&
-        lost_from_round(round).empty())
-      return "a commit stays unconfirmed";
+bool World::needs_operator() const {
+  return has(source_.copies, Standing::kQuarantined) ||
+         has(destination_.copies, Standing::kQuarantined);
+}
+
+void World::judge_need_of_operator() {
+  if (faults_ <= 1 && !died_between_list_and_word_) violation_ = "a single fault needs an operator";
+}
+
+// A host that has died may be gone for good.
+const char* World::unsettled() const {
+  if (!finished(destination_)) return "the destination never finishes";
+  if (!finished(source_) && destination_.life == Life::kUp) return "the source never finishes";
+  for (const Part host : {Part::kSource, Part::kDestination}) {
+    for (const GuestIndex guest : terms_->all_guests()) {
+      const Copy& copy = copy_on(host, guest);
+      if (copy.standing == Standing::kQuarantined) {
+        if (copy_on(peer_of(host), guest).whole() || contains(etcd_.deleted, guest))
+          return "P5: a copy stays in quarantine for no reason";
+      } else if (copy.whole() && (copy.standing != Standing::kResident || !executes(copy))) {
+        return "a whole copy neither runs nor is in quarantine";
+      }
+    }
   }
-  const Guests all = terms_->all_guests();
-  for (const GuestIndex guest : all) {
-    const Copy& here = source_.copies[raw(guest)];
-    const Copy& there = destination_.copies[raw(guest)];
-    const Copy& owned = arrived(guest) ? there : here;
-    // Whether a guest that has no copy left could have been kept is judged when it loses the last.
-    const bool lost = owned.killed || (here.killed && there.standing == Standing::kNone);
-    if (here.standing == Standing::kQuarantined) continue;
-    if (!lost && (owned.standing != Standing::kResident || !executes(owned)))
-      return "a guest runs nowhere, though its owner lives";
-    if ((arrived(guest) ? here : there).standing != Standing::kNone)
-      return "P5: a copy is left on the host that has lost it";
-    if (!terms_->commit_each && !arrived(guest) && !may_split_ &&
-        std::ranges::any_of(all, [&](GuestIndex other) { return arrived(other); }))
-      return "P8: the group is split";
-  }
+
+  if (faults_ <= 1 && needs_operator() && !died_between_list_and_word_)
+    return "a single fault needs an operator";
+  if (parted() && !terms_->commit_each && std::ranges::none_of(source_.copies, &Copy::killed) &&
+      std::ranges::none_of(destination_.copies, &Copy::killed))
+    return "P8: the group is parted, though no guest has lost a copy";
   return nullptr;
 }
 
 std::string World::ending() const {
-  const auto count = [&](auto wanted) { return std::ranges::count_if(etcd_.rounds, wanted); };
+  const auto any = [&](auto wanted) { return std::ranges::any_of(etcd_.rounds, wanted); };
+  if (needs_operator()) return "quarantined";
+  if (parted()) return "parted";
   const Guests all = terms_->all_guests();
-  const auto moved = std::ranges::count_if(all, [&](GuestIndex guest) { return arrived(guest); });
-  if (moved == std::ssize(all)) return "committed";
-  if (moved > 0) return "split";
-  if (count([](const Keys& keys) { return keys.taken_back; }) > 0) return "taken back";
-  if (count([](const Keys& keys) { return keys.outcome.has_value(); }) > 0)
-    return "aborted in etcd";
-  return "aborted alone";
+  if (std::ranges::all_of(
+          all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
+    return "committed";
+  if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
+  return "aborted";
 }
 
 }  // namespace caravan::explore

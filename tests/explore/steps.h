@@ -2,6 +2,8 @@
 
 // The templates that World's files share.
 
+#include <algorithm>
+
 #include "explore/world.h"
 
 namespace caravan::explore {
@@ -12,6 +14,15 @@ struct Cases : Lambdas... {
 };
 template <typename... Lambdas>
 Cases(Lambdas...) -> Cases<Lambdas...>;
+
+inline Part peer_of(Part host) {
+  return host == Part::kSource ? Part::kDestination : Part::kSource;
+}
+
+inline void add_to(Guests& guests, const Guests& more) {
+  for (const GuestIndex guest : without(more, guests))
+    guests.insert(std::ranges::upper_bound(guests, guest), guest);
+}
 
 // Null if it names no guest.
 template <typename E>
@@ -25,11 +36,37 @@ auto* guest_in(E& event) {
       event);
 }
 
+// A party numbers its members from 0, and etcd knows them by their place in the whole group.
+Request for_etcd(Request request, const Guests& members);
+Event for_party(Event answer, const Guests& members);
+
+inline auto look_at(const std::vector<Copy>& copies, const Guests& members) {
+  return [&](GuestIndex guest) {
+    const Copy& copy = copies[raw(members[raw(guest)])];
+    if (copy.standing == Standing::kQuarantined) return Holding::kQuarantined;
+    return copy.whole() ? Holding::kRunnable : Holding::kNothing;
+  };
+}
+
 template <typename P>
-void World::step(Host<P>& host, size_t party, const Event& event) {
-  const Guests members = host.parties[party].members;
-  for (const Effect& effect : host.parties[party].protocol.step(event, now_)) {
+std::optional<Request> request_of(const Host<P>& host, const Party<P>& party) {
+  return party.protocol.registry_request(look_at(host.copies, party.members));
+}
+
+// The event is in the whole group's numbers.
+template <typename P>
+void World::step(Host<P>& host, size_t index, const Event& event) {
+  if (const auto* word = std::get_if<Word>(&event)) add_to(host.vouched_for, word->alive);
+  if (const auto* listed = std::get_if<Listed>(&event); listed != nullptr && listed->peers_word)
+    add_to(host.vouched_for, listed->peers_word->alive);
+
+  Party<P>& party = host.parties[index];
+  const Guests& members = party.members;
+  for (const Effect& effect :
+       party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
+                           look_at(host.copies, members))) {
     if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect>(effect)) continue;
+    if (is<Send>(effect) && !host.linked) continue;
     const GuestIndex* const guest = guest_in(effect);
     carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});
     if (crash_after_ && --*crash_after_ == 0) return crash_agent(host);
@@ -38,17 +75,13 @@ void World::step(Host<P>& host, size_t party, const Event& event) {
 
 template <typename P>
 void World::crash_agent(Host<P>& host) {
-  for (Party<P>& party : host.parties) {
-    if (!party.call || party.call->answer || !is<Decide, Confirm>(party.call->request)) continue;
-    if (auto* const confirm = std::get_if<Confirm>(&party.call->request)) {
-      for (GuestIndex& guest : confirm->alive) guest = party.members[raw(guest)];
-    }
-    etcd_.orphans.push_back(*party.call);
+  for (const Party<P>& party : host.parties) {
+    if (party.call && !party.call->answer) etcd_.orphans.push_back(*party.call);
   }
   host.parties.clear();
   host.local.clear();
   host.linked = false;
-  host.life = Host<P>::Life::kAgentDown;
+  host.life = Life::kAgentDown;
 }
 
 }  // namespace caravan::explore

@@ -4,21 +4,25 @@
 // memory is one number. The protocol in it is the real code. The world is a value, so the
 // exploration can try everything that may happen next from one copy of it.
 
+#include <array>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "migration/protocol/protocol.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::explore {
 
 using namespace protocol;
 
+enum class Part { kSource, kDestination, kEtcd };
+enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt, kQuarantined };
+enum class Life { kUp, kAgentDown, kDead };
+
 // One guest's copy on one host, with what is noted beside it. It outlives the host's agent.
 struct Copy {
-  enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt, kQuarantined };
-
   // Memory is one page, and each write gives it a higher version.
   struct Memory {
     uint64_t version = 0;
@@ -26,8 +30,6 @@ struct Copy {
     uint64_t checkpoints = 0;
     uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
     uint32_t loan = 0;
-    // Only the judge knows this: the host has had a word for the guest that it may rely on.
-    bool vouched_for = false;
   };
 
   Standing standing = Standing::kNone;
@@ -35,18 +37,24 @@ struct Copy {
   Instant lease_end = kNever;
   std::optional<uint32_t> round;  // Once it has leave.
   Memory memory;
-  bool killed = false;
+  bool killed = false;  // By a fault, and not by the protocol.
+
+  bool whole() const { return standing != Standing::kNone; }
+  bool awaits_outcome() const {
+    return standing == Standing::kLent || standing == Standing::kInDoubt;
+  }
 };
 
 // A request that etcd has yet to take, or its answer on the way back.
 struct Call {
+  Part by;
+  uint32_t round;
   Request request;
-  uint32_t round = 0;
   std::optional<Event> answer;
-  bool by_destination = false;
 };
 
-// A protocol, and what its agent keeps for it. After a restart there is one for each round.
+// A protocol, and what its agent keeps for it. One that is recovered settles a single round, which
+// it knows as round 0, and numbers that round's guests from 0.
 template <typename P>
 struct Party {
   P protocol;
@@ -57,31 +65,47 @@ struct Party {
 
 template <typename P>
 struct Host {
+  static constexpr Part kPart =
+      std::same_as<P, SourceProtocol> ? Part::kSource : Part::kDestination;
+
   std::vector<Copy> copies;
   std::vector<Party<P>> parties;
-  enum class Life { kUp, kAgentDown, kDead } life = Life::kUp;
+  Life life = Life::kUp;
   bool linked = true;
   std::vector<Event> local;  // What its guests have yet to tell the agent, in any order.
+  Guests vouched_for;  // For the judge: it has had the other host's word that these are alive.
 };
 
-// What etcd holds of a round.
+// What etcd holds of a round that has a record.
 struct Keys {
+  struct Arrivals {
+    Guests guests;
+    Part by;
+  };
+
+  Guests guests;
+  bool leave = false;
   std::optional<Outcome> outcome;
-  std::optional<Guests> arrivals;
-  bool taken_back = false;
-  std::optional<Guests> answered_for;
+  std::optional<Arrivals> arrivals;
+  std::array<std::optional<Word>, 2> words;  // By host.
+  bool closed = false;
 };
 
 struct Etcd {
   std::vector<Keys> rounds;
-  std::vector<Call> orphans;  // Of agents that have died. They may still take effect.
+  std::vector<Call> orphans;  // Nobody waits for these any more, but they may still take effect.
+  Guests deleted;
+
+  Event serve(const Call& call);
+  bool would_write(const Call& call) const;
+  void new_incarnation(Part host);
+  bool lists(GuestIndex guest) const;
 };
 
 struct Message {
   Event event;
   std::optional<uint64_t> version;  // Of the page, if that goes with it.
   uint32_t loan = 0;                // Of an audit.
-  Guests vouches_for;
 };
 
 // Each is in order, and nothing is ordered between them.
@@ -94,7 +118,8 @@ struct Link {
 enum class Start {
   kReady,  // The destination is ready, and no guest has been handed over.
   // Every guest is lent and audited. To leave room for more faults, the source gives up if one
-  // comes home, and the steps that renew or end a loan are taken in one order only.
+  // comes home, the steps that renew or end a loan are taken in one order only, and the deadlines
+  // that are soon all pass together.
   kAudited,
 };
 
@@ -103,23 +128,21 @@ struct Scope {
   bool commit_each = false;
   Start start;
   int faults;
-  int writes = 0;  // By clients, to a guest on loan.
+  int writes = 0;                 // By clients, to a guest on loan.
+  bool parts_stand_still = true;  // Or else only the whole world does.
 };
-
-// What may stand still while time passes for the rest.
-enum class Part { kSource, kDestination, kEtcd };
 
 struct Successor;
 
 class World {
  public:
-  explicit World(const Scope& scope);
+  explicit World(const Scope& scope);  // The scope must outlive it.
 
   // Every other world that can follow this one with no more than so many faults in all.
   std::vector<Successor> successors(int most_faults) const;
   int faults() const { return faults_; }
 
-  // Equal for worlds that differ only in how much time has passed.
+  // Equal for worlds that differ only in how much time has passed, and how many faults it took.
   uint64_t fingerprint() const;
   std::string describe() const;
 
@@ -132,28 +155,37 @@ class World {
  private:
   class Explorer;
 
+  // The agents.
   template <typename P>
   void step(Host<P>& host, size_t party, const Event& event);
-  void carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestIndex guest);
-  void carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest);
   template <typename P>
   void crash_agent(Host<P>& host);
+  void carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestIndex guest);
+  void carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest);
   void send(std::vector<Message> Link::*lane, Message message);
   void take_checkpoint(GuestIndex guest, bool last);
-  void restart_source();
-  void restart_destination();
-  Event serve(const Call& call, const Guests& members);
-  std::set<Instant> deadlines() const;
+  void take_up(Host<SourceProtocol>& host, uint32_t round);
+  void take_up(Host<DestinationProtocol>& host, uint32_t round);
+  void lend_and_audit();
 
+  // The judge.
+  void judge_word(Part host, const Word& word);
+  void judge_end_of_copy(Part host, GuestIndex guest);
+  void judge_abort_by_source(uint32_t round);
+  std::optional<Part> settled_owner(GuestIndex guest) const;
+  bool parted() const;
+  bool needs_operator() const;
+  void judge_need_of_operator();
+
+  const Copy& copy_on(Part host, GuestIndex guest) const {
+    return (host == Part::kSource ? source_.copies : destination_.copies)[raw(guest)];
+  }
   bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
-  bool arrived(GuestIndex guest) const;
-  Guests lost_at_home() const;
-  Guests truly_has(Part host) const;
-  void judge_ending(Part host, GuestIndex guest);
-  Guests lost_from_round(uint32_t round) const;
+  std::set<Instant> deadlines() const;
+  bool is_soon(Instant at) const { return at - now_ <= kSilenceLimit; }
 
   const Terms* terms_;
-  Start start_;
+  const Scope* scope_;
   Instant now_{1h};
   int faults_ = 0;
   int writes_left_;
@@ -162,10 +194,13 @@ class World {
   Host<DestinationProtocol> destination_;
   Link link_;
   Etcd etcd_;
+
   std::vector<uint64_t> acknowledged_;  // The newest version of each guest that a client has seen.
+  Guests refused_;                      // The destination has said that it will never run these.
+  // The one fault that may need an operator by itself: the destination has died after its list
+  // left, or a guest that it had taken over has, and its word had yet to leave.
+  bool died_between_list_and_word_ = false;
   const char* violation_ = nullptr;
-  // Data comes before P8: a destination that has lost its source confirms whichever guests it has.
-  bool may_split_ = false;
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.
   // The agent dies once it has carried out this many more effects.

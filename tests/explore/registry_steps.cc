@@ -101,7 +101,7 @@ void World::Explorer::source_closes_records() {
 // the whole, the rounds that it has copies for, and the last round.
 void World::Explorer::destination_settles_records() {
   const Host<DestinationProtocol>& host = world_.destination_;
-  if (!has_nothing_to_do(host)) return;
+  if (host.linked || !has_nothing_to_do(host)) return;
   const std::vector<Keys>& rounds = world_.etcd_.rounds;
   for (uint32_t round = 0; round < rounds.size(); ++round) {
     const Keys& keys = rounds[round];

@@ -66,7 +66,7 @@ void World::step(Host<P>& host, size_t index, const Event& event) {
        party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
                            look_at(host.copies, members))) {
     if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect>(effect)) continue;
-    if (is<Send>(effect) && !host.linked) continue;
+    if (is<Send>(effect) && (!host.linked || party.recovered_round)) continue;
     const GuestIndex* const guest = guest_in(effect);
     carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});
     if (crash_after_ && --*crash_after_ == 0) return crash_agent(host);

@@ -41,6 +41,13 @@ void add_commit(Account& account, const Decision& commit, bool heard) {
 
 }  // namespace
 
+std::string Account::warning(const std::vector<std::string>& vms) const {
+  return fmt::format(
+      "; {0} may have the only copies of {1}, so see `caravan host show {0}` before you switch it "
+      "off",
+      keeper, fmt::join(vms, ", "));
+}
+
 void Account::apply_to(api::Migration& status) const {
   status.mutable_committed_vms()->Assign(confirmed.begin(), confirmed.end());
   if (!state) return;

@@ -40,6 +40,8 @@ struct Account {
   std::optional<std::string> last_round;
   bool undecided_round = false;  // That one may yet commit, whatever has been decided of the whole.
 
+  // To follow a reason, for some of the VMs that are at risk.
+  std::string warning(const std::vector<std::string>& vms) const;
   // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its
   // `quarantined_vms` count as confirmed, since the source has stopped waiting for them.
   void apply_to(api::Migration& status) const;

@@ -50,7 +50,10 @@ api::Host describe_host(const Host& host) {
   description.set_vms(host.hypervisor.vms().size());
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
-    return host.hypervisor.select([&](const Vm& vm) { return vm.metadata().standing == standing; })
+    return host.hypervisor
+        .select([&](const Vm& vm) REQUIRES(host_lock) {
+          return vm.metadata().standing == standing && !is_quarantined(vm);
+        })
         .size();
   };
   description.set_vms_in_doubt(count(Standing::kInDoubt));

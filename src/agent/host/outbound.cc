@@ -166,6 +166,11 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
     if (account.state && !at_end(commit))
       status.set_reason(settlement_->rules().state().facts.trouble->reason);
     account.apply_to(status);
+    std::vector<std::string> lost = account.at_risk;
+    std::erase_if(lost, [&](const std::string& vm)
+                            REQUIRES(host_lock) { return host_.hypervisor.find(vm) != nullptr; });
+    if (account.keeper == status.destination() && !lost.empty())
+      status.mutable_reason()->append(account.warning(lost));
     // One of its rounds may yet put a copy in quarantine.
     if (is_final(status) && !account.at_risk.empty() &&
         std::ssize(copies) > status.quarantined_vms_size())

@@ -33,14 +33,18 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
       status.state() == api::Migration::ADMITTING || status.state() == api::Migration::UNCONFIRMED;
   if (outdated && !entry.account.confirmed.empty()) status.set_state(api::Migration::COPYING);
   entry.account.apply_to(status);
-  // The source may still have the only copies, so it must not be switched off on this word.
-  if (status.state() == api::Migration::COMMITTED && !entry.account.at_risk.empty())
+  // A host that may still have the only copies must not be switched off on this word.
+  const Account& account = entry.account;
+  const bool kept_there = account.keeper == status.destination() && !account.at_risk.empty();
+  if (kept_there || (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
     status.set_state(api::Migration::UNCONFIRMED);
   std::string reason = silence_of(status);
   if (is_final(status)) reason += "; the outcome is from the registry";
-  if (const auto& left_out = entry.account.left_out; !left_out.empty()) {
+  if (kept_there) {
+    reason += account.warning(account.at_risk);
+  } else if (!account.left_out.empty()) {
     reason += fmt::format(", and only {} can have copies of {}", status.source(),
-                          absl::StrJoin(left_out, ", "));
+                          absl::StrJoin(account.left_out, ", "));
   }
   status.set_reason(reason);
   return status;

@@ -24,6 +24,7 @@ class Trial:
         self._moment = moment
         self._reboots = reboots
         self._reboot = None
+        self._discarded = set()
         self.figures = {}
 
     def run(self):
@@ -147,6 +148,7 @@ class Trial:
             if self._died_listed(name) and name in drain.quarantined_on(SOURCE):
                 assert drain.look()[name]["state"] != "lost", f"P9: {source.name} has {name}"
                 drain.rig.cli("vm", "discard", name, "--host", source.name)
+                self._discarded.add(name)
 
     def _died_listed(self, name):
         """Whether the destination may have lost it, and be unable to say that it never ran it."""
@@ -194,12 +196,15 @@ class Trial:
         if name in drain.residents:
             return self._any(lambda fault: fault.destroys == owner)
         on_source, on_destination = self._killings(name, SOURCE), self._killings(name, DESTINATION)
-        if owner == DESTINATION:
-            # The source keeps its copies until the destination has confirmed.
-            return bool(on_source and on_destination) or self._died_listed(name)
         # Once it is lent, a guest is whole on the source without its process.
         all_lent = {"auditing"} if drain.commits_each else {"auditing", "committing"}
         fatal = [s for s in on_source if s.fault.destroys or all_lent.isdisjoint(s.passed[SOURCE])]
+        if owner == DESTINATION:
+            # The source keeps its copies until the destination has taken them over.
+            restarted = self._any(lambda fault: fault.ends == SOURCE)
+            both = on_destination and (fatal or (on_source and restarted))
+            taken_over = any(each.may_have_taken_over for each in on_destination)
+            return bool(both) or taken_over or name in self._discarded
         if not fatal or drain.commits_each or not self._has_won():
             return bool(fatal)
         # A commit won. A source takes its guests back only from a destination that has failed it.

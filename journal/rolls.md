@@ -57,6 +57,8 @@ The command line keeps the rules, as it does placement. Checking and then starti
 can come too late for a small drain. So a command that moves such VMs holds a leased key for the destination, from its check until its migration is in etcd, where the next check sees it.
 
 A chain needs no rule to keep VMs apart, since its destinations are empty. Only doubling up has to ask.
+In e24766c every turn asked, of a map of the VMs that could be two seconds old. A host that had just been emptied was then barred by a VM that had left it,
+and the roll doubled up for no reason. A trial by hand found that; the tests had missed it.
 
 ## Smaller choices
 

@@ -61,8 +61,9 @@ def test_of_two_drains_that_race_for_a_host_one_is_refused(cluster, databases):
     assert not broken(cluster)
 
 
-def test_a_roll_without_a_spare_never_has_them_on_one_host(cluster, fleet, databases):
-    cluster.cli("vm", "create", "ballast", "--host", "oslo2", "--template", "web")
+@pytest.mark.parametrize("fullest", ["oslo0", "oslo2"])
+def test_a_roll_without_a_spare_never_has_them_on_one_host(cluster, fleet, databases, fullest):
+    cluster.cli("vm", "create", "ballast", "--host", fullest, "--template", "web")
     before = fleet.groups()
     cluster.cli("fleet", "roll")
     drains = cluster.cli("migration", "list")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "control/client/hosts.h"
 #include "control/fleet/placement.h"
@@ -62,6 +63,11 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
   return fmt::format("it no longer holds these templates: {}", fmt::join(missing, ", "));
 }
 
+void clear_lodgers(RollHost& host) {
+  host.clear_has_lodgers();
+  host.clear_lodgers();
+}
+
 // The host has been serviced whatever came of this.
 void end_refill(Roll& roll, RollHost& host, const Status& result) {
   host.set_step(RollHost::DONE);
@@ -69,10 +75,7 @@ void end_refill(Roll& roll, RollHost& host, const Status& result) {
     host.set_reason(fmt::format("the VMs that {} had stay doubled up with others: {}",
                                 host.refill_from(), message_of(result)));
   }
-  if (RollHost* const origin = find_host(roll, host.refill_from())) {
-    origin->clear_has_lodgers();
-    origin->clear_lodgers();
-  }
+  if (RollHost* const origin = find_host(roll, host.refill_from())) clear_lodgers(*origin);
 }
 
 void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
@@ -82,7 +85,11 @@ void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
     host.set_refill_from(turn.lodgers_of);
     return;
   }
-  if (!turn.lodgers_of.empty()) find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
+  if (!turn.lodgers_of.empty()) {
+    find_host(roll, turn.lodgers_of)->set_has_lodgers(true);
+  } else if (std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
+    clear_lodgers(host);  // The drain that was to double them up has failed.
+  }
   if (host.started_unix_ms() == 0) {
     host.set_started_unix_ms(now_ms);
     host.set_was_cordoned(fleet.at(host.name()).state() == api::Host::CORDONED);

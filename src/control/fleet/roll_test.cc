@@ -265,6 +265,28 @@ TEST_F(RollTest, TriesItsOnlySpareAgainBeforeItDoublesUp) {
   }
 }
 
+TEST_F(RollTest, OwesNoRefillForADoublingUpThatFailed) {
+  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 100, "a");
+  options_.set_retries(1);
+  start();
+  find_host(roll_, "a0")->add_lodgers("vm0");  // As the runner does.
+  fleet_["a2"] = host_with("a2", 0, "a");
+  end("a1", failure_);
+  complete("a0");
+  tick(1000);
+  complete("a1");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
+TEST_F(RollTest, ASpareIsNotBarredByVmsThatHaveLeftIt) {
+  add_site("a", 1, 1);
+  rules_.add("a0", {{"db-0", "databases"}});
+  rules_.add("a1", {{"db-1", "databases"}});
+  start();
+  complete("a1");
+  EXPECT_THAT(under_way(), ElementsAre("a0>a1"));
+}
+
 TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
   for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
   start();

@@ -183,6 +183,9 @@ class Runner {
     if (next.runner() != name_) take_over(next, name_);
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) note_seen(host);
+      // The next turn may come before the rules are read again.
+      if (ending.result.ok() && ending.seen.size() > 1)
+        rules_.move_all(name, ending.seen[1].name());
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (leaving && ending.step != RollHost::SERVICING) continue;
       end_step(next, fleet_.at(name), ending.result, unix_ms());

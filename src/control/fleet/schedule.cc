@@ -118,7 +118,7 @@ class Site {
       const bool has_failed = due.has_failed_towards(to);
       if (to.host == due.host || (has_failed && !forgiving) ||
           need_bytes(group, *to.host) > free_bytes(*to.host) ||
-          !rules_->why_barred(rules_->on(due.name()), to.name()).empty()) {
+          (to.host->vms() > 0 && !rules_->why_barred(rules_->on(due.name()), to.name()).empty())) {
         continue;
       }
       const std::tuple rating(has_failed, !to.is(RollHost::DONE), to.host->vms(),

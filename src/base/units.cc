@@ -12,13 +12,14 @@
 namespace caravan {
 namespace {
 
+constexpr uint64_t kLargest = uint64_t{1} << 62;
+
 struct Unit {
   const char* suffix;
   double factor;
 };
 
 std::optional<uint64_t> parse_quantity(std::string_view text, std::initializer_list<Unit> units) {
-  constexpr double kLargest = 0x1p62;
   double number = 0;
   const char* const end = text.data() + text.size();
   const auto [rest, failure] = std::from_chars(text.data(), end, number, std::chars_format::fixed);
@@ -62,16 +63,38 @@ Result<uint64_t> parse_bytes(std::string_view text) {
 }
 
 Result<uint64_t> parse_bits_per_s(std::string_view text) {
-  const auto rate = parse_quantity(text, {{"bit", 1}, {"kbit", 1e3}, {"mbit", 1e6}, {"gbit", 1e9}});
-  if (!rate) return invalid("'{}' is not a rate: try one like 500mbit or 10gbit", text);
+  std::string spelling(text);
+  // "MBps" and "MB/s" are bytes to some and bits to others, so only a small b will do.
+  for (const std::string_view ending : {"bps", "b/s", "bit/s"}) {
+    if (text.ends_with(ending)) spelling.replace(text.size() - ending.size(), ending.size(), "bit");
+  }
+  const auto rate =
+      parse_quantity(spelling, {{"bit", 1}, {"kbit", 1e3}, {"mbit", 1e6}, {"gbit", 1e9}});
+  if (!rate) return invalid("'{}' is not a rate in bits: try one like 500mbit or 10Gbps", text);
   return *rate;
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  const auto nanoseconds =
-      parse_quantity(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}});
-  if (!nanoseconds) return invalid("'{}' is not a duration: try one like 50ms, 10s or 30m", text);
-  return Duration(*nanoseconds);
+  constexpr std::string_view kNumerals = "0123456789.";
+  uint64_t sum = 0;
+  std::string_view rest = text;
+  do {
+    std::string_view term =
+        rest.substr(0, rest.find_first_of(kNumerals, rest.find_first_not_of(kNumerals)));
+    rest.remove_prefix(term.size());
+    if (term.ends_with(' ')) term.remove_suffix(1);
+    const auto nanoseconds = parse_quantity(term, {{"us", 1e3},
+                                                   {"ms", 1e6},
+                                                   {"s", 1e9},
+                                                   {"m", 60e9},
+                                                   {"min", 60e9},
+                                                   {"h", 3600e9},
+                                                   {"d", 86400e9}});
+    if (!nanoseconds || sum + *nanoseconds >= kLargest)
+      return invalid("'{}' is not a duration: try one like 50ms, 10s or 1h30m", text);
+    sum += *nanoseconds;
+  } while (!rest.empty());
+  return Duration(sum);
 }
 
 std::string format_bytes(uint64_t bytes) {

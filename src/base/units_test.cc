@@ -13,6 +13,21 @@ TEST(Units, ParsesWhatPeopleWrite) {
   EXPECT_EQ(*parse_duration("30m"), 30min);
 }
 
+TEST(Units, AddsTheTermsOfADuration) {
+  EXPECT_EQ(*parse_duration("1h30m"), 90min);
+  EXPECT_EQ(*parse_duration("1d2m0.5s"), 24h + 2min + 500ms);
+  EXPECT_EQ(*parse_duration(format_duration(646s)), 646s);
+  for (const char* text : {"", "h", "1h30", "1h-5m", "1hh", "50000d50000d"})
+    EXPECT_FALSE(parse_duration(text).ok()) << text;
+}
+
+TEST(Units, TakesARateInBitsHoweverItIsSpelt) {
+  for (const char* text : {"100Mbps", "100mbps", "100 Mb/s", "100 Mbit/s", "0.1Gbps"})
+    EXPECT_EQ(parse_bits_per_s(text).value_or(0), 100'000'000U) << text;
+  for (const char* text : {"100MBps", "100MB/s", "bps"})
+    EXPECT_FALSE(parse_bits_per_s(text).ok()) << text;
+}
+
 TEST(Units, RefusesTheRest) {
   for (const char* text : {"", "MiB", "-1MiB", "1e3", "nan", "inf", "4 parsecs", "99999999TiB"}) {
     EXPECT_FALSE(parse_bytes(text).ok()) << text;

@@ -43,6 +43,26 @@ def test_commands_read_and_write_guest_memory(cluster, herd):
     assert memory[: 16 * PAGE] == b"".join(client("GET", page) for page in range(16))
 
 
+def test_redis_pys_cluster_client_follows_a_guest_unaided(cluster, herd):
+    ip, port = cluster.vms()["web-0"]["address"].split(":")
+    client = redis.RedisCluster(ip, int(port))
+    assert client.ping()
+    written = 0
+    for destination in "bab":
+        old = client.get_default_node()
+        id = cluster.begin("migrate", "web-0", "--to", destination, "--bandwidth", "50mbit")
+        moved = False
+        while not moved:
+            moved = cluster.migration(id)["state"] == "committed"
+            for page in range(16):
+                assert written < 16 or int(client.getrange(page, 0, 7)) == written - 16
+                assert client.set(page, f"{written:08}")
+                written += 1
+        assert client.get_default_node().name == cluster.vms()["web-0"]["address"]
+        latecomer = redis.RedisCluster(old.host, old.port)
+        assert int(latecomer.getrange(15, 0, 7)) == written - 1
+
+
 def test_a_paused_guest_answers_when_it_runs_again(cluster, herd):
     ip, port = cluster.vms()["web-0"]["address"].split(":")
     cluster.cli("vm", "pause", "web-0")

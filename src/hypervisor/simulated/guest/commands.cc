@@ -118,15 +118,45 @@ struct Command {
   size_t least_words;
   size_t most_words;
   ReplyOrFault (*run)(Words, Mmu&);
+  std::string_view key_access;  // In Redis' words. Empty unless its second word is a key.
 };
 
 constexpr Command kCommands[] = {
-    {"GET", 2, 2, get},       {"GETRANGE", 4, 4, get_range},
-    {"SET", 3, 3, set},       {"SETRANGE", 4, 4, set_range},
-    {"PING", 1, 2, ping},     {"ECHO", 2, 2, ping},
-    {"QUIT", 1, 1, quit},     {"SELECT", 2, 2, select},
-    {"CLIENT", 2, 4, client}, {"CONFIG", 3, 4, config},
+    {"GET", 2, 2, get, "readonly"}, {"GETRANGE", 4, 4, get_range, "readonly"},
+    {"SET", 3, 3, set, "write"},    {"SETRANGE", 4, 4, set_range, "write"},
+    {"PING", 1, 2, ping},           {"ECHO", 2, 2, ping},
+    {"QUIT", 1, 1, quit},           {"SELECT", 2, 2, select},
+    {"CLIENT", 2, 4, client},       {"CONFIG", 3, 4, config},
 };
+
+// Each command's name, its number of words, its flags, and where its keys are.
+Reply list_commands() {
+  std::string list = fmt::format("*{}\r\n", std::size(kCommands));
+  for (const Command& command : kCommands) {
+    std::string name(command.name);
+    for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+    const auto least = static_cast<int>(command.least_words);
+    const bool keyed = !command.key_access.empty();
+    list += fmt::format("*6\r\n{0}:{1}\r\n*1\r\n+{2}\r\n:{3}\r\n:{3}\r\n:{3}\r\n", bulk(name).bytes,
+                        command.least_words == command.most_words ? least : -least,
+                        keyed ? command.key_access : "fast", keyed ? 1 : 0);
+  }
+  return {list};
+}
+
+// To a client of Redis Cluster, a guest is a cluster of one node that has every slot. After a
+// redirection such a client asks the node that it knows for the layout, so old addresses answer
+// too.
+std::optional<Reply> describe_cluster(const Request& request, Endpoint node) {
+  if (request.oversized) return std::nullopt;
+  const Words words = request.words;
+  if (is_word(words[0], "INFO")) return bulk("# Cluster\r\ncluster_enabled:1\r\n");
+  if (words.size() == 1 && is_word(words[0], "COMMAND")) return list_commands();
+  if (words.size() != 2 || !is_word(words[0], "CLUSTER") || !is_word(words[1], "SLOTS"))
+    return std::nullopt;
+  return Reply{fmt::format("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n{}:{}\r\n{}", bulk(node.ip()).bytes,
+                           node.port(), bulk(fmt::format("{:040x}", node.pack())).bytes)};
+}
 
 Reply reject(const Request& request) {
   return {.bytes = refusal("Protocol error: {}", request.violation).bytes, .last = true};
@@ -134,7 +164,7 @@ Reply reject(const Request& request) {
 
 }  // namespace
 
-ReplyOrFault execute(const Request& request, Mmu& memory) {
+ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
   if (!request.violation.empty()) return reject(request);
   if (request.oversized) return refusal("a value has at most {} bytes, one page", kPageBytes);
   const Words words = request.words;
@@ -145,12 +175,14 @@ ReplyOrFault execute(const Request& request, Mmu& memory) {
     }
     return command.run(words, memory);
   }
+  if (auto described = describe_cluster(request, address)) return *std::move(described);
   return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
                  printable(words[0]));
 }
 
 Reply redirect(const Request& request, Endpoint address) {
   if (!request.violation.empty()) return reject(request);
+  if (auto described = describe_cluster(request, address)) return *std::move(described);
   return {fmt::format("-MOVED 0 {}\r\n", address.to_string())};
 }
 

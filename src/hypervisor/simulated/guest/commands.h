@@ -19,9 +19,10 @@ struct Reply {
 // A request that faults has changed nothing, and is to be executed again.
 using ReplyOrFault = std::variant<Reply, Fault>;
 
-ReplyOrFault execute(const Request& request, Mmu& memory);
+// `address` is the guest's own.
+ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
 
-// The reply of a guest that is now at `address`.
+// The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);
 
 }  // namespace caravan

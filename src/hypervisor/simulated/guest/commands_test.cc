@@ -50,6 +50,14 @@ TEST_F(Commands, AnErrorChangesNothingAndKeepsTheConnection) {
   EXPECT_EQ(ask("PING hi"), bulk("hi"));
 }
 
+TEST_F(Commands, AnOldAddressGivesTheNewOneAsTheOnlyNodeOfACluster) {
+  control.moved_to = Endpoint::parse("192.0.2.7:16400")->pack();
+  EXPECT_THAT(ask("cluster slots"),
+              StartsWith("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n" + bulk("192.0.2.7") + ":16400\r\n"));
+  EXPECT_THAT(ask("INFO"), testing::HasSubstr("cluster_enabled:1"));
+  EXPECT_EQ(ask("PING"), "-MOVED 0 192.0.2.7:16400\r\n");
+}
+
 TEST_F(Commands, AClientCannotForgeAReply) {
   send("*1\r\n$7\r\nx\r\n+OK!\r\n");
   run();

@@ -22,17 +22,20 @@ constexpr Duration kOutliveAgentBy = 3s;
 
 }  // namespace
 
-Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena) {
+Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena,
+                                           Endpoint address) {
   ASSIGN_OR_RETURN(const WorkloadSpec spec, parse_boot_string(region.boot()));
   if (region.pages() < kMinGuestPages) {
     return invalid("a VM needs at least {} pages, not {}: try a larger template", kMinGuestPages,
                    region.pages());
   }
-  return std::unique_ptr<Guest>(new Guest(region, arena, spec));
+  return std::unique_ptr<Guest>(new Guest(region, arena, spec, address));
 }
 
-Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec)
-    : control_(region.control()),
+Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec,
+             Endpoint address)
+    : address_(address),
+      control_(region.control()),
       memory_(region, arena),
       workload_(spec, region.pages()),
       pacer_(spec) {}
@@ -161,7 +164,7 @@ void Guest::serve_clients() {
       effects_.wake_at = now_;
       return false;
     }
-    ReplyOrFault result = execute(*client.request(), memory_);
+    ReplyOrFault result = execute(*client.request(), memory_, address_);
     if (const Fault* const fault = std::get_if<Fault>(&result)) {
       post(control_.client_faults, fault->access, {&fault->page, 1});
       return false;

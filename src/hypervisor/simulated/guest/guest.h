@@ -31,7 +31,9 @@ class Guest {
   };
 
   // The region must outlive the guest, and so must the arena unless the guest retires.
-  static Result<std::unique_ptr<Guest>> boot(const GuestRegion& region, const Arena& arena);
+  // `address` is what it tells the clients that ask where it is.
+  static Result<std::unique_ptr<Guest>> boot(const GuestRegion& region, const Arena& arena,
+                                             Endpoint address = {});
 
   // The client that the caller knows as `id`. It connects on first mention.
   Connection& connection(int id) { return connections_[id]; }
@@ -45,7 +47,7 @@ class Guest {
   void agent_died(Instant now);
 
  private:
-  Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec);
+  Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
 
   void discard_if_told();
   void turn_away_if_due();
@@ -63,6 +65,7 @@ class Guest {
   template <typename Answer>
   void answer_requests(Answer answer);
 
+  const Endpoint address_;
   ControlBlock& control_;
   Mmu memory_;
   Workload workload_;

@@ -25,7 +25,8 @@ constexpr size_t kReadBytes = 16 * kKiB;
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
 class EventLoop {
  public:
-  EventLoop(Guest& guest, std::optional<Arena>& arena) : guest_(guest), arena_(arena) {}
+  EventLoop(Guest& guest, std::optional<Arena>& arena, const Fd& listener)
+      : guest_(guest), arena_(arena), listener_(listener) {}
 
   Status run() {
     if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
@@ -154,7 +155,7 @@ class EventLoop {
   std::optional<Arena>& arena_;
   const Doorbell own_doorbell_{Fd(kGuestDoorbellFd)};
   const Doorbell agent_doorbell_{Fd(kAgentDoorbellFd)};
-  const Fd listener_{kListenerFd};
+  const Fd& listener_;
   const Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
   bool clients_waiting_ = false;
   std::map<int, Client> clients_;  // By socket.
@@ -167,8 +168,10 @@ Status run_guest_process() {
   allow_all_descriptors();
   ASSIGN_OR_RETURN(const GuestRegion region, GuestRegion::map(Fd(kRegionFd)));
   ASSIGN_OR_RETURN(std::optional<Arena> arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));
-  ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest, Guest::boot(region, *arena));
-  return EventLoop(*guest, arena).run();
+  const Fd listener(kListenerFd);
+  ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest,
+                   Guest::boot(region, *arena, Endpoint::of_socket(listener)));
+  return EventLoop(*guest, arena, listener).run();
 }
 
 }  // namespace caravan

@@ -85,8 +85,13 @@ class Etcd::Remote final : public Store {
   Remote(Etcd& etcd, std::string host) : etcd_(etcd), host_(std::move(host)) {}
 
   Result<Reply> transact(const Transaction& transaction) override {
-    const Caller caller{host_, etcd_.scheduler_.now()};
-    return etcd_.call<Reply>(host_, [=, this] { return etcd_.apply(transaction, caller); });
+    const Time now = etcd_.scheduler_.now();
+    const Caller caller{host_, now, now == answered_at_ ? answered_.began_at : now};
+    Result<Reply> reply =
+        etcd_.call<Reply>(host_, [=, this] { return etcd_.apply(transaction, caller); });
+    answered_ = caller;
+    answered_at_ = etcd_.scheduler_.now();
+    return reply;
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     return etcd_.call<LeaseId>(host_, [this, ttl] { return etcd_.store_->grant_lease(ttl); });
@@ -102,6 +107,8 @@ class Etcd::Remote final : public Store {
  private:
   Etcd& etcd_;
   const std::string host_;
+  Caller answered_;  // The latest.
+  Time answered_at_{};
 };
 
 std::shared_ptr<Store> Etcd::connect(const std::string& host) {

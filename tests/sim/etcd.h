@@ -26,6 +26,7 @@ class Etcd {
   struct Caller {
     std::string host;  // Empty for the operator.
     Time sent_at{};
+    Time began_at{};  // One call on the registry makes several requests, with no time between them.
   };
 
   Etcd(Scheduler& scheduler, Chronicle& chronicle) : scheduler_(scheduler), chronicle_(chronicle) {}

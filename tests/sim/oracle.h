@@ -60,7 +60,7 @@ class Oracle final : Tap {
   void check_frames(Move& move, const wire::Frames& frames);
   void check_fetch(Move& move, const wire::Fetch& fetch);
   void follow_fates(Move& move, const Etcd::Caller& caller);
-  void check_whole(const Move& move);
+  void check_whole(const Move& move, Time listed_at);
 
   World& world_;
   std::map<std::string, Life> lives_;

@@ -193,16 +193,19 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
     member.fate_proposed_at = caller.sent_at;
     news.insert(fate);
   }
-  if (news.contains(Move::Fate::kConfirmed)) check_whole(move);
+  if (news.contains(Move::Fate::kConfirmed)) check_whole(move, caller.began_at);
   for (const Move::Fate fate : news) on_fate(move, fate);
 }
 
 // A group may be parted only to save a guest that has lost one of its two copies. If that was the
 // destination's, the group goes back whole for as long as the source is there to take it.
-void Oracle::check_whole(const Move& move) {
+void Oracle::check_whole(const Move& move, Time listed_at) {
   const auto lost_at_home = [](const Move::Member& each) { return each.lost_at_home.has_value(); };
   if (std::ranges::any_of(move.members, lost_at_home)) return;
-  const bool may_part = move.options.commit_each() || world_.network.circuit_of(move.id)->severed();
+  // A list that is on its way to etcd cannot be called back by a link that comes later.
+  const Circuit& link = *world_.network.circuit_of(move.id);
+  const bool may_part =
+      move.options.commit_each() || link.severed() || link.opened_at() > listed_at;
   for (const Move::Member& member : move.members) {
     if (member.fate != Move::Fate::kLeftOut) continue;
     world_.chronicle.reach("a guest was left out of the arrivals");

@@ -36,7 +36,8 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
-| [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |
+| [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
+| [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |

@@ -48,8 +48,28 @@ service any host that holds a last copy was considered, but that would stop ordi
 The anchor is gone; it was last in e3a8a32. That gives up one thing: a host with no guests that loses its
 state folder while it has no agent now loses its templates.
 
+## Copies between hosts
+
+After a drain, the destination could not create a VM from a template that its 40 new guests mapped, because it had only the frames that they
+mapped. The error told the operator to create the template again, which fails without the original file or seed.
+
+Three ways to move the bytes were considered.
+
+- **Through the command line**, reading from one agent and writing to the other, needs no new trust between hosts. But the operator's machine is
+  seldom at an edge site, so each template would cross the wide-area link twice, and a program that calls `CreateVms` would get no fetch at all.
+- **By the agents' API** would give hosts a role on a port that is now for operators alone.
+- **By the data port** was chosen. Hosts already know each other there, and any host could already read a template by claiming it for an arriving VM.
+
+The fetcher says which pages it has, and pins those frames until the copy is over. It believes neither them nor the holder: only the digest in etcd
+counts. If that fails, it asks once more for every page, which also covers a seed that another release expands differently, and then tries the next holder.
+Making the template whole from the local frames alone was dropped unbuilt, since every guest overwrites its first pages and so those never arrive.
+
+A holder sends four copies at a time, and tells further callers that it is busy. They look the holders up again, so a copy to many hosts spreads as a tree.
+
+**The guard on the last copy now counts only hosts that are alive.** With `template prune`, one command could otherwise have deleted every copy but the one on a dead host.
+Pruning is planned by the command line, from each host's survey, and carried out by the ordinary guarded delete. So a stale plan can cost a fetch, and never the last copy.
+
 ## What is left
 
 - A file is checked when an agent starts, and not while it runs, although one that disappears is noticed.
-- A copy on a host that will never return still counts against the guard.
 - Entering a template in the host's index is one walk of its pages under the host's lock, as it was before.

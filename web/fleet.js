@@ -34,8 +34,6 @@ export function draw({ hosts, migrations, rolls, only_host }) {
   ];
 }
 
-const residents = (host) => host.vms - host.vms_arriving;
-
 function summary(hosts, running) {
   const unready = hosts.filter((host) => host.state !== "ready");
   const others = Object.groupBy(unready, (host) => host.state);
@@ -44,7 +42,7 @@ function summary(hosts, running) {
   const moving = sum(running, (status) => status.vm_count);
   return stats(
     ["Hosts", number(hosts.length), troubles.join(", ") || "all ready"],
-    ["VMs", number(sum(hosts, residents)), `${number(moving)} on the move`],
+    ["VMs", number(sum(hosts, (host) => host.vms)), `${number(moving)} on the move`],
     ["Memory in use", frames(sum(hosts, (host) => host.frames_used)), `of ${bytes(cap)}`],
     ["Migrations", number(running.length), "under way"],
   );
@@ -83,7 +81,7 @@ function hostsCard(hosts, running) {
 }
 
 function usage(host) {
-  const vms = count(residents(host), "VM") + (host.vms_arriving ? ` + ${host.vms_arriving}` : "");
+  const vms = count(host.vms, "VM") + (host.vms_arriving ? ` + ${host.vms_arriving}` : "");
   return `${vms} · ${frames(host.frames_used)} of ${bytes(host.memory_cap_bytes)}`;
 }
 

@@ -71,7 +71,7 @@ def audit(vms):
     """Checks that each VM has one owner or is lost with its host, and that no frame has leaked."""
     hosts = caravan("host", "list", "--live")
     alive = {host["name"]: host for host in hosts if host["state"] != "unreachable"}
-    listed = caravan("vm", "list")
+    listed = caravan("vm", "list", "--live")
     owned = Counter(vm["host"] for vm in listed)
     problems = [] if len(listed) == vms else [f"{len(listed)} VMs are listed"]
     problems += [
@@ -82,8 +82,8 @@ def audit(vms):
     checks = in_parallel(lambda name: caravan("host", "check", name, check=False), alive)
     for (name, host), check in zip(alive.items(), checks):
         problems += [f"{name}: {problem}" for problem in check["problems"]]
-        if host["vms"] != owned[name]:
-            problems.append(f"{name} has {host['vms']} copies and owns {owned[name]} VMs")
+        if (copies := host["vms"] + host["vms_arriving"]) != owned[name]:
+            problems.append(f"{name} has {copies} copies and owns {owned[name]} VMs")
         if host["frames_reserved"] or (host["vms"] == 0 and host["frames_used"] > TEMPLATE_PAGES):
             problems.append(
                 f"{name} uses {host['frames_used']}, reserves {host['frames_reserved']}"

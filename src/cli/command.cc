@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -9,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
 
 namespace caravan {
@@ -48,18 +50,56 @@ std::optional<std::string> full_name_of(const std::string& word, const CLI::App&
   return absl::StrJoin(names, " or ");
 }
 
+std::string in_brackets(const std::string& remark) {
+  return remark.empty() ? "" : " (" + remark + ")";
+}
+
+Status not_understood(const std::string& word, CLI::App& command, const std::string& path) {
+  if (const auto names = full_name_of(word, command); names && command.get_parent() == nullptr)
+    return invalid("'{}' is not a command by itself; try {}", word, *names);
+  const std::string suggestion =
+      word.starts_with('-') ? suggestion_for(word.substr(0, word.find('=')), flags_of(command))
+                            : suggestion_for(word, subcommands_of(command));
+  return invalid("'{}' is not understood here{}; see `{} --help`", word, in_brackets(suggestion),
+                 path);
+}
+
 // A word that is not understood explains more than whatever is missing because of it.
-Status usage_error(const CLI::App& root, const CLI::ParseError& failure) {
+Status usage_error(CLI::App& root, const CLI::ParseError& failure) {
   const std::vector<std::string> unknown = root.remaining(/*recurse=*/true);
-  const bool blame_unknown = !unknown.empty() && unknown.front() != "--";
-  if (blame_unknown && root.get_subcommands().empty()) {
-    if (const auto names = full_name_of(unknown.front(), root))
-      return invalid("'{}' is not a command by itself; try {}", unknown.front(), *names);
+  if (!unknown.empty() && unknown.front() != "--")
+    return not_understood(unknown.front(), chosen_command(root), path_of_chosen(root));
+  return invalid("{}; see `{} --help`", failure.what(), path_of_chosen(root));
+}
+
+// Adds a suggestion to an error that quotes a name which nothing has.
+Status with_suggestion(const Status& failure, Program& program) {
+  if (!absl::IsNotFound(failure)) return failure;
+  for (CLI::Option* const option : options_of(chosen_command(program.root()))) {
+    for (const std::string& name : option->results()) {
+      const std::string quoted = fmt::format("named '{}'", name);
+      if (!absl::StrContains(failure.message(), quoted)) continue;
+      const std::string suggestion = suggestion_for(name, values_of(*option, program));
+      if (suggestion.empty()) continue;
+      return {failure.code(),
+              absl::StrReplaceAll(failure.message(), {{quoted, quoted + in_brackets(suggestion)}})};
+    }
   }
-  return invalid(
-      "{}; see `{} --help`",
-      blame_unknown ? fmt::format("'{}' is not understood here", unknown.front()) : failure.what(),
-      path_of_chosen(root));
+  return failure;
+}
+
+Result<Report> help_on(CLI::App& root, const Words& words) {
+  CLI::App* command = &root;
+  std::string path = root.get_name();
+  for (const std::string& word : words) {
+    if (std::ranges::count(subcommands_of(*command), word) == 0)
+      return not_understood(word, *command, path);
+    command = command->get_subcommand(word);
+    path += " " + word;
+  }
+  const std::string text =
+      command->get_formatter()->make_help(command, path, CLI::AppFormatMode::Normal);
+  return Report{Json{{"help", text}}, text};
 }
 
 void complain(const Status& failure) { tell(fmt::format("caravan: {}\n", message_of(failure))); }
@@ -133,7 +173,9 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& failure) {
     return usage_error(root_, failure);
   }
-  return chosen_();
+  Result<Report> report = chosen_();
+  if (!report.ok()) return with_suggestion(report.status(), *this);
+  return report;
 }
 
 int Program::run(int argc, const char* const* argv) {
@@ -168,6 +210,14 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   const std::string indented = absl::StrReplaceAll("\n" + examples, {{"\n", "\n  "}});
   return *parent.add_subcommand(name, summary)
               ->footer(examples.empty() ? "" : kExamples + indented);
+}
+
+void add_help_command(Program& program) {
+  CLI::App& command = add_command(program.root(), "help", "Explain a command, as its --help does",
+                                  "caravan help drain\ncaravan help vm create");
+  Words& words = program.on<Words>(
+      command, [&](const Words& given) { return help_on(program.root(), given); });
+  command.add_option("command", words, "The command's words");
 }
 
 void on_interrupt(void (*handler)(int)) {

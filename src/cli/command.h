@@ -94,6 +94,8 @@ void on_interrupt(void (*handler)(int));
 // Progress and remarks, which go to standard error.
 void tell(const std::string& text);
 
+void add_help_command(Program& program);
+
 // One file each.
 void add_agent_command(Program& program);
 void add_bench_command(Program& program);

@@ -1,5 +1,4 @@
-// caravan complete: what a shell should offer next. It asks the parser's own tree of commands, so
-// it cannot go stale. packaging/caravan.bash calls it.
+// caravan complete: what a shell should offer next. packaging/caravan.bash calls it.
 
 #include <absl/strings/str_split.h>
 
@@ -8,13 +7,10 @@
 
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "control/fleet/roll_store.h"
-#include "control/fleet/rule_store.h"
+#include "cli/vocabulary.h"
 
 namespace caravan {
 namespace {
-
-using Words = std::vector<std::string>;
 
 // Where a command line has got to.
 class Cursor {
@@ -48,37 +44,11 @@ class Cursor {
     return !slots.empty() && slots.back()->get_items_expected_max() > 1 ? slots.back() : nullptr;
   }
 
-  Words commands() const {
-    Words names;
-    for (const CLI::App* const each : command_->get_subcommands({})) {
-      if (!each->get_name().empty() && !each->get_group().empty())
-        names.push_back(each->get_name());
-    }
-    return names;
-  }
-
-  Words flags() const {
-    Words names;
-    for (const CLI::Option* const option : options()) {
-      for (const std::string& name : option->get_lnames()) names.push_back("--" + name);
-    }
-    return names;
-  }
+  CLI::App& command() const { return *command_; }
 
  private:
-  std::vector<CLI::Option*> options() const {
-    // A group of options is a command with no name.
-    std::vector<CLI::App*> owners =
-        command_->get_subcommands([](CLI::App* each) { return each->get_name().empty(); });
-    owners.insert(owners.end(), {command_, &root_});
-    std::vector<CLI::Option*> all;
-    for (CLI::App* const owner : owners)
-      std::ranges::copy(owner->get_options(), std::back_inserter(all));
-    return all;
-  }
-
   void take_flag(const std::string& flag, const std::string& value) {
-    for (CLI::Option* const option : options()) {
+    for (CLI::Option* const option : options_of(*command_)) {
       if (!option->check_name(flag)) continue;
       if (option->get_items_expected_min() == 0) return fill(*option, "true");
       if (!value.empty()) return fill(*option, value);
@@ -98,41 +68,6 @@ class Cursor {
   size_t positionals_ = 0;
 };
 
-// These come from the registry alone, since a silent agent would keep the shell waiting.
-Result<Words> names_of(const std::string& kind, const Program& program) {
-  ASSIGN_OR_RETURN(const Client client, program.connect());
-  Words names;
-  if (kind == "host") {
-    ASSIGN_OR_RETURN(const auto hosts, client.registry().hosts());
-    for (const HostEntry& host : hosts) names.push_back(host.record.name());
-  } else if (kind == "VM") {
-    ASSIGN_OR_RETURN(const auto vms, client.registry().vms());
-    for (const records::Vm& vm : vms) names.push_back(vm.name());
-  } else if (kind == "roll") {
-    ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(client.store()));
-    for (const api::Roll& head : heads) names.push_back(head.id());
-  } else if (kind == "rule") {
-    ASSIGN_OR_RETURN(const auto rules, read_rules(client.store()));
-    for (const api::Rule& rule : rules) names.push_back(rule.name());
-  } else if (kind == "migration") {
-    ASSIGN_OR_RETURN(const auto migrations, client.registry().migrations());
-    for (const MigrationEntry& each : migrations) names.push_back(each.record.status().id());
-  }
-  return names;
-}
-
-Words values_of(CLI::Option& option, const Program& program) {
-  // Choices show in the type, as in "TEXT:{group,each}".
-  const Words type = absl::StrSplit(option.get_type_name(), absl::ByAnyChar("{,}"));
-  if (option.get_type_name().ends_with('}')) return {type.begin() + 1, type.end() - 1};
-  if (type.front() != "NAME") return {};
-  try {
-    return names_of(option.get_validator(0)->get_name(), program).value_or(Words());
-  } catch (const CLI::OptionNotFound&) {
-    return {};
-  }
-}
-
 Report complete(Program& program, const std::string& line) {
   // As in the shell, the word to complete starts after any '='.
   const size_t start = line.find_last_of(" =") + 1;
@@ -141,10 +76,10 @@ Report complete(Program& program, const std::string& line) {
   Cursor cursor(program.root());
   for (size_t i = 1; i < before.size(); ++i) cursor.advance(before[i]);
 
-  Words candidates = cursor.commands();
+  Words candidates = subcommands_of(cursor.command());
   std::string listed;  // The finished items of a list with commas.
   if (partial.starts_with('-') && !cursor.wants_value()) {
-    candidates = cursor.flags();
+    candidates = flags_of(cursor.command());
   } else if (CLI::Option* const slot = cursor.next_slot()) {
     candidates = values_of(*slot, program);
     if (slot->get_delimiter() == ',') listed = partial.substr(0, partial.rfind(',') + 1);

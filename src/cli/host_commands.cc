@@ -1,9 +1,13 @@
 // caravan host.
 
+#include <absl/strings/str_join.h>
+
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/views.h"
 #include "control/client/hosts.h"
+#include "control/client/parallel.h"
+#include "control/client/retirement.h"
 
 namespace caravan {
 namespace {
@@ -29,18 +33,76 @@ Result<Report> check(const Client& client, const std::string& name) {
                 sound ? Exit::kDone : Exit::kFailed};
 }
 
+struct CordonFlags {
+  std::vector<std::string> names;
+  std::string reason;
+};
+
+// The JSON is one host for one name, and an array for several.
 template <bool kCordoned>
-Result<Report> set_cordon(const Client& client, const std::string& name) {
-  RETURN_IF_ERROR(kCordoned ? client.registry().cordon(name, client.operator_name())
-                            : client.registry().uncordon(name));
-  ASSIGN_OR_RETURN(const api::Host host, show_host(client, name));
-  return Report{as_json(host), fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "un")};
+Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
+  Registry& registry = client.registry();
+  for (const std::string& name : flags.names) RETURN_IF_ERROR(registry.host(name).status());
+  Report report;
+  for (const std::string& name : flags.names) {
+    const Status set = kCordoned ? registry.cordon(name, client.operator_name(), flags.reason)
+                                 : registry.uncordon(name);
+    if (!set.ok()) tell(report.text);
+    RETURN_IF_ERROR(set);
+    report.text += fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "un");
+  }
+  std::vector<api::Host> hosts;
+  for (const Result<api::Host>& host :
+       map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
+    ASSIGN_OR_RETURN(hosts.emplace_back(), host);
+  }
+  report.json = hosts.size() == 1 ? as_json(hosts.front()) : as_json(hosts);
+  return report;
+}
+
+struct DeleteFlags {
+  std::string name;
+  bool force = false;
+};
+
+Result<Report> remove(const Client& client, const DeleteFlags& flags) {
+  ASSIGN_OR_RETURN(const Losses lost, delete_host(client, flags.name, flags.force));
+  std::string text = fmt::format("Deleted host {}.\n", flags.name);
+  if (!lost.vms.empty()) text += fmt::format("VMs given up: {}\n", absl::StrJoin(lost.vms, ", "));
+  if (!lost.templates.empty())
+    text += fmt::format("Last copies given up: {}\n", absl::StrJoin(lost.templates, ", "));
+  return Report{
+      Json{{"deleted", flags.name}, {"lost_vms", lost.vms}, {"lost_templates", lost.templates}},
+      text};
+}
+
+void add_cordon_and_uncordon(Program& program, CLI::App& group) {
+  const auto bind = [&](CLI::App& command, auto action) -> CordonFlags& {
+    CordonFlags& flags = program.on<CordonFlags>(command, action);
+    add_name(command, "hosts", "host", flags.names, "The hosts")->required();
+    return flags;
+  };
+  CLI::App& cordon = add_command(group, "cordon", "Let no more VMs onto hosts",
+                                 "caravan host cordon h1 h2 --reason 'new power supply'");
+  add_parsed(cordon, "--reason", "TEXT", bind(cordon, set_cordon<true>).reason, parse_text,
+             "Why, for whoever lists the hosts");
+  bind(add_command(group, "uncordon", "Let VMs onto them again", "caravan host uncordon h1 h2"),
+       set_cordon<false>);
+}
+
+void add_delete(Program& program, CLI::App& group) {
+  CLI::App& command = add_command(group, "delete", "Forget a host whose agent has stopped for good",
+                                  "caravan host delete h1");
+  DeleteFlags& flags = program.on<DeleteFlags>(command, remove);
+  add_name(command, "host", "host", flags.name, "The host")->required();
+  command.add_flag("--force", flags.force,
+                   "Give up its VMs, and any template of which it has the last copy");
 }
 
 }  // namespace
 
 void add_host_commands(Program& program) {
-  CLI::App& group = add_group(program.root(), "host", "See, check and cordon hosts");
+  CLI::App& group = add_group(program.root(), "host", "See, check, cordon and retire hosts");
   CLI::App& listing = add_command(group, "list", "List the hosts and their memory",
                                   "caravan host list --selector site=oslo");
   HostFilter& filter = program.on<HostFilter>(listing, list);
@@ -57,8 +119,8 @@ void add_host_commands(Program& program) {
   };
   add("show", show, "Show one host");
   add("check", check, "Recount every reference; exit 1 on a leak or a wrong count");
-  add("cordon", set_cordon<true>, "Let no more VMs onto a host");
-  add("uncordon", set_cordon<false>, "Let VMs onto it again");
+  add_cordon_and_uncordon(program, group);
+  add_delete(program, group);
 }
 
 }  // namespace caravan

@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   add_fleet_commands(program);
   add_web_command(program);
   add_bench_command(program);
+  add_help_command(program);
   add_complete_command(program);
   return program.run(argc, argv);
 }

@@ -31,6 +31,8 @@ struct MoveFlags {
   bool ignore_rules = false;
 };
 
+constexpr const char* kIdHelp = "Its id, or enough of the beginning to tell it from the others";
+
 std::atomic<bool> interrupted = false;
 
 // How long a command waits for what should take a moment, or should have happened by now.
@@ -98,6 +100,15 @@ Report report_outcome(const Migration& status, const MoveFlags& flags = {}) {
           exit_for(status, flags)};
 }
 
+void announce_dry_run(const MoveFlags& flags) {
+  if (!flags.dry_run) return;
+  const uint64_t limit = flags.options.bandwidth_bits_per_s();
+  tell(fmt::format(
+      "A dry run moves nothing, but measures the link by sending {} for about a second.\n",
+      limit > 0 ? format_bits_per_s(static_cast<double>(limit))
+                : "as fast as it can (see --bandwidth)"));
+}
+
 Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   if (flags.source == flags.destination) {
     return invalid("{} is both the source and the destination: name another host with --to",
@@ -116,6 +127,7 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   }
   *request.mutable_options() = flags.options;
   request.mutable_options()->set_dry_run(flags.dry_run);
+  announce_dry_run(flags);
   catch_interrupts();
   ASSIGN_OR_RETURN(Migration status,
                    start_migration(client, flags.source, request, flags.ignore_rules));
@@ -159,6 +171,7 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
 Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
   DrainOrder order{flags.source, flags.vms, flags.options, flags.split, flags.ignore_rules};
   order.options.set_dry_run(flags.dry_run);
+  announce_dry_run(flags);
   catch_interrupts();
   ASSIGN_OR_RETURN(PlacedDrain placed, place_drain(client, order));
   const std::optional<Instant> deadline = deadline_for(flags.options);
@@ -242,7 +255,8 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
   if (!is_final(status)) {
     const Result<AgentClient> source = client.agent(status.source());
-    const Result<Migration> asked = source.ok() ? source->cancel_migration(id) : source.status();
+    const Result<Migration> asked =
+        source.ok() ? source->cancel_migration(status.id()) : source.status();
     if (asked.ok()) {
       status = follow(client, *asked, Clock::now() + kAbortPatience, kAbortPatience);
     } else {
@@ -261,18 +275,26 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   return report;
 }
 
-// The agent that can change the course of a migration.
-Result<AgentClient> source_of(const Client& client, const std::string& id) {
+// The agent that can change the course of a migration, and the whole of its id.
+struct Helm {
+  AgentClient source;
+  std::string id;
+};
+
+Result<Helm> helm_of(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(const Migration status, show_migration(client, id));
-  if (!is_final(status)) return client.agent(status.source());
-  return error(Code::kFailedPrecondition, "migration {} has ended: it was {}", id,
-               enum_name(status.state()));
+  if (is_final(status)) {
+    return error(Code::kFailedPrecondition, "migration {} has ended: it was {}", status.id(),
+                 enum_name(status.state()));
+  }
+  ASSIGN_OR_RETURN(AgentClient source, client.agent(status.source()));
+  return Helm{std::move(source), status.id()};
 }
 
 // It is done once every VM is at home.
 Result<Report> pause(const Client& client, const std::string& id) {
-  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, id));
-  ASSIGN_OR_RETURN(Migration status, source.pause_migration(id));
+  ASSIGN_OR_RETURN(const Helm helm, helm_of(client, id));
+  ASSIGN_OR_RETURN(Migration status, helm.source.pause_migration(helm.id));
   const Instant deadline = Clock::now() + kAbortPatience;
   const auto paused = [&] { return status.waits_for() == Migration::OPERATOR; };
   RETURN_IF_ERROR(watch_migration(client, Migration(status), [&](const Migration& latest) {
@@ -281,7 +303,7 @@ Result<Report> pause(const Client& client, const std::string& id) {
                   }).status());
   if (paused()) {
     return Report{as_json(status),
-                  fmt::format("Paused. To go on: caravan migration resume {}\n", id)};
+                  fmt::format("Paused. To go on: caravan migration resume {}\n", helm.id)};
   }
   Report report = report_outcome(status);
   if (status.state() == Migration::COMMITTED) {
@@ -292,10 +314,10 @@ Result<Report> pause(const Client& client, const std::string& id) {
 }
 
 Result<Report> resume(const Client& client, const std::string& id) {
-  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, id));
-  ASSIGN_OR_RETURN(const Migration status, source.resume_migration(id));
+  ASSIGN_OR_RETURN(const Helm helm, helm_of(client, id));
+  ASSIGN_OR_RETURN(const Migration status, helm.source.resume_migration(helm.id));
   return Report{as_json(status),
-                fmt::format("Resumed. To follow it: caravan migration watch {}\n", id)};
+                fmt::format("Resumed. To follow it: caravan migration watch {}\n", helm.id)};
 }
 
 struct SetFlags {
@@ -304,11 +326,11 @@ struct SetFlags {
 };
 
 Result<Report> set(const Client& client, const SetFlags& flags) {
+  ASSIGN_OR_RETURN(const Helm helm, helm_of(client, flags.id));
   api::SetMigrationRequest request;
-  request.set_id(flags.id);
+  request.set_id(helm.id);
   if (flags.bandwidth_bits_per_s) request.set_bandwidth_bits_per_s(*flags.bandwidth_bits_per_s);
-  ASSIGN_OR_RETURN(const AgentClient source, source_of(client, flags.id));
-  ASSIGN_OR_RETURN(const Migration status, source.set_migration(request));
+  ASSIGN_OR_RETURN(const Migration status, helm.source.set_migration(request));
   return Report{as_json(status), format_details(status)};
 }
 
@@ -316,7 +338,7 @@ void add_set(Program& program, CLI::App& group) {
   CLI::App& command = add_command(group, "set", "Change the limit on its rate",
                                   "caravan migration set m-5c01d2e3f4a5 --bandwidth 200mbit");
   SetFlags& flags = program.on<SetFlags>(command, set);
-  add_name(command, "id", "migration", flags.id, "Its id")->required();
+  add_name(command, "id", "migration", flags.id, kIdHelp)->required();
   const auto store = [&flags](const std::string& text) {
     const Result<uint64_t> rate = text == "unlimited" ? 0 : parse_bits_per_s(text);
     reject_unless_ok("--bandwidth", rate.status());
@@ -335,7 +357,8 @@ void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
   command.add_flag("--ignore-rules", flags.ignore_rules, "Move them even if a rule forbids it");
   CLI::Option* const dry_run = command.add_flag(
-      "--dry-run", flags.dry_run, "Say whether it fits and how long it should take; move nothing");
+      "--dry-run", flags.dry_run,
+      "Say whether it fits, and load the link for a second to say how long it should take");
   command
       .add_flag("--detach", flags.detach,
                 "Start it and return at once, with exit code 0 though it has not ended")
@@ -390,7 +413,7 @@ void add_migration_commands(Program& program) {
   const auto add = [&](const char* name, auto action, const char* summary) {
     CLI::App& command =
         add_command(group, name, summary, fmt::format("caravan migration {} m-5c01d2e3f4a5", name));
-    add_name(command, "id", "migration", program.on<std::string>(command, action), "Its id")
+    add_name(command, "id", "migration", program.on<std::string>(command, action), kIdHelp)
         ->required();
   };
   add("show", show, "Show a migration's figures");

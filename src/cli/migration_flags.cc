@@ -42,6 +42,11 @@ Options::Mode mode_named(const std::string& name) {
 
 }  // namespace
 
+void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t)>& set) {
+  add_amount(command, "--bandwidth", "RATE", parse_bits_per_s, set,
+             "Send no faster than this, such as 500mbit");
+}
+
 void add_migration_flags(CLI::App& command, Options& options) {
   add_choice(
       command, "--mode", {"auto", "precopy", "postcopy", "relay"},
@@ -51,10 +56,7 @@ void add_migration_flags(CLI::App& command, Options& options) {
       command, "--commit", {"group", "each"},
       [&](const std::string& unit) { options.set_commit_each(unit == "each"); },
       "All or none (the default), or each VM as it arrives");
-  add_amount(
-      command, "--bandwidth", "RATE", parse_bits_per_s,
-      [&](uint64_t rate) { options.set_bandwidth_bits_per_s(rate); },
-      "Send no faster than this, such as 500mbit");
+  add_bandwidth_flag(command, [&](uint64_t rate) { options.set_bandwidth_bits_per_s(rate); });
   add_amount(
       command, "--max-stall", "TIME", parse_in<std::chrono::microseconds>,
       [&](uint64_t stall) { options.set_max_stall_us(stall); },

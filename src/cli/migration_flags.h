@@ -10,4 +10,6 @@ namespace caravan {
 // --compress and --no-sharing. Parsing fills `options`, which must outlive it.
 void add_migration_flags(CLI::App& command, api::MigrationOptions& options);
 
+void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t bits_per_s)>& set);
+
 }  // namespace caravan

@@ -111,7 +111,8 @@ std::string format_fit(const Migration& status) {
          format_table({{"  memory", memory_of(status)},
                        {"  free there", format_bytes(status.destination_free_bytes())},
                        {"  time", time},
-                       {"  growth", growth}});
+                       {"  growth", growth},
+                       {"  sent", format_bytes(status.wire_bytes()) + ", to measure the link"}});
 }
 
 std::string format_abort(const Migration& status) {

@@ -1,12 +1,16 @@
 // caravan template.
 
+#include <set>
+
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
+#include "cli/migration_flags.h"
+#include "cli/table.h"
 #include "cli/views.h"
 #include "control/client/apply.h"
-#include "control/client/hosts.h"
+#include "control/client/templates.h"
 
 namespace caravan {
 namespace {
@@ -50,6 +54,37 @@ Result<Report> remove(const Client& client, const TemplateFlags& flags) {
                 fmt::format("{} no longer holds {}.\n", flags.host, flags.name)};
 }
 
+struct CopyFlags {
+  std::string name;
+  std::vector<std::string> hosts;
+  uint64_t bandwidth_bits_per_s = 0;
+};
+
+Result<Report> copy(const Client& client, const CopyFlags& flags) {
+  const std::set<std::string> hosts(flags.hosts.begin(), flags.hosts.end());
+  ASSIGN_OR_RETURN(
+      const std::vector<api::Template> copies,
+      copy_template(client, flags.name, {hosts.begin(), hosts.end()}, flags.bandwidth_bits_per_s));
+  return Report{as_json(copies), format_list(copies)};
+}
+
+Result<Report> prune(const Client& client, const PruneOrder& order) {
+  ASSIGN_OR_RETURN(const Pruning pruning, prune_templates(client, order));
+  uint64_t frames = 0;
+  for (const api::Template& copy : pruning.pruned) frames += copy.frames();
+  std::string text = pruning.pruned.empty() ? "" : format_list(pruning.pruned);
+  text += fmt::format("{} {}, with {} of memory.\n", order.dry_run ? "Would prune" : "Pruned",
+                      count_of(pruning.pruned.size(), "unused template"), format_frames(frames));
+  for (const api::Template& copy : pruning.last_copies)
+    text += fmt::format("{} stays on {}: it is the last copy.\n", copy.name(), copy.host());
+  for (const std::string& failure : pruning.failures)
+    tell(fmt::format("caravan: not pruned: {}\n", failure));
+  return Report{Json{{"pruned", as_json(pruning.pruned)},
+                     {"last_copies", as_json(pruning.last_copies)},
+                     {"failures", pruning.failures}},
+                text, pruning.failures.empty() ? Exit::kDone : Exit::kFailed};
+}
+
 TemplateFlags& add_name_and_host(CLI::App& command, TemplateFlags& flags) {
   add_name(command, "name", "template", flags.name, "The template")->required();
   add_name(command, "--host", "host", flags.host, "The host that holds it")->required();
@@ -72,6 +107,29 @@ void add_create(Program& program, CLI::App& group) {
       ->excludes(from);
 }
 
+void add_copy(Program& program, CLI::App& group) {
+  CLI::App& command =
+      add_command(group, "copy", "Give hosts a template ahead of time, from any that holds it",
+                  "caravan template copy web --to h2 h3 --bandwidth 200mbit");
+  CopyFlags& flags = program.on<CopyFlags>(command, copy);
+  add_name(command, "name", "template", flags.name, "The template")->required();
+  add_name(command, "--to", "host", flags.hosts, "The hosts to give it to")
+      ->delimiter(',')
+      ->required();
+  add_bandwidth_flag(command, [&](uint64_t rate) { flags.bandwidth_bits_per_s = rate; });
+}
+
+void add_prune(Program& program, CLI::App& group) {
+  CLI::App& command = add_command(
+      group, "prune", "Delete the copies that no VM on their host maps, but not the last",
+      "caravan template prune --selector site=oslo --dry-run");
+  PruneOrder& order = program.on<PruneOrder>(command, prune);
+  add_name(command, "--host", "host", order.host, "Only on this host");
+  add_labels(command, "--selector", order.selector, "Only on hosts with this label");
+  command.add_flag("--dry-run", order.dry_run, "Say which would go, and delete nothing");
+  command.add_flag("--force", order.force, "Delete the fleet's last copies too");
+}
+
 }  // namespace
 
 void add_template_commands(Program& program) {
@@ -80,6 +138,8 @@ void add_template_commands(Program& program) {
   add_create(program, group);
   program.on(add_command(group, "list", "List the templates on each host", "caravan template list"),
              list);
+  add_copy(program, group);
+  add_prune(program, group);
   CLI::App& command =
       add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
                   "caravan template delete web --host h1");

@@ -1,5 +1,7 @@
 #include "cli/views.h"
 
+#include <absl/strings/str_join.h>
+
 #include "base/json/json.h"
 #include "base/units.h"
 #include "cli/table.h"
@@ -22,6 +24,13 @@ bool has_figures(const api::Vm& vm) {
   return vm.state() != api::Vm::LOST && vm.state() != api::Vm::UNKNOWN;
 }
 
+std::string note_on(const api::Host& host) {
+  std::vector<std::string> notes;
+  if (!host.cordon_reason().empty()) notes.push_back(host.cordon_reason());
+  if (host.vms_arriving() > 0) notes.push_back(count_of(host.vms_arriving(), "VM") + " arriving");
+  return absl::StrJoin(notes, "; ");
+}
+
 std::string note_on(const api::Vm& vm) {
   if (!vm.note().empty()) return vm.note();
   if (vm.waiting_for_memory()) return "waiting for memory";
@@ -31,15 +40,15 @@ std::string note_on(const api::Vm& vm) {
 }  // namespace
 
 std::string format_list(const std::vector<api::Host>& hosts) {
-  std::vector<Row> rows = {
-      {"NAME", "STATE", "VMS", "USED", "RESERVED", "FREE", "CAP", "ADDRESS", "LABELS"}};
+  std::vector<Row> rows = {{"NAME", "STATE", "VMS", "USED", "RESERVED", "FREE", "CAP", "VERSION",
+                            "ADDRESS", "LABELS", "NOTE"}};
   for (const api::Host& host : hosts) {
     const auto live = [&](const std::string& figure) { return host.pid() != 0 ? figure : "-"; };
     rows.push_back({host.name(), enum_name(host.state()), live(to_string(host.vms())),
                     live(format_frames(host.frames_used())),
                     live(format_frames(host.frames_reserved())),
                     live(format_bytes(free_bytes(host))), format_bytes(host.memory_cap_bytes()),
-                    host.address(), labels_of(host)});
+                    host.version(), host.address(), labels_of(host), note_on(host)});
   }
   return format_table(rows);
 }
@@ -67,18 +76,19 @@ std::string format_list(const std::vector<api::Vm>& vms) {
 }
 
 std::string format_details(const api::Host& host) {
-  std::vector<Row> rows = {{"name", host.name()},
-                           {"state", enum_name(host.state())},
-                           {"address", host.address()},
-                           {"labels", labels_of(host)},
-                           {"cap", format_bytes(host.memory_cap_bytes())}};
+  std::vector<Row> rows = {
+      {"name", host.name()},       {"state", enum_name(host.state())},
+      {"address", host.address()}, {"version", host.version()},
+      {"labels", labels_of(host)}, {"cap", format_bytes(host.memory_cap_bytes())}};
   if (!host.cordoned_by().empty()) rows.push_back({"cordoned by", host.cordoned_by()});
+  if (!host.cordon_reason().empty()) rows.push_back({"because", host.cordon_reason()});
   if (host.pid() == 0) return format_table(rows);
   rows.insert(rows.end(), {{"used", frames_and_bytes(host.frames_used())},
                            {"reserved", frames_and_bytes(host.frames_reserved())},
                            {"peak", frames_and_bytes(host.frames_peak())},
                            {"free", format_bytes(free_bytes(host))},
                            {"VMs", to_string(host.vms())},
+                           {"arriving", to_string(host.vms_arriving())},
                            {"waiting for memory", to_string(host.vms_waiting_for_memory())},
                            {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},

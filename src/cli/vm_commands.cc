@@ -111,7 +111,10 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
 }
 
 Result<Report> list(const Client& client, const VmFilter& filter) {
-  return report_list(list_vms(client, filter));
+  const Result<std::vector<api::Vm>> vms = list_vms(client, filter);
+  if (vms.ok() && std::ranges::any_of(*vms, &api::Vm::published))
+    tell("As the hosts last published them, so steps may be minutes old; --live asks each host.\n");
+  return report_list(vms);
 }
 
 Result<Report> show(const Client& client, const std::string& name) {
@@ -186,7 +189,8 @@ void add_create_and_clone(Program& program, CLI::App& group) {
                   "caravan vm create web-0 --host h1 --template web --writes-per-s 50");
   NewVmFlags& made = program.on<NewVmFlags>(fresh, create);
   add_name(fresh, "--host", "host", made.host, "Where it runs")->required();
-  add_name(fresh, "--template", "template", made.set.template_name, "One that the host holds")
+  add_name(fresh, "--template", "template", made.set.template_name,
+           "The host fetches it, if need be")
       ->required();
   add_workload_flags(fresh, made, /*inherits=*/false);
 
@@ -227,6 +231,14 @@ void add_vm_commands(Program& program) {
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
+  CLI::Option* const live = listing.add_flag_callback(
+      "--live", [&] { filter.most_asked = SIZE_MAX; },
+      fmt::format("Ask each agent, even if there are over {}", kMostOwnersAsked));
+  listing
+      .add_flag_callback(
+          "--published", [&] { filter.most_asked = 0; },
+          "Go by what the agents last published, however few they are")
+      ->excludes(live);
 
   const auto add = [&]<typename Flags>(const char* name,
                                        Result<Report> (*action)(const Client&, const Flags&),

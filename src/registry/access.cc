@@ -29,8 +29,10 @@ Status check_current(const Incarnation& self, const Snapshot& snapshot) {
                  self.host);
   }
   if (latest->value == std::to_string(self.number)) return ok();
-  return error(Code::kAborted, "another agent has taken over host '{}' (incarnation {}, not {})",
-               self.host, printable(latest->value), self.number);
+  return error(
+      Code::kAborted,
+      "another agent has taken over host '{}', or it has been deleted (incarnation {}, not {})",
+      self.host, printable(latest->value), self.number);
 }
 
 Status until_applied(const std::function<Result<bool>()>& attempt) {

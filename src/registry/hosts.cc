@@ -4,6 +4,7 @@
 // So an agent that can renew the key's lease has not been replaced, and one request tells it so.
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <map>
@@ -29,19 +30,27 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
   }
   ASSIGN_OR_RETURN(auto record, decode<records::Host>(snapshot, keys::host_record(name)));
   const Snapshot::Entry* const cordon = snapshot.find(keys::cordoned(name));
-  absl::string_view by = cordon != nullptr ? cordon->value : absl::string_view();
-  const bool cordoned = absl::ConsumePrefix(&by, keys::kBy);
+  absl::string_view order = cordon != nullptr ? cordon->value : absl::string_view();
+  const bool cordoned = absl::ConsumePrefix(&order, keys::kBy);
+  const std::pair<std::string, std::string> lines =
+      absl::StrSplit(cordoned ? order : "", absl::MaxSplits('\n', 1));
   return HostEntry{.record = std::move(record),
                    .alive = snapshot.has(keys::alive(name)),
                    .cordoned = cordoned,
-                   .cordoned_by = printable(std::string(cordoned ? by : "")),
+                   .cordoned_by = printable(lines.first),
+                   .cordon_reason = printable(lines.second),
                    .figures = figures_in(snapshot, name)};
 }
 
-// Ends the life of the agent before `host`, if that is allowed, and gives its incarnation. A record
-// that is damaged keeps nobody out, so starting the agent again repairs it.
-Result<uint64_t> displace_predecessor(Store& store, const Snapshot& snapshot,
-                                      const records::Host& host) {
+uint64_t incarnation_in(const Snapshot& snapshot, const std::string& name) {
+  const Snapshot::Entry* const latest = snapshot.find(keys::incarnation(name));
+  uint64_t number = 0;
+  return latest != nullptr && absl::SimpleAtoi(latest->value, &number) ? number : 0;
+}
+
+// Ends the life of the agent before `host`, if that is allowed. A record that is damaged keeps
+// nobody out, so starting the agent again repairs it.
+Status displace_predecessor(Store& store, const Snapshot& snapshot, const records::Host& host) {
   if (const Snapshot::Entry* const alive = snapshot.find(keys::alive(host.name()))) {
     // Two agents cannot listen on one address, so one that had ours is gone.
     const Result<HostEntry> earlier = host_in(snapshot, host.name());
@@ -53,9 +62,7 @@ Result<uint64_t> displace_predecessor(Store& store, const Snapshot& snapshot,
     }
     RETURN_IF_ERROR(store.revoke_lease(alive->lease));
   }
-  const Snapshot::Entry* const latest = snapshot.find(keys::incarnation(host.name()));
-  uint64_t number = 0;
-  return latest != nullptr && absl::SimpleAtoi(latest->value, &number) ? number : 0;
+  return ok();
 }
 
 // Gives the host a sign of life, unless it has one, and reads the host's keys.
@@ -70,13 +77,18 @@ LeaseId lease_in(const Snapshot& snapshot, const std::string& host) {
   return alive == nullptr ? LeaseId::kNone : alive->lease;
 }
 
-Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by) {
+Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by,
+                  const std::string& reason = "") {
   const std::string key = keys::cordoned(host);
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store.read({KeyRange::under(keys::host(host))}));
     ASSIGN_OR_RETURN(const HostEntry entry, host_in(before, host));
-    const std::string value =
-        by ? keys::kBy + (entry.cordoned ? entry.cordoned_by : *by) : keys::kNo;
+    std::string value = by ? keys::kBy + *by : keys::kNo;
+    if (!reason.empty()) {
+      value += '\n' + reason;
+    } else if (by && entry.cordoned) {
+      value = before.find(key)->value;
+    }
     // Written even if it is no change, to void an earlier write that is still in flight.
     const Transaction write{
         .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
@@ -115,8 +127,8 @@ Result<Incarnation> Registry::register_host(records::Host host) {
   Incarnation self{host.name()};
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(self.host))}));
-    ASSIGN_OR_RETURN(const uint64_t previous, displace_predecessor(*store_, before, host));
-    self.number = previous + 1;
+    RETURN_IF_ERROR(displace_predecessor(*store_, before, host));
+    self.number = incarnation_in(before, self.host) + 1;
     host.set_incarnation(self.number);
 
     ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
@@ -161,6 +173,25 @@ Status Registry::publish_figures(const Incarnation& self, const api::Host& figur
       .status();
 }
 
+Status Registry::publish_roster(const Incarnation& self, records::Roster roster) {
+  roster.set_incarnation(self.number);
+  return try_write(*store_, {.conditions = {is_current(self)},
+                             .writes = {{keys::roster(self.host), roster.SerializeAsString()}}})
+      .status();
+}
+
+Result<std::map<std::string, records::Roster>> Registry::rosters() {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::hosts())}));
+  std::map<std::string, records::Roster> rosters;
+  for (const std::string& name : names_under(snapshot, keys::hosts())) {
+    if (!snapshot.has(keys::alive(name))) continue;
+    Result<records::Roster> roster = decode<records::Roster>(snapshot, keys::roster(name));
+    if (roster.ok() && roster->incarnation() == incarnation_in(snapshot, name))
+      rosters[name] = *std::move(roster);
+  }
+  return rosters;
+}
+
 Result<HostEntry> Registry::host(const std::string& name) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::host(name))}));
   return host_in(snapshot, name);
@@ -184,12 +215,51 @@ Result<std::vector<HostEntry>> Registry::hosts() {
   return hosts;
 }
 
-Status Registry::cordon(const std::string& host, const std::string& by) {
-  return set_cordon(*store_, host, by);
+Status Registry::cordon(const std::string& host, const std::string& by, const std::string& reason) {
+  return set_cordon(*store_, host, by, reason);
 }
 
 Status Registry::uncordon(const std::string& host) {
   return set_cordon(*store_, host, std::nullopt);
+}
+
+Result<Incarnation> Registry::seize_host(const std::string& host) {
+  Incarnation seized{host};
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    const KeyRange alive = KeyRange::only(keys::alive(host));
+    const KeyRange latest = KeyRange::only(keys::incarnation(host));
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read({alive, latest}));
+    if (before.has(alive.begin))
+      return error(Code::kFailedPrecondition, "host {} has an agent that is alive", host);
+    seized.number = incarnation_in(before, host) + 1;
+    return try_write(*store_,
+                     {.conditions = {Condition::absent(alive),
+                                     Condition::not_written_since(latest, before.revision)},
+                      .writes = {{latest.begin, std::to_string(seized.number)}}});
+  }));
+  return seized;
+}
+
+Status Registry::remove_host(const Incarnation& seized) {
+  const std::string& host = seized.host;
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before,
+                     read_as(*store_, seized, {KeyRange::under(keys::template_on(host))}));
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, vms_on(host));
+    if (!vms.empty() || !names_under(before, keys::template_on(host)).empty())
+      return error(Code::kFailedPrecondition, "host {} still has VMs or templates", host);
+    // A commit can give a host VMs without touching its index.
+    Transaction removal{
+        .conditions = {
+            is_current(seized),
+            Condition::not_written_since(KeyRange::under(keys::vm_on(host)), before.revision),
+            Condition::not_written_since(KeyRange::under(keys::moving()), before.revision)}};
+    for (const auto key : {keys::host_record, keys::cordoned, keys::figures, keys::roster,
+                           keys::removals, keys::probed}) {
+      removal.writes.push_back(Write::erase(key(host)));
+    }
+    return try_write(*store_, removal);
+  });
 }
 
 }  // namespace caravan

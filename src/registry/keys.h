@@ -5,9 +5,10 @@
 //   hosts/HOST/record         records::Host
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
-//   hosts/HOST/cordoned       "no", or "by " and who ordered it
+//   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/struck/UID     a tombstone: the name of a deleted VM, until its agent has ended it
 //   hosts/HOST/figures        api::Host, as its agent last published it
+//   hosts/HOST/roster         records::Roster, likewise
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
@@ -54,6 +55,7 @@ inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
+inline std::string roster(Name name) { return host(name) + "roster"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
 inline std::string probed(Name name) { return host(name) + "probed"; }
 

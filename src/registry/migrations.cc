@@ -257,6 +257,14 @@ Result<MigrationEntry> Registry::migration(const std::string& id) {
   return migration_in(snapshot, id);
 }
 
+Result<std::vector<std::string>> Registry::migration_ids(const std::string& prefix) {
+  ASSIGN_OR_RETURN(const Snapshot found,
+                   store_->glance({KeyRange::under(keys::migrations() + prefix)}));
+  std::vector<std::string> ids = names_under(found, keys::migrations());
+  std::erase_if(ids, is_round);
+  return ids;
+}
+
 Result<std::vector<MigrationEntry>> Registry::migrations(const MigrationFilter& filter) {
   const bool any = filter.host.empty();
   const KeyRange claims = KeyRange::under(any ? keys::claims() : keys::claim(filter.host));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -22,6 +23,7 @@ struct HostEntry {
   bool alive = false;  // A sign of life. It never decides who owns anything.
   bool cordoned = false;
   std::string cordoned_by;
+  std::string cordon_reason;
   api::Host figures;  // As its agent last published them.
 };
 
@@ -78,12 +80,22 @@ class Registry {
   Status keep_alive(const Incarnation& self);
   Status sign_off(const Incarnation& self);
   Status publish_figures(const Incarnation& self, const api::Host& figures);
+  Status publish_roster(const Incarnation& self, records::Roster roster);
+  // By host, for those whose present agent has published one.
+  Result<std::map<std::string, records::Roster>> rosters();
   Result<HostEntry> host(const std::string& name);
   Result<std::vector<HostEntry>> hosts();
   Result<bool> is_alive(const std::string& host);  // Never stale.
-  // A host that is cordoned already stays in the name of whoever did that.
-  Status cordon(const std::string& host, const std::string& by);
+  // A host that is cordoned already stays in the name of whoever did that, unless there is a new
+  // reason.
+  Status cordon(const std::string& host, const std::string& by, const std::string& reason = "");
   Status uncordon(const std::string& host);
+  // Takes the next incarnation of a host that shows no sign of life, so that an agent which is only
+  // cut off can write no more. FAILED_PRECONDITION if the host is alive.
+  Result<Incarnation> seize_host(const std::string& host);
+  // Forgets a host that was seized. FAILED_PRECONDITION if it owns a VM or holds a template. Its
+  // incarnation, its tombstones and its claims stay, since it needs them if it ever returns.
+  Status remove_host(const Incarnation& seized);
 
   // Ports.
 
@@ -98,10 +110,13 @@ class Registry {
   // ALREADY_EXISTS if the name stands for other bytes.
   Status hold_template(const Incarnation& self, const records::Template& record);
   Status drop_template(const Incarnation& self, const std::string& name);
-  // FAILED_PRECONDITION unless another host has the same bytes at the moment of the write. So of
-  // two last holders that ask at once, one is refused.
+  // FAILED_PRECONDITION unless another host has the same bytes, and is alive, at the moment of the
+  // write. So of two last holders that ask at once, one is refused.
   Status drop_template_unless_last(const Incarnation& self, const records::Template& record);
   Result<records::Template> find_template(const std::string& name);
+  Result<std::vector<std::string>> template_names();
+  // Those that are alive.
+  Result<std::vector<HostEntry>> holders_of(const std::string& name);
   Result<std::vector<std::string>> templates_held_by(const std::string& host);
 
   // VMs. Reads give the true owner, even between a commit and the update of the VM's own key.
@@ -164,6 +179,8 @@ class Registry {
   // such as a refusal, is recorded too.
   Status close_migration(const api::Migration& status, bool overwrite);
   Result<MigrationEntry> migration(const std::string& id);
+  // The ids that begin so, without those of rounds.
+  Result<std::vector<std::string>> migration_ids(const std::string& prefix);
   // Oldest first, without their rounds. It reads the records of only those that it gives.
   Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});
   // The open migrations that have `host` at either end.

@@ -8,7 +8,7 @@
 namespace caravan {
 namespace {
 
-// The keys of the name's first holders, if it has any, without those that are damaged.
+// The keys of the name's first holders, or with 0 of all, without those that are damaged.
 Result<Snapshot> read_holders(Store& store, const std::string& name, size_t most) {
   const KeyRange all = KeyRange::under(keys::template_holder(name));
   ASSIGN_OR_RETURN(Snapshot found,
@@ -41,18 +41,25 @@ Result<Condition> claim_on_name(Store& store, const records::Template& record) {
   return Condition::equals(key, entry.value);
 }
 
-// What must stay true for a host other than `host` to have the template.
-Result<Condition> copy_elsewhere(Store& store, const records::Template& record,
-                                 const std::string& host) {
-  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 2));
+// What must stay true for a live host other than `host` to have the template. One that is down may
+// never return.
+Result<std::vector<Condition>> copy_elsewhere(Store& store, const records::Template& record,
+                                              const std::string& host) {
+  const std::string holders = keys::template_holder(record.name());
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 0));
   for (const auto& [key, entry] : found.entries) {
     ASSIGN_OR_RETURN(const auto held, decode<records::Template>(found, key));
-    if (key != keys::template_holder(record.name(), host) && held.digest() == record.digest())
-      return Condition::equals(key, entry.value);
+    const std::string other = key.substr(holders.size());
+    if (other == host || held.digest() != record.digest()) continue;
+    ASSIGN_OR_RETURN(const Snapshot life, store.read({KeyRange::only(keys::alive(other))}));
+    if (life.has(keys::alive(other)))
+      return std::vector{Condition::equals(key, entry.value),
+                         Condition::equals(keys::alive(other), "")};
   }
   return error(Code::kFailedPrecondition,
-               "host {} has the fleet's last copy of template '{}'; create it on another host "
-               "first, or delete it for good with --force",
+               "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
+               "down; run `caravan template copy {1} --to HOST` first, or delete it for good with "
+               "--force",
                host, record.name());
 }
 
@@ -90,8 +97,8 @@ Status Registry::drop_template_unless_last(const Incarnation& self,
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
     Transaction drop = dropping(self, record.name(), snapshot.revision);
-    ASSIGN_OR_RETURN(Condition other, copy_elsewhere(*store_, record, self.host));
-    drop.conditions.push_back(std::move(other));
+    ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, record, self.host));
+    drop.conditions.insert(drop.conditions.end(), other.begin(), other.end());
     return try_write(*store_, drop);
   });
 }
@@ -102,6 +109,20 @@ Result<records::Template> Registry::find_template(const std::string& name) {
     return error(Code::kNotFound, "no template is named '{}'; see `caravan template list`", name);
   }
   return decode<records::Template>(found, found.entries.begin()->first);
+}
+
+Result<std::vector<std::string>> Registry::template_names() {
+  ASSIGN_OR_RETURN(const Snapshot all, store_->glance({KeyRange::under(keys::templates())}));
+  return names_under(all, keys::templates());
+}
+
+Result<std::vector<HostEntry>> Registry::holders_of(const std::string& name) {
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 0));
+  ASSIGN_OR_RETURN(std::vector<HostEntry> holders, hosts());
+  std::erase_if(holders, [&](const HostEntry& host) {
+    return !host.alive || !found.has(keys::template_holder(name, host.record.name()));
+  });
+  return holders;
 }
 
 Result<std::vector<std::string>> Registry::templates_held_by(const std::string& host) {

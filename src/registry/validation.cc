@@ -130,6 +130,11 @@ Status validate(const api::Host& figures, const std::string& key) {
   return check_names("VM", figures.vms_set_aside());
 }
 
+Status validate(const records::Roster& roster, const std::string& /*key*/) {
+  for (const api::Vm& vm : roster.vms()) RETURN_IF_ERROR(Endpoint::parse(vm.address()).status());
+  return ok();
+}
+
 Status validate(const records::Ports& ports, const std::string& /*key*/) {
   for (const records::Ports::Holding& holding : ports.holdings())
     RETURN_IF_ERROR(check_name("host", holding.host()));

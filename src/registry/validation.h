@@ -25,6 +25,7 @@ Status sanitize(google::protobuf::Message& message);
 // may write its own keys, so what is under them must not be able to speak for another.
 Status validate(const records::Host& host, const std::string& key);
 Status validate(const api::Host& figures, const std::string& key);
+Status validate(const records::Roster& roster, const std::string& key);
 Status validate(const records::Ports& ports, const std::string& key);
 Status validate(const records::Template& record, const std::string& key);
 Status validate(const records::Vm& vm, const std::string& key);

@@ -199,7 +199,7 @@ def test_a_commit_that_etcd_forgets_leaves_one_copy_running(cluster, tmp_path, s
     )
     for vm in herd:
         cluster.cli("vm", "discard", vm, "--host", "a")
-    assert a.show()["vms"] == 0
+    assert a.copies() == 0
     cluster.assert_no_leaks()
 
 

@@ -36,7 +36,6 @@ BAD_COMMANDS = {
     "vm create a/b --host a --template web": "a/b",
     f"vm create {'v' * 300} --host a --template web": "name",
     "vm create v --host a --template nothing": "nothing",
-    "vm create v --host b --template web": "web",
     "vm create v --host nowhere --template web": "nowhere",
     "vm create v --host a --template web --writes-per-s -1": "-1",
     "vm create v --host a --template web --private-fraction 1.5": "1.5",

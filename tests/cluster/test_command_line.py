@@ -25,6 +25,39 @@ def test_a_command_without_its_group_is_pointed_to():
     assert "`caravan host cordon`" in Cli().error("cordon", "h1", expect=BAD_INPUT)
 
 
+@pytest.mark.parametrize("command", ["", "drain", "vm", "vm create"])
+def test_help_is_a_command_too(command):
+    assert Cli()("help", *command.split()) == Cli()(*command.split(), "--help")
+
+
+@pytest.mark.parametrize(
+    "line, meant",
+    [
+        ("drian h1", "drain"),
+        ("hosts list", "host"),
+        ("vm lsit", "list"),
+        ("help vm craete", "create"),
+        ("drain h1 --bandwith=1mbit", "--bandwidth"),
+        ("drain h1 --dry", "--dry-run"),
+        ("template create web --host h1 --szie 1MiB", "--size"),
+        ("vm xylophone", None),
+    ],
+)
+def test_a_typo_gets_a_suggestion(line, meant):
+    suggested = re.findall(r"did you mean '(.*)'", Cli().error(*line.split()))
+    assert suggested == ([meant] if meant else [])
+
+
+def test_a_typo_in_a_name_gets_a_suggestion(cluster):
+    cluster.add_host("oslo-1")
+    cluster.cli("template", "create", "web", "--host", "oslo-1", "--size", "1MiB")
+    create = ("vm", "create", "shop", "--host", "oslo-1", "--template")
+    assert "did you mean 'web'" in cluster.cli.error(*create, "wbe")
+    cluster.cli(*create, "web")
+    assert "did you mean 'shop'" in cluster.cli.error("vm", "pause", "shop", "shpo")
+    assert "did you mean 'oslo-1'" in cluster.cli.error("drain", "olso-1")
+
+
 def test_output_that_cannot_be_written_is_a_failure_that_is_explained():
     cli = Cli(prefix=("sh", "-c", 'exec "$@" >/dev/full', "sh"))
     assert "No space left" in cli.error("--version", expect=FAILED)

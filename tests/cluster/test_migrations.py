@@ -1,5 +1,6 @@
 """Starting, following and stopping a migration."""
 
+import json
 import os
 import pty
 import re
@@ -110,11 +111,32 @@ def test_a_dry_run_says_whether_it_fits_and_changes_nothing(cluster):
     status = cluster.cli(*DRAIN, "--dry-run", "--bandwidth", "10mbit")
     assert status["footprint_bytes"] == footprint
     assert 0.9 < status["seconds_left"] / (footprint * 8 / 10e6) < 2
-    assert b"fits" in cluster.cli.run(*DRAIN, "--dry-run").stdout
+    said = cluster.cli.run(*DRAIN, "--dry-run")
+    assert b"fits" in said.stdout and "measures the link" in said.stderr
     refusal = cluster.cli("drain", "a", "--to", "small", "--dry-run", expect=REFUSED)
     assert str(footprint) in refusal["reason"]
     assert cluster.inventory() == before
     assert cluster.hosts["b"].show()["frames_peak"] == 0
+
+
+def test_a_dry_run_gives_way_to_a_real_drain(cluster, herd):
+    cluster.add_host("slow").freeze()  # So the dry run lasts for seconds.
+    command = cluster.cli.command("drain", "a", "--to", "slow", "--dry-run", "-o", "json")
+    dry_run = subprocess.Popen(command, env=cluster.cli.environment, stdout=subprocess.PIPE)
+    wait_until(lambda: cluster.placement() == {("a", "migrating")}, "the dry run to begin")
+    id = cluster.cli(*DRAIN)["id"]
+    assert json.loads(dry_run.communicate()[0])["reason"].endswith(f"ended for migration {id}")
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_the_beginning_of_an_id_will_do_if_no_other_has_it(cluster, herd):
+    cluster.cli("migrate", "web-0", "--to", "b")
+    id = cluster.begin_slow_drain("--timeout", "1h30m", bandwidth="2Mbps")
+    assert "2 migrations" in cluster.cli.error("migration", "cancel", "m-")
+    assert "no migration has" in cluster.cli.error("migration", "show", id + "0")
+    for words in (["show"], ["pause"], ["resume"], ["set", "--bandwidth", "3Mbps"], ["cancel"]):
+        assert cluster.cli("migration", *words, id[2:9])["id"] == id
+    assert cluster.migration(id[:9])["state"] == "aborted"
 
 
 def test_only_an_admitted_drain_cordons_and_a_cordon_keeps_vms_out(cluster, herd):

@@ -176,7 +176,7 @@ def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(
     b.start()
     status = cluster.outcome(id)
     assert (status["state"], status["quarantined_vms"]) == ("committed", [])
-    assert cluster.placement() == {("b", "running")} and a.show()["vms"] == 0
+    assert cluster.placement() == {("b", "running")} and a.copies() == 0
 
 
 def test_rounds_are_reported_without_the_source(cluster, hosts):

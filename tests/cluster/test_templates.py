@@ -95,14 +95,13 @@ def test_a_damaged_file_is_reported_and_never_used(cluster, host, image, damage)
     (listed,) = host.show()["templates"]
     assert "damaged" in listed["problem"] and not listed["held"] and not listed["on_disk"]
     assert host.show()["frames_used"] == 0
-    assert "does not hold" in cluster.cli.error(
-        "vm", "create", "v", "--host", "a", "--template", "web"
-    )
     assert "last copy" in cluster.cli.error(
         "template", "delete", "web", "--host", "b", expect=FAILED
     )
 
-    cluster.cli("template", "create", "web", "--host", "a", "--from", image)
+    assert_gives_image(cluster, image)  # From b's copy, which mends the file too.
+    cluster.cli("vm", "delete", "fresh-a")
+    cluster.cli("template", "delete", "web", "--host", "b")
     reboot(host)
     assert_gives_image(cluster, image)
 

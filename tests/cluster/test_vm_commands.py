@@ -1,5 +1,7 @@
 """Commands on VMs whose host, or whose reader, does not keep up."""
 
+import os
+import signal
 import subprocess
 import time
 
@@ -32,7 +34,7 @@ def test_a_host_that_returns_ends_what_was_deleted_by_force_and_nothing_else(clu
     a.thaw()
 
     wait_for_exit(before.pop("web-0"))
-    assert a.show()["vms"] == len(before)
+    assert a.copies() == len(before)
     for vm in (*before.values(), namesake):
         assert GuestClient(vm["address"])("PING")
     cluster.cli("host", "check", "a")
@@ -86,3 +88,24 @@ def test_the_dump_of_a_paused_guest_waits_for_its_reader(cluster, begin_dump):
         time.sleep(2 * READER_PATIENCE_S)
         rest, _ = dump.communicate()
     assert (dump.returncode, 1 + len(rest)) == (DONE, 128 * MIB)
+
+
+def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):
+    def agrees():
+        listed = cluster.cli("vm", "list", "--published")
+        live = cluster.cli("vm", "list", "--live")
+        at_rest = [vm["state"] in ("running", "paused") for vm in live]
+        ignored = {"steps": 0, "published": False}
+        return [vm["published"] for vm in listed] == at_rest and [
+            vm | ignored for vm in listed
+        ] == [vm | ignored for vm in live]
+
+    a = cluster.hosts["a"]
+    cluster.cli("vm", "pause", "web-1")
+    cluster.cli("migrate", "web-2", "--to", "b")
+    cluster.begin("migrate", "web-3", "--to", "b", "--bandwidth", "1mbit")
+    os.kill(cluster.vms()["web-4"]["pid"], signal.SIGKILL)
+    wait_until(agrees, "the hosts to publish their VMs")
+    assert {state for _, state in cluster.placement()} == {"running", "paused", "migrating", "lost"}
+    a.kill()
+    wait_until(agrees, "a dead host's word to lapse")

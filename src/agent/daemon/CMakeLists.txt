@@ -1,3 +1,4 @@
 caravan_library(daemon
-  USES caravan::host caravan::simulated caravan::web ${GRPC_REFLECTION} PkgConfig::prometheus)
+  USES caravan::host caravan::simulated caravan::templates_proto caravan::web
+       ${GRPC_REFLECTION} PkgConfig::prometheus)
 target_compile_definitions(caravan_daemon PUBLIC CARAVAN_VERSION="${PROJECT_VERSION}")

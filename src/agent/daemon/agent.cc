@@ -113,6 +113,7 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
                         const FrameStore& store) {
   records::Host record;
   record.set_name(options.name);
+  record.set_version(CARAVAN_VERSION);
   record.set_token(orphans.token);
   record.set_api_address(ports.api_address().to_string());
   record.set_data_address(ports.data_address().to_string());

@@ -28,6 +28,12 @@ void DataPort::serve(const Fd& listener) {
 
 Status DataPort::admit_caller(Fd socket) {
   ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, kSilenceLimit));
+  if (caller.hello.stream() == wire::Hello::TEMPLATE) {
+    MutexLock lock(mutex_);
+    caller.stream->draw_on(allowance_of(caller.hello.source()));
+    lock.unlock();
+    return exchange_.serve(std::move(caller));
+  }
   ASSIGN_OR_RETURN(const std::shared_ptr<Link> link, link_for(caller.hello));
   return caller.join(*link);
 }

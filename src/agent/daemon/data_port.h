@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "base/mutex.h"
 #include "migration/transport/link.h"
@@ -12,10 +13,11 @@
 namespace caravan {
 
 // Answers the sources that connect to this host, and gathers each one's streams into a link.
+// Hosts that fetch a template come here too.
 class DataPort {
  public:
-  DataPort(Migrations& migrations, TlsContext tls)
-      : migrations_(migrations), tls_(std::move(tls)) {}
+  DataPort(Migrations& migrations, TemplateExchange& exchange, TlsContext tls)
+      : migrations_(migrations), exchange_(exchange), tls_(std::move(tls)) {}
 
   [[noreturn]] void serve(const Fd& listener);
 
@@ -25,6 +27,7 @@ class DataPort {
   std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
   Migrations& migrations_;
+  TemplateExchange& exchange_;
   const TlsContext tls_;
   Mutex mutex_;
   // By source, id and attempt, so that no host can put a stream into another's migration.

@@ -47,7 +47,6 @@ api::Host describe_host(const Host& host) {
   }
   description.set_store_path(
       fmt::format("/proc/{}/fd/{}", ::getpid(), store.arena().frames_file().fd()));
-  description.set_vms(host.hypervisor.vms().size());
   description.set_vms_waiting_for_memory(host.hypervisor.select(&Vm::waiting_for_memory).size());
   const auto count = [&](Standing standing) REQUIRES(host_lock) {
     return host.hypervisor.select([&](const Vm& vm) { return vm.metadata().standing == standing; })
@@ -55,6 +54,7 @@ api::Host describe_host(const Host& host) {
   };
   description.set_vms_in_doubt(count(Standing::kInDoubt));
   description.set_vms_arriving(count(Standing::kArriving) + count(Standing::kInDoubt));
+  description.set_vms(host.hypervisor.vms().size() - description.vms_arriving());
   for (const auto& vm : host.hypervisor.select(is_quarantined))
     description.add_vms_set_aside(vm->name());
   description.set_pid(::getpid());

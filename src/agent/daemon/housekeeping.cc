@@ -21,10 +21,38 @@ bool is_news(const api::Host& before, const api::Host& now) {
     return static_cast<int64_t>((host.frames_used() + host.frames_reserved()) * kPageBytes);
   };
   const auto step = static_cast<int64_t>(now.memory_cap_bytes() / 32);
-  return before.vms() != now.vms() || before.templates_size() != now.templates_size() ||
+  return before.vms() != now.vms() || before.vms_arriving() != now.vms_arriving() ||
+         before.templates_size() != now.templates_size() ||
          (before.frames_reserved() == 0) != (now.frames_reserved() == 0) ||
          std::abs(taken(now) - taken(before)) > step;
 }
+
+// Publishes the VMs that are at rest, so that a listing of a large fleet need not ask this agent.
+class RosterKeeper {
+ public:
+  void update(Host& host, const Migrations& migrations) {
+    // Counts of steps never stand still, so they alone are seldom worth a write.
+    constexpr Duration kStepsInterval = 5min;
+    records::Roster roster;
+    std::string essence;
+    api::VmList all = describe_vms(host, migrations, {});
+    for (api::Vm& vm : *all.mutable_vms()) {
+      if (vm.state() != api::Vm::RUNNING && vm.state() != api::Vm::PAUSED) continue;
+      vm.clear_host();
+      *roster.add_vms() = vm;
+      if (vm.state() == api::Vm::RUNNING) vm.clear_steps();
+      vm.AppendToString(&essence);
+    }
+    if (essence == published_ && Clock::now() - published_at_ < kStepsInterval) return;
+    published_.reset();  // A write that fails may still have happened.
+    if (host.registry.publish_roster(host.self, roster).ok()) published_ = essence;
+    published_at_ = Clock::now();
+  }
+
+ private:
+  std::optional<std::string> published_;
+  Instant published_at_{};
+};
 
 void expire_migrations(Host& host, const Migrations& migrations, Duration history) {
   const Status swept = host.registry.expire_migrations(
@@ -41,6 +69,7 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
   const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
   std::optional<api::Host> published;
   Instant published_at{};
+  RosterKeeper roster;
   for (Instant next_sweep = Clock::now();; std::this_thread::sleep_for(kLookInterval)) {
     api::Host figures = describe_host(host, templates);
     figures.clear_labels();  // They are in its record.
@@ -51,6 +80,7 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
       if (host.registry.publish_figures(host.self, figures).ok()) published = figures;
       published_at = Clock::now();
     }
+    roster.update(host, migrations);
     ports.tend().IgnoreError();  // A VM that finds no port reserved asks again, and says why not.
     if (Clock::now() >= next_sweep) {
       expire_migrations(host, migrations, history);

@@ -48,9 +48,12 @@ Status Ports::listen_for_http(Endpoint address) {
 
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
-  std::thread([this, &migrations] { DataPort(migrations, tls_).serve(data_listener_); }).detach();
+  TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
+  std::thread([this, &migrations, &exchange] {
+    DataPort(migrations, exchange, tls_).serve(data_listener_);
+  }).detach();
   monitor_.open(host, migrations, census);
-  service_.open(host, templates, migrations, census);
+  service_.open(host, templates, exchange, migrations, census);
 }
 
 }  // namespace caravan

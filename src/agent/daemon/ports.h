@@ -36,6 +36,7 @@ class Ports {
 
   const AgentOptions& options_;
   const TlsContext& tls_;
+  std::optional<TemplateExchange> exchange_;
   Service service_;
   std::unique_ptr<grpc::Server> api_;
   Endpoint api_address_;

@@ -25,10 +25,11 @@ std::string summary(const api::StartMigrationRequest& request, const api::Migrat
 
 }  // namespace
 
-void Service::open(Host& host, Templates& templates, Migrations& migrations,
-                   Cached<api::Census>& census) {
+void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
+                   Migrations& migrations, Cached<api::Census>& census) {
   host_ = &host;
   templates_ = &templates;
+  exchange_ = &exchange;
   migrations_ = &migrations;
   census_ = &census;
   open_ = true;
@@ -108,6 +109,14 @@ grpc::Status Service::CreateTemplate(Context* context,
   return record(context, {"create-template", "template " + reply->name()}, outcome);
 }
 
+grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRequest* request,
+                                    api::Template* reply) {
+  const grpc::Status outcome = serve(context, reply, [&] {
+    return exchange_->fetch(*request, [&] { return context->IsCancelled(); });
+  });
+  return record(context, {"copy-template", "template " + request->name()}, outcome);
+}
+
 grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
                                      api::Empty*) {
   const grpc::Status outcome =
@@ -120,7 +129,11 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
   api::Names names;
   for (const auto& guest : request->guests()) names.add_names(guest.name());
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    RETURN_IF_ERROR(create_vms(*host_, *request));
+    const auto create = [&] { return create_vms(*host_, *request); };
+    const auto called_off = [&] { return context->IsCancelled(); };
+    RETURN_IF_ERROR(request->has_clone_of()
+                        ? create()
+                        : exchange_->with_template(request->template_name(), called_off, create));
     return describe_vms(*host_, *migrations_, names);
   });
   return record(context, {"create", listed(names.names())}, outcome);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 
+#include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
 #include "base/cached.h"
@@ -17,7 +18,8 @@ class Service final : public api::Agent::Service {
   explicit Service(Security security) : security_(std::move(security)) {}
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
-  void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
+  void open(Host& host, Templates& templates, TemplateExchange& exchange, Migrations& migrations,
+            Cached<api::Census>& census);
 
  private:
   using Context = grpc::ServerContext;
@@ -37,6 +39,7 @@ class Service final : public api::Agent::Service {
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
+  grpc::Status FetchTemplate(Context*, const api::FetchTemplateRequest*, api::Template*) override;
   grpc::Status DeleteTemplate(Context*, const api::DeleteTemplateRequest*, api::Empty*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
@@ -66,6 +69,7 @@ class Service final : public api::Agent::Service {
   const Security security_;
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
+  TemplateExchange* exchange_ = nullptr;
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;

@@ -56,4 +56,10 @@ Status Host::out_of_memory(const std::string& what, uint64_t frames) const {
       format_frames(store().capacity() - store().available()), format_frames(store().capacity()));
 }
 
+Status check_bandwidth(uint64_t bits_per_s) {
+  constexpr uint64_t kLeast = 1'000'000;
+  if (bits_per_s == 0 || bits_per_s >= kLeast) return ok();
+  return invalid("the bandwidth must be at least 1mbit");
+}
+
 }  // namespace caravan

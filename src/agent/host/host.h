@@ -41,4 +41,7 @@ struct Host {
   Status out_of_memory(const std::string& what, uint64_t frames) const;
 };
 
+// For an operator's limit on a rate, of which 0 is none.
+Status check_bandwidth(uint64_t bits_per_s);
+
 }  // namespace caravan

@@ -7,12 +7,6 @@ namespace caravan {
 namespace {
 
 constexpr size_t kRemembered = 64;
-constexpr uint64_t kLeastBandwidth = 1'000'000;
-
-Status check_bandwidth(uint64_t bits_per_s) {
-  if (bits_per_s == 0 || bits_per_s >= kLeastBandwidth) return ok();
-  return invalid("the bandwidth must be at least 1mbit");
-}
 
 Status check_options(const api::MigrationOptions& options) {
   constexpr Duration kYear = 365 * 24h;
@@ -51,6 +45,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
   api::Migration status = describe_new(host_, request, operator_name);
 
   Locked locked(host_.lock);
+  if (!request.options().dry_run()) end_dry_runs(request, status.id());
   ASSIGN_OR_RETURN(Group group, choose_group(request));
   if (group.empty()) {
     locked.unlock();
@@ -66,6 +61,26 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
       group, request.drain());
   launch(outbound, [outbound, destination] { outbound->run(destination); });
   return outbound->status();
+}
+
+// Those that have a VM which `request` is to move.
+void Migrations::end_dry_runs(const api::StartMigrationRequest& request, const std::string& id) {
+  const auto in_the_way = [&](const Vm& vm) {
+    const bool moves = (std::ranges::count(request.vms(), vm.name()) > 0) != request.drain();
+    const auto outbound = find(vm.metadata().migration.str());
+    return moves && outbound.ok() && (*outbound)->dry_run();
+  };
+  host_.lock.wait_until(
+      [&]() REQUIRES(host_lock) {
+        const auto held = host_.hypervisor.select(in_the_way);
+        if (held.empty()) return true;
+        const auto dry_run = find(held.front()->metadata().migration.str());
+        host_.lock.unlocked([&] {
+          if (dry_run.ok()) (*dry_run)->cancel("the dry run was ended for migration " + id);
+        });
+        return false;
+      },
+      2 * kSilenceLimit);
 }
 
 Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request) const {

@@ -53,6 +53,8 @@ class Migrations {
 
  private:
   std::optional<std::string> ending_of(const wire::Hello& hello) const;
+  void end_dry_runs(const api::StartMigrationRequest& request, const std::string& id)
+      REQUIRES(host_lock);
   Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
   Result<api::Migration> drain_nothing(api::Migration status, bool dry_run);
   void launch(const std::shared_ptr<Outbound>& outbound, std::function<void()> run);

@@ -15,6 +15,18 @@ uint64_t offset_of(uint64_t page) { return sizeof(FirstPage) + page * kPageBytes
 
 }  // namespace
 
+TemplateIdentity identity_of(const api::TemplateFile& label) {
+  return {label.header().name(), label.digest(), static_cast<uint32_t>(label.header().pages())};
+}
+
+api::TemplateFile label_of(const TemplateIdentity& identity) {
+  api::TemplateFile label;
+  label.mutable_header()->set_name(identity.name);
+  label.mutable_header()->set_pages(identity.pages);
+  label.set_digest(identity.digest);
+  return label;
+}
+
 Status write_template_file(Folder& folder, const api::TemplateFile& label, const Arena& arena,
                            std::span<const FrameId> frames) {
   FirstPage first{.length = static_cast<uint16_t>(label.ByteSizeLong())};

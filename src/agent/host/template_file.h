@@ -12,6 +12,9 @@
 
 namespace caravan {
 
+TemplateIdentity identity_of(const api::TemplateFile& label);
+api::TemplateFile label_of(const TemplateIdentity& identity);
+
 // `frames` has one for each page, and the caller keeps them from changing.
 Status write_template_file(Folder& folder, const api::TemplateFile& label, const Arena& arena,
                            std::span<const FrameId> frames);

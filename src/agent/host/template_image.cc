@@ -96,6 +96,31 @@ Result<std::string> TemplateImage::digest() {
   return digest_->finish();
 }
 
+void read_frames(const Host& host, std::span<const FrameId> frames, std::string& slice) {
+  for (size_t i = 0; i < slice.size() / kPageBytes; ++i)
+    std::memcpy(&slice[i * kPageBytes], host.store().arena().read(frames[i]).data(), kPageBytes);
+}
+
+TemplateImage template_image_of(const Host& host, std::span<const FrameId> frames) {
+  TemplateHeader header;
+  header.set_pages(frames.size());
+  return {header, [&host, frames](uint32_t page, std::string& slice) {
+            read_frames(host, frames.subspan(page), slice);
+            return ok();
+          }};
+}
+
+void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) {
+  frames.reserve(identity.pages);
+  for (; frames.size() < identity.pages; host.lock.yield()) {
+    const FramesLocked locked(host.store());
+    const TemplateIndex::Entry* const here = host.store().templates().find(identity);
+    const size_t end = std::min<size_t>(frames.size() + kSliceEntries, identity.pages);
+    while (frames.size() < end)
+      frames.add(here != nullptr ? here->frames.slots()[frames.size()] : kZeroFrame);
+  }
+}
+
 Status import_template(Host& host, TemplateImage& image, const TemplateIdentity& known,
                        Pins& frames) {
   Reservation unreserved(host.store());

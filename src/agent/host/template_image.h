@@ -1,6 +1,6 @@
 #pragma once
 
-// A template's bytes on their way from a client, a recipe or a file into a host's frames.
+// A template's bytes on their way from a client, a recipe, a file or a peer into a host's frames.
 
 #include <functional>
 #include <memory>
@@ -41,7 +41,14 @@ class TemplateImage {
   uint32_t page_ = 0;
 };
 
+// In these, `frames` has one for each page, and the caller keeps them from changing.
+void read_frames(const Host& host, std::span<const FrameId> frames, std::string& slice);
+TemplateImage template_image_of(const Host& host, std::span<const FrameId> frames);
+
 // These need the lock.
+
+// Pins the frame that the host has for each page, or else the zero frame. It yields meanwhile.
+void pin_present(Host& host, const TemplateIdentity& identity, Pins& frames) REQUIRES(host_lock);
 
 // Pins a frame for each page, in order, and releases the lock for each slice. Frames of `known`
 // that are here already are used again if their bytes are right: for those that came with a

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "agent/host/name_claim.h"
 #include "agent/host/template_file.h"
 
 namespace caravan {
@@ -24,8 +25,11 @@ void warn(Host& host, const std::string& name, const std::string& what) {
   host.lock.unlocked([&] { spdlog::warn("template {}: {}", name, what); });
 }
 
-TemplateIdentity identity_of(const api::TemplateFile& label) {
-  return {label.header().name(), label.digest(), static_cast<uint32_t>(label.header().pages())};
+Status name_taken(const std::string& name) {
+  return error(Code::kAlreadyExists,
+               "the fleet already has a template named '{}' with other bytes; choose another "
+               "name, or delete that one from every host",
+               name);
 }
 
 records::Template record_of(const TemplateIdentity& identity) {
@@ -57,22 +61,6 @@ TemplateImage uploaded_image(api::TemplatePiece& piece,
 
 }  // namespace
 
-// Waits its turn at a name. It is made and destroyed under the lock.
-class Templates::Claim {
- public:
-  Claim(Templates& templates, std::string name)
-      : claimed_(templates.claimed_), name_(std::move(name)) {
-    templates.host_.lock.wait_until([&] { return claimed_.insert(name_).second; }, Duration::max());
-  }
-  Claim(const Claim&) = delete;
-  Claim& operator=(const Claim&) = delete;
-  ~Claim() { claimed_.erase(name_); }
-
- private:
-  std::set<std::string>& claimed_;
-  const std::string name_;
-};
-
 Result<api::Template> Templates::create(const std::function<bool(api::TemplatePiece&)>& read) {
   api::TemplatePiece piece;
   if (!read(piece)) return invalid("a template needs a header");
@@ -82,39 +70,54 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   const Result<records::Template> known = host_.registry.find_template(header.name());
   if (known.status().code() != Code::kNotFound) RETURN_IF_ERROR(known.status());
   if (known.ok()) label.set_digest(known->digest());
-  const auto conflict = [&] {
-    return error(Code::kAlreadyExists,
-                 "the fleet already has a template named '{}' with other bytes; choose another "
-                 "name, or delete that one from every host",
-                 header.name());
-  };
-  if (known.ok() && known->pages() != header.pages()) return conflict();
+  if (known.ok() && known->pages() != header.pages()) return name_taken(header.name());
 
   const Locked locked(host_.lock);
   TemplateImage image = uploaded_image(piece, read);
   Pins frames(host_.store());
   RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
   ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
-  if (known.ok() && known->digest() != label.digest()) return conflict();
-
-  const Claim claim(*this, header.name());
-  if (const auto own = copy_named(header.name()); own && own != identity_of(label))
-    return conflict();
-  RETURN_IF_ERROR(keep(label, frames));
-  return describe(identity_of(label));
+  if (known.ok() && known->digest() != label.digest()) return name_taken(header.name());
+  return keep(label, frames);
 }
 
-Status Templates::keep(const api::TemplateFile& label, const Pins& frames) {
+Result<api::Template> Templates::import_copy(const api::TemplateFile& label, TemplateImage& image) {
+  const Locked locked(host_.lock);
+  Pins frames(host_.store());
+  RETURN_IF_ERROR(read_in(label, image, frames));
+  return keep(label, frames);
+}
+
+Status Templates::export_copy(const std::string& name, const Exporter& send) {
+  const Locked locked(host_.lock);
+  const std::optional<TemplateIdentity> own = copy_named(name);
+  if (!own) return error(Code::kNotFound, "it does not hold template {}", name);
+  const TemplateIndex::Entry* const entry = held(name);
+  api::TemplateFile label = on_disk(*own) ? files_.at(name).label : label_of(*own);
+  if (entry != nullptr) label.set_frames(host_.store().frames_of(*entry));
+  Pins frames(host_.store());
+  if (entry != nullptr) pin_present(host_, *own, frames);
+  return unlocked(host_, [&] {
+    TemplateImage image = entry != nullptr ? template_image_of(host_, frames.frames())
+                                           : template_image_in(folder_, label);
+    return send(label, image);
+  });
+}
+
+Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames) {
   const TemplateIdentity identity = identity_of(label);
-  const bool is_new = !copy_named(identity.name);
+  const NameClaim claim(host_.lock, claimed_, identity.name);
+  const std::optional<TemplateIdentity> own = copy_named(identity.name);
+  if (own && own != identity) return name_taken(identity.name);
   if (const Status written = write_file(label, frames.frames()); !written.ok()) {
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));
   }
   Status kept = record(host_, identity);
   if (kept.ok()) kept = install_template(host_, identity, frames);
-  if (!kept.ok() && is_new) undo_keep(identity, kept);
-  return kept;
+  if (!kept.ok() && !own) undo_keep(identity, kept);
+  RETURN_IF_ERROR(kept);
+  return describe(identity);
 }
 
 // A write to etcd that failed may have been made, so the file stays unless the record is gone.
@@ -143,7 +146,7 @@ Status Templates::remove_file(const std::string& file) {
 
 Status Templates::remove(const std::string& name, bool force) {
   const Locked locked(host_.lock);
-  const Claim claim(*this, name);
+  const NameClaim claim(host_.lock, claimed_, name);
   const std::optional<TemplateIdentity> own = copy_named(name);
   const std::string file = own || files_.contains(name) ? name : name + kRefused;
   if (!check_name("template", name).ok() || (!own && !files_.contains(file))) {
@@ -239,7 +242,8 @@ Status Templates::load(const std::string& name) {
   const api::TemplateFile label = files_.at(name).label;
   const TemplateIdentity identity = identity_of(label);
   Pins frames(host_.store());
-  Status loaded = read_in(label, frames);
+  TemplateImage image = template_image_in(folder_, label);
+  Status loaded = read_in(label, image, frames);
   if (!loaded.ok() && loaded.code() != Code::kResourceExhausted) {
     note_problem(name, File::State::kDamaged, message_of(loaded));
     return ok();
@@ -260,14 +264,13 @@ Status Templates::load(const std::string& name) {
   return ok();
 }
 
-Status Templates::read_in(const api::TemplateFile& label, Pins& frames) {
+Status Templates::read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames) {
   // An attempt that must fail would take the guests' last free frames first.
   const TemplateIndex::Entry* const part = host_.store().templates().find(identity_of(label));
   const uint64_t room =
       host_.store().available() + (part != nullptr ? host_.store().frames_of(*part) : 0);
   if (label.frames() > room && !host_.hypervisor.vms().empty())
-    return host_.out_of_memory("a template", label.frames());
-  TemplateImage image = template_image_in(folder_, label);
+    return host_.out_of_memory("template " + label.header().name(), label.frames());
   RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
   return check_digest(image, label.digest());
 }
@@ -319,7 +322,7 @@ Duration Templates::repair_files() {
 }
 
 Status Templates::repair_file(const std::string& name) {
-  const Claim claim(*this, name);
+  const NameClaim claim(host_.lock, claimed_, name);
   const TemplateIndex::Entry* const entry = held(name);
   if (const auto own = copy_named(name); own && on_disk(*own)) {
     const api::TemplateFile label = files_.at(name).label;
@@ -339,16 +342,9 @@ Status Templates::repair_file(const std::string& name) {
 
 // The claim on its name keeps the template held, and so its entry and its frames as they are.
 Status Templates::write_from_memory(const TemplateIndex::Entry& entry) {
-  api::TemplateFile label;
-  label.mutable_header()->set_name(entry.identity.name);
-  label.mutable_header()->set_pages(entry.identity.pages);
-  label.set_digest(entry.identity.digest);
+  const api::TemplateFile label = label_of(entry.identity);
   const std::span<const FrameId> frames = entry.frames.slots();
-  TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
-    for (size_t at = 0; at < slice.size(); at += kPageBytes)
-      std::memcpy(&slice[at], host_.store().arena().read(frames[page++]).data(), kPageBytes);
-    return ok();
-  });
+  TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(unlocked(host_, [&] { return check_digest(image, label.digest()); }));
   RETURN_IF_ERROR(write_file(label, frames));
   warn(host_, entry.identity.name, "its file is written again, from memory");
@@ -389,6 +385,12 @@ api::Template Templates::describe(const TemplateIdentity& identity) const {
   if (description.held() && !description.on_disk())
     description.set_problem("it is not on disk, so a reboot would lose it; see the agent's log");
   return description;
+}
+
+std::optional<api::Template> Templates::find(const std::string& name) const {
+  const Locked locked(host_.lock);
+  const std::optional<TemplateIdentity> own = copy_named(name);
+  return own ? std::optional(describe(*own)) : std::nullopt;
 }
 
 api::TemplateList Templates::list() const {

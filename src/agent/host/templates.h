@@ -7,6 +7,7 @@
 
 #include "agent/host/folder.h"
 #include "agent/host/host.h"
+#include "agent/host/template_image.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -21,6 +22,14 @@ class Templates {
 
   // `read` gives the request's next piece, or false at its end.
   Result<api::Template> create(const std::function<bool(api::TemplatePiece&)>& read);
+  // Takes another host's copy. DATA_LOSS unless `image` has the digest that `label` gives.
+  Result<api::Template> import_copy(const api::TemplateFile& label, TemplateImage& image);
+  // Gives this host's copy to `send`, which may take its time.
+  using Exporter = std::function<Status(const api::TemplateFile& label, TemplateImage& image)>;
+  Status export_copy(const std::string& name, const Exporter& send);
+
+  // What the host has under that name, in memory or on disk.
+  std::optional<api::Template> find(const std::string& name) const;
   api::TemplateList list() const;
   // FAILED_PRECONDITION for the fleet's last copy, unless `force`.
   Status remove(const std::string& name, bool force);
@@ -47,11 +56,11 @@ class Templates {
     State state = State::kUnchecked;
     std::string problem;  // For the operator: why it is not in memory.
   };
-  class Claim;
 
   // Most of these release the lock meanwhile.
 
-  Status keep(const api::TemplateFile& label, const Pins& frames) REQUIRES(host_lock);
+  Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames)
+      REQUIRES(host_lock);
   void undo_keep(const TemplateIdentity& identity, const Status& why) REQUIRES(host_lock);
   Status write_file(const api::TemplateFile& label, std::span<const FrameId> frames)
       REQUIRES(host_lock);
@@ -60,7 +69,8 @@ class Templates {
   void read_labels() REQUIRES(host_lock);
   Status record_held(const TemplateIdentity& identity, bool name_recorded) REQUIRES(host_lock);
   Status load(const std::string& name) REQUIRES(host_lock);
-  Status read_in(const api::TemplateFile& label, Pins& frames) REQUIRES(host_lock);
+  Status read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames)
+      REQUIRES(host_lock);
   void refuse(const std::string& name) REQUIRES(host_lock);
   void note_problem(const std::string& file, File::State state, const std::string& problem)
       REQUIRES(host_lock);

@@ -70,9 +70,7 @@ class VmBatch {
   }
 
   Status no_template() const {
-    return error(Code::kNotFound,
-                 "host {0} does not hold a template named '{1}'; see `caravan template create {1} "
-                 "--host {0}`",
+    return error(Code::kNotFound, "template '{1}' has just been deleted from host {0}; try again",
                  host_.name(), request_.template_name());
   }
 

@@ -11,6 +11,7 @@
 #include "base/testing.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
+#include "control/client/templates.h"
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
 #include "registry/memory_store.h"

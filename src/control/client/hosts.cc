@@ -13,6 +13,8 @@ api::Host with_figures(const api::Host& known, api::Host figures) {
   figures.set_name(known.name());
   figures.set_state(known.state());
   figures.set_cordoned_by(known.cordoned_by());
+  figures.set_cordon_reason(known.cordon_reason());
+  figures.set_version(known.version());
   figures.set_address(known.address());
   *figures.mutable_labels() = known.labels();
   figures.set_memory_cap_bytes(known.memory_cap_bytes());
@@ -27,6 +29,8 @@ api::Host as_published(const HostEntry& entry) {
                  : entry.cordoned ? api::Host::CORDONED
                                   : api::Host::READY);
   host.set_cordoned_by(entry.cordoned_by);
+  host.set_cordon_reason(entry.cordon_reason);
+  host.set_version(entry.record.version());
   host.set_address(entry.record.api_address());
   *host.mutable_labels() = entry.record.labels();
   host.set_memory_cap_bytes(entry.record.memory_cap_bytes());
@@ -70,19 +74,6 @@ Result<std::vector<api::Host>> list_hosts(const Client& client, const HostFilter
 Result<api::Host> show_host(const Client& client, const std::string& name) {
   ASSIGN_OR_RETURN(const HostEntry entry, client.registry().host(name));
   return ask_agent(client, as_published(entry));
-}
-
-Result<std::vector<api::Template>> list_templates(const Client& client) {
-  ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
-  // Even those that etcd takes for dead, since this list cannot show that a host is missing.
-  if (hosts.size() <= kMostHostsAsked)
-    hosts = map_in_parallel(hosts, [&](const api::Host& host) { return ask_agent(client, host); });
-  std::vector<api::Template> templates;
-  for (const api::Host& host : hosts) {
-    templates.insert(templates.end(), host.templates().begin(), host.templates().end());
-  }
-  std::ranges::stable_sort(templates, {}, &api::Template::name);
-  return templates;
 }
 
 uint64_t free_bytes(const api::Host& host) {

@@ -30,9 +30,6 @@ Result<std::vector<api::Host>> published_hosts(const Client& client);
 // The same host with its agent's figures of this moment, or UNREACHABLE.
 api::Host ask_agent(const Client& client, const api::Host& host);
 
-// The templates on each host that answers, by name.
-Result<std::vector<api::Template>> list_templates(const Client& client);
-
 // What is neither used nor reserved.
 uint64_t free_bytes(const api::Host& host);
 

@@ -65,6 +65,20 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
   return source.ok() && source->alive;
 }
 
+Result<MigrationEntry> find_migration(Registry& registry, const std::string& id) {
+  constexpr size_t kMostNamed = 5;
+  Result<MigrationEntry> exact = registry.migration(id);
+  if (!absl::IsNotFound(exact.status())) return exact;
+  ASSIGN_OR_RETURN(std::vector<std::string> ids,
+                   registry.migration_ids(id.starts_with('m') ? id : "m-" + id));
+  if (ids.empty()) return exact;
+  const size_t count = ids.size();
+  if (count == 1) return registry.migration(ids.front());
+  ids.resize(std::min(count, kMostNamed));
+  return invalid("'{}' begins the ids of {} migrations, such as {}; give more of the id", id, count,
+                 absl::StrJoin(ids, ", "));
+}
+
 }  // namespace
 
 Result<std::vector<api::Migration>> list_migrations(const Client& client,
@@ -76,7 +90,7 @@ Result<std::vector<api::Migration>> list_migrations(const Client& client,
 }
 
 Result<api::Migration> show_migration(const Client& client, const std::string& id) {
-  ASSIGN_OR_RETURN(const MigrationEntry entry, client.registry().migration(id));
+  ASSIGN_OR_RETURN(const MigrationEntry entry, find_migration(client.registry(), id));
   return current_status(client, entry);
 }
 

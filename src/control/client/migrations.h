@@ -13,6 +13,7 @@ namespace caravan {
 // Oldest first.
 Result<std::vector<api::Migration>> list_migrations(const Client& client,
                                                     const MigrationFilter& filter = {});
+// `id` may be any beginning of an id that no other has, with or without the "m-".
 Result<api::Migration> show_migration(const Client& client, const std::string& id);
 
 // Follows a migration from `status`, as `start_migration` or `show_migration` gave it, and returns

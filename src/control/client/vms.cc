@@ -204,6 +204,32 @@ Result<Vms> to_vms(const Client& client, const Result<std::vector<Sighting>>& si
   return vms;
 }
 
+// Only the owners of VMs that are in no roster are asked: those that are moving, new or lost.
+// `records` are in the order of their names, and so is the result.
+Result<std::vector<Sighting>> look_in_rosters(const Client& client,
+                                              const std::vector<records::Vm>& records) {
+  ASSIGN_OR_RETURN(auto rosters, client.registry().rosters());
+  std::vector<Sighting> sightings;
+  sightings.reserve(records.size());
+  std::vector<records::Vm> unlisted;
+  for (const records::Vm& record : records) {
+    auto& listed = *rosters[record.host()].mutable_vms();
+    const auto found = std::ranges::find(listed, record.name(), &api::Vm::name);
+    if (found == listed.end()) {
+      unlisted.push_back(record);
+      continue;
+    }
+    found->set_host(record.host());
+    found->set_published(true);
+    sightings.push_back({record, Sighting::Owner::kKnowsIt, std::move(*found)});
+  }
+  ASSIGN_OR_RETURN(const std::vector<Sighting> asked, look_for(client, unlisted));
+  const auto first_asked = sightings.insert(sightings.end(), asked.begin(), asked.end());
+  std::ranges::inplace_merge(sightings, first_asked, {},
+                             [](const Sighting& each) { return each.record.name(); });
+  return sightings;
+}
+
 Result<Vms> change_state(const Client& client, const Names& names,
                          Result<Vms> (AgentClient::*change)(const Names&) const) {
   ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
@@ -264,7 +290,10 @@ Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
     });
   }
   if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
-  return to_vms(client, look_for(client, records));
+  std::set<std::string_view> spanned;
+  for (const records::Vm& vm : records) spanned.insert(vm.host());
+  return to_vms(client, spanned.size() > filter.most_asked ? look_in_rosters(client, records)
+                                                           : look_for(client, records));
 }
 
 Result<Vms> show_vms(const Client& client, const Names& names) {

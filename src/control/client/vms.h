@@ -11,11 +11,17 @@
 
 namespace caravan {
 
+// Up to this many agents are asked how their VMs are doing, at some milliseconds of processor time
+// each. A listing that spans more takes the VMs that are at rest as their agents last published
+// them.
+inline constexpr size_t kMostOwnersAsked = 256;
+
 struct VmFilter {
   std::string host;   // Their owner. Empty is any.
   Selector selector;  // Of their owners.
   Labels labels;      // Their own.
   size_t limit = 0;   // The first so many by name. 0 is all.
+  size_t most_asked = kMostOwnersAsked;
 };
 
 Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filter = {});

@@ -226,7 +226,8 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   }
   for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
   // An agent counts a VM that is being made, but does not list it.
-  if (host->vms() > remains.vms.size()) remains.vms.emplace_back("a VM being created");
+  if (host->vms() + host->vms_arriving() > remains.vms.size())
+    remains.vms.emplace_back("a VM being created");
   for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
     if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
   }

@@ -68,7 +68,7 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
     ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");
-    if (open.empty()) return now.vms();
+    if (open.empty()) return now.vms() + now.vms_arriving();
     if (directive != Directive::kCancel) continue;
     const auto outbound = std::ranges::find_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().source() == host.name();

@@ -25,21 +25,7 @@ Status add_stream(Link& link, std::unique_ptr<Stream> stream, wire::Hello::Strea
 
 Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const TlsContext& tls,
                 Duration patience) {
-  // A migration that is suspended dials afresh, and does not wait for TCP to try again.
-  constexpr Duration kRedialPatience = 250ms;
-  ASSIGN_OR_RETURN(Fd socket,
-                   connect_to(peer.address, hello.attempt() > 0 ? kRedialPatience : patience));
-  ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
-                   Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
-  if (stream->peer_host().value_or(peer.host) != peer.host) {
-    return error(Code::kPermissionDenied, "{} is the address of {}", peer.address.to_string(),
-                 *stream->peer_host());
-  }
-  RETURN_IF_ERROR(stream->write(hello));
-  RETURN_IF_ERROR(stream->flush());
-  wire::Welcome welcome;
-  RETURN_IF_ERROR(stream->read(welcome));
-  if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
+  ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream, greet(peer, hello, tls, patience));
   return add_stream(link, std::move(stream), hello.stream(), Stream::Role::kDialled);
 }
 
@@ -68,7 +54,8 @@ Status vet(const Caller& caller) {
                  hello.version(), kWireVersion);
   }
   RETURN_IF_ERROR(check_name("host", hello.source()));
-  RETURN_IF_ERROR(check_name("migration", hello.migration()));
+  if (hello.stream() != wire::Hello::TEMPLATE)
+    RETURN_IF_ERROR(check_name("migration", hello.migration()));
   // The ids of its rounds are longer, and must be names too.
   if (hello.migration().size() > kMaxNameBytes / 2)
     return protocol_error("the migration's id is too long");
@@ -83,6 +70,27 @@ Status vet(const Caller& caller) {
 
 }  // namespace
 
+Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
+                                      Duration patience) {
+  hello.set_version(kWireVersion);
+  // A migration that is suspended dials afresh, and does not wait for TCP to try again.
+  constexpr Duration kRedialPatience = 250ms;
+  ASSIGN_OR_RETURN(Fd socket,
+                   connect_to(peer.address, hello.attempt() > 0 ? kRedialPatience : patience));
+  ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
+                   Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
+  if (stream->peer_host().value_or(peer.host) != peer.host) {
+    return error(Code::kPermissionDenied, "{} is the address of {}", peer.address.to_string(),
+                 *stream->peer_host());
+  }
+  RETURN_IF_ERROR(stream->write(hello));
+  RETURN_IF_ERROR(stream->flush());
+  wire::Welcome welcome;
+  RETURN_IF_ERROR(stream->read(welcome));
+  if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
+  return stream;
+}
+
 Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_streams,
             const TlsContext& tls, Duration patience) {
   std::vector kinds = {wire::Hello::CONTROL_FORWARD, wire::Hello::CONTROL_BACK,
@@ -93,7 +101,6 @@ Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_
   for (const wire::Hello::Stream kind : kinds) {
     calls.push_back(std::async(std::launch::async, [&, kind] {
       wire::Hello mine = hello;
-      mine.set_version(kWireVersion);
       mine.set_stream(kind);
       return dial_one(link, peer, mine, tls, patience);
     }));

@@ -19,6 +19,10 @@ struct Peer {
   Endpoint address;
 };
 
+// Opens one stream, and returns it once the peer has welcomed it.
+Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
+                                      Duration patience);
+
 // Opens every stream at once, and adds them to `link`. `hello` says which migration they are for.
 Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_streams,
             const TlsContext& tls, Duration patience);

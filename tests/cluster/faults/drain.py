@@ -282,7 +282,7 @@ class Drain:
         # one, since those that only answer MOVED linger.
         for name, host in self.rig.hosts.items():
             living = [vm for vm in vms.values() if vm["host"] == name and vm["state"] != "lost"]
-            assert host.show()["vms"] == len(living), f"P9: {name} has a copy that is not listed"
+            assert host.copies() == len(living), f"P9: {name} has a copy that is not listed"
 
     def _new_processes_of_victim(self):
         return self._processes_of(self.victim) - self._victims_before

@@ -412,6 +412,6 @@ def test_a_guest_that_is_deleted_by_force_on_the_way_stays_deleted(drain, moment
     assert drain.placement() == {(owner, "running")}
     (emptied,) = (host for role, host in drain.hosts.items() if role != owner)
     emptied.wait_for_frames(drain.frames_before)
-    assert drain.hosts[owner].show()["vms"] == 1 + len(others)
+    assert drain.hosts[owner].copies() == 1 + len(others)
     drain.witnesses.pop(drain.victim).stop()
     drain.finish()

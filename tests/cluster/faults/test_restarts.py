@@ -92,7 +92,7 @@ def test_the_state_folder_is_not_believed(cluster, host, guests, folder, tmp_pat
     (tmp_path / folder).rename(host.state_dir)
     host.start()
     assert processes(cluster) == before
-    assert host.show()["vms"] == len(NAMES)
+    assert host.copies() == len(NAMES)
     assert_unharmed(cluster, guests)
 
 

@@ -102,7 +102,8 @@ class Trial:
             figures = host.show()
             if self._has_won():
                 owned = len(drain.rig.cli("vm", "list", "--host", host.name))
-                return (figures["vms"], figures["frames_reserved"]) == (owned, 0)
+                copies = figures["vms"] + figures["vms_arriving"]
+                return (copies, figures["frames_reserved"]) == (owned, 0)
             return (figures["frames_used"], figures["frames_reserved"]) == (drain.frames_before, 0)
 
         def returned():

@@ -101,6 +101,11 @@ class Host(Daemon):
     def show(self):
         return self._cli("host", "show", self.name)
 
+    def copies(self):
+        """How many VMs it has a copy of, whoever owns them."""
+        host = self.show()
+        return host["vms"] + host["vms_arriving"]
+
     def store_bytes(self):
         """What the arena really takes from the system."""
         return os.stat(self.show()["store_path"]).st_blocks * 512

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <semaphore>
+#include <set>
+#include <string>
+
+#include "agent/daemon/template_stream.h"
+
+namespace caravan {
+
+// Makes the fleet's templates this host's, and this host's the fleet's. Thread-safe; call it
+// without the lock.
+class TemplateExchange {
+ public:
+  using CalledOff = std::function<bool()>;
+
+  TemplateExchange(Host& host, Templates& templates, TlsContext tls)
+      : host_(host), templates_(templates), tls_(std::move(tls)) {}
+
+  // Does nothing if the host holds the template.
+  Result<api::Template> fetch(const api::FetchTemplateRequest& request,
+                              const CalledOff& called_off);
+  // Runs `work` once the host holds the template. If it was fetched for work that fails, it goes.
+  Status with_template(const std::string& name, const CalledOff& called_off,
+                       const std::function<Status()>& work);
+
+  // Answers a host that fetches, in a thread of its own unless it is turned away.
+  Status serve(Caller caller);
+
+ private:
+  // Those who are turned away try a host that has just got its copy, so copies spread as a tree.
+  static constexpr int kMostSentAtOnce = 4;
+
+  Result<api::Template> fetch_from_any(const api::FetchTemplateRequest& request,
+                                       const CalledOff& called_off);
+  Result<std::vector<HostEntry>> nearest_holders(const std::string& name);
+  Result<Fetched> fetch_from(const records::Host& holder, TemplateOrder order);
+
+  Host& host_;
+  Templates& templates_;
+  const TlsContext tls_;
+  std::set<std::string> fetching_ GUARDED_BY(host_lock);
+  std::counting_semaphore<> senders_{kMostSentAtOnce};
+};
+
+}  // namespace caravan

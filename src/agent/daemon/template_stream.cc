@@ -1,0 +1,173 @@
+#include "agent/daemon/template_stream.h"
+
+#include <algorithm>
+#include <bit>
+#include <thread>
+
+#include "agent/host/template_file.h"
+#include "migration/protocol/timing.h"
+#include "migration/transport/pacer.h"
+#include "proto/templates.pb.h"
+
+namespace caravan {
+namespace {
+
+// Few enough that the slowest rate leaves no silence which the fetcher would take for a failure.
+constexpr uint32_t kMessagePages = 16;
+constexpr size_t kMessageBytes = kMessagePages * kPageBytes;
+static_assert(TemplateImage::kSlicePages % kMessagePages == 0);
+
+Status say(Stream& stream, const google::protobuf::MessageLite& message) {
+  RETURN_IF_ERROR(stream.write(message));
+  return stream.flush();
+}
+
+bool is_zeros(std::span<const std::byte> page) {
+  static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  return std::memcmp(page.data(), kZeros.data(), kPageBytes) == 0;
+}
+
+class PageSender {
+ public:
+  PageSender(Stream& stream, const wire::TemplateRequest& request)
+      : stream_(stream), present_(request.present()), pacer_(request.bandwidth_bits_per_s()) {
+    pacer_.note_backlog(true);
+  }
+
+  Status send_all(TemplateImage& image, uint32_t pages) {
+    if (!fits_bits(present_, pages))
+      return protocol_error("a request for a template of other size");
+    while (next_page_ < pages) {
+      ASSIGN_OR_RETURN(const std::span<const std::byte> slice, image.next());
+      for (size_t at = 0; at < slice.size(); at += kMessageBytes)
+        RETURN_IF_ERROR(send(slice.subspan(at, std::min(kMessageBytes, slice.size() - at))));
+    }
+    return ok();
+  }
+
+ private:
+  Status send(std::span<const std::byte> pages) {
+    wire::TemplatePages header;
+    payload_.clear();
+    for (uint32_t i = 0; i < pages.size() / kPageBytes; ++i) {
+      const std::span<const std::byte> page = pages.subspan(i * kPageBytes, kPageBytes);
+      if (get_bit(present_, next_page_++) || is_zeros(page)) continue;
+      header.set_sent(header.sent() | 1U << i);
+      payload_.insert(payload_.end(), page.begin(), page.end());
+    }
+    const auto packed = payload_.empty() ? std::nullopt : compressor_.compress(payload_);
+    const std::span<const std::byte> bytes = packed.value_or(payload_);
+    std::this_thread::sleep_for(pacer_.debt(Clock::now()));
+    pacer_.charge(bytes.size(), Clock::now());
+    RETURN_IF_ERROR(stream_.write(header, bytes, packed.has_value()));
+    return stream_.flush();
+  }
+
+  Stream& stream_;
+  const std::string& present_;
+  Pacer pacer_;
+  Compressor compressor_;
+  std::vector<std::byte> payload_;
+  uint32_t next_page_ = 0;
+};
+
+// Puts the pages that were sent over those of `slice`.
+Status receive_pages(Stream& stream, Payload& payload, std::string& slice) {
+  for (size_t at = 0; at < slice.size(); at += kMessageBytes) {
+    wire::TemplatePages header;
+    RETURN_IF_ERROR(stream.read(header, &payload));
+    const size_t pages = std::min(kMessageBytes, slice.size() - at) / kPageBytes;
+    if (header.sent() >> pages != 0 || payload.size() != std::popcount(header.sent()) * kPageBytes)
+      return protocol_error("pages that do not match their header");
+    for (size_t i = 0, next = 0; i < pages; ++i) {
+      if ((header.sent() >> i & 1) != 0)
+        std::memcpy(&slice[at + i * kPageBytes], payload.pages(next++, 1).data(), kPageBytes);
+    }
+  }
+  return ok();
+}
+
+wire::TemplateRequest request_for(const TemplateOrder& order, const Pins& present) {
+  wire::TemplateRequest request;
+  request.set_name(order.identity.name);
+  request.set_takes_recipe(order.thrifty);
+  request.set_bandwidth_bits_per_s(order.bandwidth_bits_per_s);
+  request.set_present(make_bits(order.identity.pages));
+  for (uint32_t page = 0; page < present.size(); ++page) {
+    if (present[page] != kZeroFrame) set_bit(*request.mutable_present(), page);
+  }
+  return request;
+}
+
+Status holders_fault(const Status& status) {
+  return status.ok() ? status : error(Code::kNotFound, "{}", tidy_text(message_of(status)));
+}
+
+}  // namespace
+
+Result<Fetched> receive_template(Host& host, Templates& templates, const TemplateOrder& order,
+                                 const Peer& holder, const TlsContext& tls) {
+  Pins present(host.store());
+  if (order.thrifty) {
+    const Locked locked(host.lock, /*background=*/true);
+    pin_present(host, order.identity, present);
+  }
+  const wire::TemplateRequest request = request_for(order, present);
+  wire::Hello hello;
+  hello.set_source(host.name());
+  hello.set_stream(wire::Hello::TEMPLATE);
+  std::unique_ptr<Stream> stream;
+  wire::TemplateReply reply;
+  RETURN_IF_ERROR(holders_fault([&]() -> Status {
+    ASSIGN_OR_RETURN(stream, greet(holder, hello, tls, kSilenceLimit));
+    RETURN_IF_ERROR(say(*stream, request));
+    RETURN_IF_ERROR(stream->read(reply));
+    if (reply.has_refusal()) return invalid("{}", reply.refusal());
+    return reply.busy() ? ok() : check_header(reply.label().header());
+  }()));
+  if (reply.busy()) return std::nullopt;
+
+  api::TemplateFile label = label_of(order.identity);
+  label.set_frames(std::min<uint64_t>(reply.label().frames(), order.identity.pages));
+  if (const TemplateHeader& theirs = reply.label().header(); theirs.has_generated()) {
+    label.mutable_header()->mutable_generated()->set_seed(theirs.generated().seed());
+    label.mutable_header()->mutable_generated()->set_zero_fraction(
+        theirs.generated().zero_fraction());
+  }
+  Payload payload;
+  TemplateImage image(label.header(), [&](uint32_t page, std::string& slice) {
+    if (order.called_off()) return error(Code::kCancelled, "the copy was called off");
+    if (order.thrifty) {
+      read_frames(host, present.frames().subspan(page), slice);
+    } else {
+      std::ranges::fill(slice, 0);
+    }
+    return holders_fault(receive_pages(*stream, payload, slice));
+  });
+  return templates.import_copy(label, image);
+}
+
+Status send_template(Templates& templates, Stream& stream, bool busy) {
+  wire::TemplateRequest request;
+  Payload unused;  // Without one, only a short message would be read.
+  RETURN_IF_ERROR(stream.read(request, &unused));
+  RETURN_IF_ERROR(check_name("template", request.name()));
+  wire::TemplateReply reply;
+  if (busy) {
+    reply.set_busy(true);
+    return say(stream, reply);
+  }
+  Status sent = templates.export_copy(
+      request.name(), [&](const api::TemplateFile& label, TemplateImage& image) {
+        *reply.mutable_label() = label;
+        if (!request.takes_recipe()) reply.mutable_label()->mutable_header()->clear_generated();
+        RETURN_IF_ERROR(say(stream, reply));
+        if (reply.label().header().has_generated()) return ok();
+        return PageSender(stream, request).send_all(image, identity_of(label).pages);
+      });
+  if (reply.has_label()) return sent;
+  reply.set_refusal(message_of(sent));
+  return say(stream, reply);
+}
+
+}  // namespace caravan

@@ -1,0 +1,144 @@
+#include "control/client/retirement.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "control/client/hosts.h"
+#include "control/client/labels.h"
+
+namespace caravan {
+namespace {
+
+// A sign of life outlasts an agent that was killed by a few seconds, so those are waited out.
+Result<bool> agent_runs(const Client& client, const std::string& name) {
+  constexpr Duration kPatience = 8s;
+  const Result<api::Host> shown = show_host(client, name);
+  if (!absl::IsDataLoss(shown.status())) RETURN_IF_ERROR(shown.status());
+  if (shown.ok() && shown->pid() != 0) return true;
+  for (const Instant end = Clock::now() + kPatience;; std::this_thread::sleep_for(200ms)) {
+    ASSIGN_OR_RETURN(const bool alive, client.registry().is_alive(name));
+    if (!alive || Clock::now() > end) return alive;
+  }
+}
+
+// What is left of a host in the registry.
+struct Estate {
+  std::vector<records::Vm> vms;
+  std::vector<std::string> templates;
+  std::vector<MigrationEntry> to_close;
+  Losses losses;
+};
+
+// Nothing here decides a migration that another host could still have a say in.
+Status add_migration(const Client& client, const std::string& name, const MigrationEntry& entry,
+                     Estate& estate) {
+  const api::Migration& status = entry.record.status();
+  const bool is_source = status.source() == name;
+  const std::string& other = is_source ? status.destination() : status.source();
+  const Result<bool> peer_runs = agent_runs(client, other);
+  const bool peer_deleted = absl::IsNotFound(peer_runs.status());
+  if (!peer_deleted) RETURN_IF_ERROR(peer_runs.status());
+  // Once it has ended, all that keeps its record open is that the source may have copies.
+  const bool ended = entry.account.state && is_final(*entry.account.state);
+  if (peer_deleted || (is_source && ended)) {
+    estate.to_close.push_back(entry);
+  } else if (*peer_runs) {
+    return error(
+        Code::kFailedPrecondition,
+        "{0} has yet to settle migration {1} with {2}, and may hold the only copies of its "
+        "VMs; see `caravan migration show {1}`",
+        other, status.id(), name);
+  }
+  estate.losses.migrations.push_back(status.id());
+  return ok();
+}
+
+Result<Estate> estate_of(const Client& client, const std::string& name) {
+  Registry& registry = client.registry();
+  Estate estate;
+  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(name));
+  for (const MigrationEntry& entry : open)
+    RETURN_IF_ERROR(add_migration(client, name, entry, estate));
+
+  ASSIGN_OR_RETURN(estate.vms, registry.vms_on(name));
+  std::vector<std::string>& vms = estate.losses.vms;
+  for (const records::Vm& vm : estate.vms) vms.push_back(vm.name());
+  const HostEntry host = registry.host(name).value_or(HostEntry());
+  for (const std::string& vm : host.figures.vms_set_aside()) {
+    if (std::ranges::count(vms, vm) == 0) vms.push_back(vm);
+  }
+
+  ASSIGN_OR_RETURN(estate.templates, registry.templates_held_by(name));
+  for (const std::string& held : estate.templates) {
+    ASSIGN_OR_RETURN(const std::vector<HostEntry> others, registry.holders_of(held));
+    if (others.empty()) estate.losses.templates.push_back(held);
+  }
+  return estate;
+}
+
+Status check_nothing_lost(const std::string& name, const Losses& losses) {
+  std::vector<std::string> parts;
+  const auto add = [&](const char* what, const std::vector<std::string>& names) {
+    if (!names.empty()) parts.push_back(fmt::format("{} {}", what, absl::StrJoin(names, ", ")));
+  };
+  add("the VMs", losses.vms);
+  add("the last copy of the templates", losses.templates);
+  add("the unsettled migrations", losses.migrations);
+  if (parts.empty()) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {} has {}; start its agent and save them with `caravan drain` and `caravan "
+               "template copy`, or give them up for good with --force",
+               name, absl::StrJoin(parts, ", and "));
+}
+
+Status close(Registry& registry, const MigrationEntry& entry) {
+  api::Migration status = entry.record.status();
+  entry.account.apply_to(status);
+  if (!is_final(status)) {
+    status.set_state(api::Migration::ABORTED);
+    status.set_reason("its hosts were deleted");
+  }
+  return registry.close_migration(status, /*overwrite=*/false);
+}
+
+Status drop_template(Registry& registry, const Incarnation& seized, const std::string& name,
+                     bool force) {
+  if (force) return registry.drop_template(seized, name);
+  ASSIGN_OR_RETURN(const records::Template record, registry.find_template(name));
+  return registry.drop_template_unless_last(seized, record);
+}
+
+}  // namespace
+
+Result<Losses> delete_host(const Client& client, const std::string& name, bool force) {
+  Registry& registry = client.registry();
+  const auto appraise = [&]() -> Result<Estate> {
+    ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
+    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
+    return estate;
+  };
+  ASSIGN_OR_RETURN(const bool running, agent_runs(client, name));
+  if (running) {
+    return error(
+        Code::kFailedPrecondition,
+        "the agent of host {} is running: drain the host, stop its agent, and then delete it",
+        name);
+  }
+  // The first look keeps a refusal from changing anything. After the second, the host's agent
+  // can add nothing.
+  RETURN_IF_ERROR(appraise().status());
+  ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
+  ASSIGN_OR_RETURN(const Estate estate, appraise());
+
+  RETURN_IF_ERROR(registry.tombstone_vms(estate.vms));
+  erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
+  for (const MigrationEntry& entry : estate.to_close) RETURN_IF_ERROR(close(registry, entry));
+  for (const std::string& held : estate.templates)
+    RETURN_IF_ERROR(drop_template(registry, seized, held, force));
+  RETURN_IF_ERROR(registry.remove_host(seized));
+  return estate.losses;
+}
+
+}  // namespace caravan

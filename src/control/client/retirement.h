@@ -1,0 +1,23 @@
+#pragma once
+
+// The end of a host: the fleet forgets one whose agent has stopped for good.
+
+#include <string>
+#include <vector>
+
+#include "control/client/client.h"
+
+namespace caravan {
+
+// What goes with a host.
+struct Losses {
+  std::vector<std::string> vms;         // That it owns, or of which it has a copy in quarantine.
+  std::vector<std::string> templates;   // That no live host holds.
+  std::vector<std::string> migrations;  // That are open, and that no live host is left to settle.
+};
+
+// FAILED_PRECONDITION while its agent runs, or while a live host has yet to settle a migration with
+// it. The same if anything would be lost, unless `force`.
+Result<Losses> delete_host(const Client& client, const std::string& name, bool force);
+
+}  // namespace caravan

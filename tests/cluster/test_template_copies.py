@@ -1,0 +1,212 @@
+"""Templates are the fleet's: a host fetches one that it lacks, and unused copies can be pruned."""
+
+import os
+import random
+import signal
+import subprocess
+
+import pytest
+from harness import FAILED, MIB, PAGE, frames_of, wait_until
+from harness.intruder import WireStream, connect, data_address
+
+pytestmark = pytest.mark.sanitize
+
+NOISE_BYTES = 4 * MIB
+
+
+@pytest.fixture
+def image(cluster, tmp_path):
+    """What `a` holds as `web`: noise, zeros, text, and a last few pages that fill no slice."""
+    path = tmp_path / "image"
+    contents = random.Random(1).randbytes(NOISE_BYTES) + bytes(MIB) + b"text" * (MIB // 4 + 3072)
+    path.write_bytes(contents)
+    cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "web", "--host", "a", "--from", path)
+    return contents
+
+
+def create(name, host, template="web"):
+    flags = ("--private-fraction", 0, "--paused")
+    return ("vm", "create", name, "--host", host, "--template", template, *flags)
+
+
+def copy(*hosts):
+    return ("template", "copy", "web", "--to", *hosts)
+
+
+def holders(cluster, name="web"):
+    listed = cluster.cli("template", "list")
+    return [each["host"] for each in listed if each["name"] == name and each["held"]]
+
+
+def assert_gives(cluster, host, image):
+    cluster.cli(*create(f"on-{host}", host))
+    # A guest's first pages are its own.
+    assert cluster.cli.run("vm", "dump", f"on-{host}").stdout[MIB // 2 :] == image[MIB // 2 :]
+
+
+def begin_slow_copy(cluster, host):
+    """It would take over half a minute."""
+    command = cluster.cli.command(*copy(host), "--bandwidth", "1mbit")
+    process = subprocess.Popen(command, env=cluster.cli.environment, stderr=subprocess.PIPE)
+    wait_until(lambda: cluster.hosts[host].show()["frames_used"] > 0, "the first pages")
+    return process
+
+
+def damage_memory(host, frame):
+    with open(host.show()["store_path"], "r+b") as arena:
+        os.pwrite(arena.fileno(), b"damage", frame * PAGE)
+
+
+def test_creating_a_vm_fetches_its_template_for_good(cluster, image):
+    assert_gives(cluster, "b", image)
+    cluster.cli("vm", "delete", "on-b")
+    cluster.cli("template", "delete", "web", "--host", "a")
+    cluster.hosts["b"].kill()
+    wait_until(lambda: not cluster.hosts["b"].running(), "the agent to end")
+    cluster.hosts["b"].start()
+    assert_gives(cluster, "b", image)
+    cluster.assert_no_leaks()
+
+
+def test_a_drains_destination_fetches_only_the_pages_that_it_lacks(cluster, image):
+    cluster.cli(*create("old", "a"))
+    cluster.cli("drain", "a", "--to", "b")
+    # At this rate the whole template would take 33 s, and the test would wait for it.
+    slow = cluster.cli.command(*copy("b"), "--bandwidth", "1mbit")
+    subprocess.run(slow, env=cluster.cli.environment, check=True, timeout=25)
+    assert_gives(cluster, "b", image)
+    shared = frames_of(cluster, ["old"]) & frames_of(cluster, ["on-b"])
+    assert len(shared) >= (NOISE_BYTES + MIB // 2) // PAGE
+    cluster.assert_no_leaks()
+
+
+def test_frames_that_went_bad_after_a_drain_are_fetched_again(cluster, image):
+    cluster.cli(*create("old", "a"))
+    cluster.cli("drain", "a", "--to", "b")
+    for frame in frames_of(cluster, ["old"]):
+        damage_memory(cluster.hosts["b"], frame)
+    assert_gives(cluster, "b", image)
+    cluster.assert_no_leaks()
+
+
+def test_a_holder_whose_copy_is_wrong_is_not_believed(cluster, image):
+    cluster.add_host("c")
+    cluster.cli(*copy("b"))
+    cluster.cli(*create("probe", "b"))
+    for frame in frames_of(cluster, ["probe"]):
+        damage_memory(cluster.hosts["b"], frame)
+    cluster.hosts["a"].freeze()
+    error = cluster.cli.error(*copy("c"), expect=FAILED)
+    assert "b: its bytes do not match its digest" in error
+    cluster.hosts["c"].wait_for_frames(0)
+    cluster.hosts["a"].thaw()
+    wait_until(lambda: cluster.hosts["a"].show()["state"] == "ready", "a to be back")
+    assert_gives(cluster, "c", image)
+
+
+def test_a_generated_template_travels_as_its_seed(cluster):
+    cluster.add_hosts("a", "b")
+    flags = ("--size", "64MiB", "--zero-fraction", 0.2, "--seed", 7)
+    original = cluster.cli("template", "create", "web", "--host", "a", *flags)
+    (made,) = cluster.cli(*copy("b"), "--bandwidth", "1mbit")
+    assert made == original | {"host": "b"}
+    assert (cluster.hosts["b"].state_dir / "templates/web").stat().st_size == PAGE
+
+
+def test_more_hosts_than_one_holder_serves_all_get_their_copy(cluster, image):
+    others = ["b", *(host.name for host in cluster.add_hosts(*"cdefg", memory="16MiB"))]
+    made = cluster.cli(*copy(*others), "--bandwidth", "30mbit")
+    assert [(each["host"], each["held"], each["on_disk"]) for each in made] == [
+        (host, True, True) for host in others
+    ]
+    assert cluster.cli(*copy(*others)) == made
+    assert_gives(cluster, "g", image)
+    cluster.assert_no_leaks()
+
+
+def test_vms_that_are_created_at_once_share_one_fetch(cluster, image):
+    cluster.each(lambda name: cluster.cli(*create(name, "b")), ["v0", "v1", "v2", "v3"])
+    assert cluster.hosts["b"].log().count("fetched from") == 1
+    cluster.assert_no_leaks()
+
+
+def test_a_command_that_fails_leaves_no_copy(cluster, image):
+    cluster.add_host("small", "2MiB")
+    cluster.cli(*create("taken", "a"))
+    before = cluster.inventory()
+    assert "already exists" in cluster.cli.error(*create("taken", "b"))
+    assert "too full" in cluster.cli.error(*create("new", "small"), expect=FAILED)
+    assert "no host is named" in cluster.cli.error(*copy("b", "nowhere"))
+    assert cluster.inventory() == before
+    assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
+    assert holders(cluster) == ["a", "b"]
+
+
+def test_a_holder_that_dies_halfway_costs_nothing(cluster, image):
+    process = begin_slow_copy(cluster, "b")
+    cluster.hosts["a"].kill()
+    assert b"cannot fetch template web" in process.communicate()[1]
+    assert process.returncode == FAILED
+    cluster.hosts["b"].wait_for_frames(0)
+    assert cluster.hosts["b"].show()["templates"] == []
+
+
+def test_a_copy_ends_with_its_command(cluster, image):
+    process = begin_slow_copy(cluster, "b")
+    process.kill()
+    process.communicate()
+    cluster.hosts["b"].wait_for_frames(0)
+    assert holders(cluster) == ["a"]
+    cluster.assert_no_leaks()
+
+
+@pytest.mark.parametrize("request_bytes", [b"\xff\xff", b"\n\x03web", b"\n\x05../..", b""])
+def test_a_hostile_fetcher_is_sent_no_page_and_does_no_harm(cluster, image, request_bytes):
+    connection = connect(data_address(cluster, "a"), cluster.certs / "host-b")
+    assert WireStream(connection).greet("b", stream="TEMPLATE") == ""
+    connection.sendall(len(request_bytes).to_bytes(8, "little") + request_bytes)
+    assert len(connection.makefile("rb").read()) < PAGE
+    assert_gives(cluster, "b", image)
+
+
+def test_a_copy_on_a_host_that_is_down_does_not_count(cluster, image):
+    cluster.cli(*copy("b"))
+    cluster.hosts["b"].kill_agent(signal.SIGTERM)
+    assert "last copy" in cluster.cli.error(
+        "template", "delete", "web", "--host", "a", expect=FAILED
+    )
+    pruning = cluster.cli("template", "prune", expect=FAILED)
+    assert pruning["pruned"] == [] and "host b does not answer" in pruning["failures"][0]
+    assert holders(cluster) == ["a"]
+
+
+def test_pruning_spares_what_is_used_and_the_last_copy(cluster, image):
+    cluster.add_host("c")
+    cluster.cli("template", "create", "idle", "--host", "a", "--size", "1MiB")
+    for name in ("web", "idle"):
+        cluster.cli("template", "copy", name, "--to", "b,c")
+    cluster.cli(*create("user", "c"))
+    cluster.cli("host", "cordon", "a")
+
+    before = cluster.inventory()
+    plan = cluster.cli("template", "prune", "--dry-run")
+    assert cluster.inventory() == before
+    assert cluster.cli("template", "prune") == plan
+    assert (holders(cluster), holders(cluster, "idle")) == (["c"], ["b"])
+    assert [each["name"] for each in plan["last_copies"]] == ["idle"]
+
+    assert cluster.cli("template", "prune", "--host", "a", "--force")["pruned"] == []
+    cluster.cli("template", "prune", "--force")
+    assert (holders(cluster), holders(cluster, "idle")) == (["c"], [])
+    cluster.assert_no_leaks()
+
+
+def test_prunes_at_once_leave_a_copy(cluster, image):
+    def prune(host):
+        cluster.cli("template", "prune", "--host", host, expect=None)
+
+    for _ in range(5):
+        cluster.cli(*copy("a", "b"))
+        cluster.each(prune, ["a", "b"])
+        assert len(holders(cluster)) == 1

@@ -71,12 +71,15 @@ class Etcd::Remote final : public Store {
   Remote(Etcd& etcd, std::string host) : etcd_(etcd), host_(std::move(host)) {}
 
   Result<Reply> transact(const Transaction& transaction) override {
-    const Caller caller{host_, etcd_.scheduler_.now()};
+    const Time now = etcd_.scheduler_.now();
+    const Caller caller{host_, now, now == answered_at_ ? answered_.began_at : now};
     etcd_.on_step(host_);
     Result<Reply> reply = etcd_.call<Reply>(host_, [=, this] {
       etcd_.on_step(host_);
       return etcd_.apply(transaction, caller);
     });
+    answered_ = caller;
+    answered_at_ = etcd_.scheduler_.now();
     etcd_.on_step(host_);
     return reply;
   }
@@ -94,6 +97,8 @@ class Etcd::Remote final : public Store {
  private:
   Etcd& etcd_;
   const std::string host_;
+  Caller answered_;  // The latest.
+  Time answered_at_{};
 };
 
 std::shared_ptr<Store> Etcd::connect(const std::string& host) {

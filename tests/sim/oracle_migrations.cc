@@ -209,8 +209,10 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
 void Oracle::check_list(const Move& move, const std::string& round, const Etcd::Caller& caller) {
   const Time now = world_.scheduler.now();
   const bool by_source = caller.host == move.source->name();
-  const bool may_part = move.options.commit_each() ||
-                        world_.network.circuit_of(move.id)->severed() ||
+  // A list that is on its way to etcd cannot be called back by a link that comes later.
+  const Circuit& link = *world_.network.circuit_of(move.id);
+  const bool may_part = move.options.commit_each() || link.severed() ||
+                        link.opened_at() > caller.began_at ||
                         std::ranges::any_of(move.members, [&](const Move::Member& each) {
                           return each.round == round && !each.life->whole_on(*move.source, now);
                         });

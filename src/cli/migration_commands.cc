@@ -82,7 +82,7 @@ Result<Migration> wait_until_recorded(const Client& client, const Migration& sta
 Exit exit_for(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Exit::kRefused;
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
-  if (!status.quarantined_vms().empty()) return Exit::kFailed;
+  if (!status.quarantined_vms().empty() || !status.missing_vms().empty()) return Exit::kFailed;
   return is_final(status) ? Exit::kDone : Exit::kUnsettled;
 }
 

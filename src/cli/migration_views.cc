@@ -77,9 +77,17 @@ std::string quarantine_of(const Migration& status) {
       status.source(), status.destination(), absl::StrJoin(status.quarantined_vms(), ", "));
 }
 
+// Empty if there are none.
+std::string missing_of(const Migration& status) {
+  if (status.missing_vms().empty()) return "";
+  return fmt::format("{} has said that it does not have {}; see `caravan vm list`",
+                     status.destination(), absl::StrJoin(status.missing_vms(), ", "));
+}
+
 std::string warning_of(const Migration& status) {
   std::string text;
-  for (const std::string& warning : {suspects_of(status), quarantine_of(status)}) {
+  for (const std::string& warning :
+       {suspects_of(status), quarantine_of(status), missing_of(status)}) {
     if (!warning.empty()) text += fmt::format("Warning: {}.\n", warning);
   }
   return text;

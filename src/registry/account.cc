@@ -60,6 +60,10 @@ void Account::apply_to(api::Migration& status) const {
     const bool all = status.committed_vms_size() == status.vms_size();
     status.set_state(all ? api::Migration::COMMITTED : api::Migration::ABORTED);
   }
+  for (const std::string& vm : at_risk) {
+    if (among(confirmed, vm) && !quarantined(vm) && !among(status.missing_vms(), vm))
+      status.add_missing_vms(vm);
+  }
   status.set_in_doubt(false);
   status.clear_waits_for();
   if (status.state() == api::Migration::COMMITTED) {

@@ -176,6 +176,7 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
         std::ssize(copies) > status.quarantined_vms_size())
       status.set_state(api::Migration::UNCONFIRMED);
   }
+  if (!is_final(status)) status.clear_missing_vms();
   const MutexLock lock(mutex_);
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());

@@ -38,6 +38,7 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   const bool kept_there = account.keeper == status.destination() && !account.at_risk.empty();
   if (kept_there || (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
     status.set_state(api::Migration::UNCONFIRMED);
+  status.clear_missing_vms();  // Only the source can say that it has no copy.
   std::string reason = silence_of(status);
   if (is_final(status)) reason += "; the outcome is from the registry";
   if (kept_there) {

@@ -140,6 +140,16 @@ def test_a_guest_that_is_revived_by_force_does_not_run_on_its_destination_too(dr
     drain.witnesses.assert_consistent(lambda name: 1)
 
 
+def test_a_drain_whose_guests_both_hosts_have_lost_does_not_succeed(drain):
+    strike(drain, "confirmed", "kill-source")
+    drain.strike(FAULTS["kill-destination"])
+    drain.rig.heal()
+    id = drain.wait_for_end()["id"]
+    wait_until(lambda: drain.rig.migration(id)["missing_vms"] == drain.movers, "the source's word")
+    drain.rig.cli("migration", "watch", id, expect=FAILED)
+    assert drain.command.exit_code() != DONE
+
+
 def test_a_destination_that_has_lost_a_guest_and_its_source_keeps_the_rest(drain):
     assert drain.run_to(MOMENTS["confirming"])
     drain.strike(OUTAGES["kill"])

@@ -1,0 +1,60 @@
+# One rule for ending a copy
+
+## The problem
+
+An independent check of f70948f destroyed VMs in three ways, all after the commit had won.
+
+1. A guest died on the destination while etcd was taking the list of arrivals. The destination confirmed it all the same, and the source freed the only copy.
+2. A guest died while etcd was away, and then the source crashed. The destination had decided to give the group back, wrote an empty list, and ended the guests that were whole.
+3. The destination stood still for 11 s just after it had pinged its guests, took their silence for death, and ended them all.
+
+Each earlier check had found a loss in the same place, and each fix had added a state or a field. The exploration and the simulator excused these
+losses by the same reasoning as the code, so they agreed with it.
+
+## The judges came first
+
+Both judges were given one rule, and their excuses were deleted. **Once `commit` has won, a host ends a whole copy only on the other host's word that it has that
+guest alive, and that word was true when it was sent.** They were written by somebody other than the author of the protocol, and run on the old one.
+
+| judge | commit | what it found in the old protocol |
+| --- | --- | --- |
+| The exploration | 313c368 | All three losses, and two variants. Two guests and two faults sufficed, in 562,333 worlds. With one fault it found that every take-back ended the destination's copies on the list alone. |
+| The simulator | 5ec2b0d | All three losses, as scripted tests. Of 3,000 seeds, 154 failed: 90 ended a copy without a word, 59 gave a false word, and 5 showed a fourth loss. |
+
+The fourth loss was on the source. A lent copy whose process was still exiting when it came home was taken for a resident that had died, though its memory was whole.
+
+## What was built
+
+- **The word is the same at both ends** (`protocol/word.cc`). Before, only the destination had one, and it ended its own copies on the source's list.
+- **Lists and words are worked out afresh.** The protocol is given a *look* at the host's guests beside the time, so it keeps no set of living guests that could go stale.
+- **There is no ping.** It was there because a killed process can take seconds to exit. But the kernel shows a pending `SIGKILL` as soon as `kill` has returned, so
+  `is_dying` reads that from `/proc`. A frozen guest is simply alive. This removed a state, a timer, three methods of the hypervisor's boundary, and the third loss.
+  Our first version missed the moment between a process's taking the signal and its being marked, which a test met in 1 look of 200.
+- **Only the source takes a group back.** A destination that lacks a guest holds its list back while it has a link, and otherwise lists all that it holds.
+- **Recovery is the protocol.** A `Settlement` runs it without a link, after a restart and after a migration's end. The agent used to decide by itself when to wait, what to quarantine
+  and what to answer. One of those decisions was a timer, after which a source that had come back empty wrote `abort`. The source now records in etcd that it gives leave,
+  in the write that it made anyway, and an empty source that finds that record proposes nothing.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Patch each loss | Not built. It is what had been done before. |
+| One key, the list without the outcome | Not built. An earlier model of 27 million states showed that it parts groups more often, and is not much simpler. |
+| A destination that refuses the whole group when one listed guest dies | Not built. It would keep the group whole under that fault, but the refusal of a living guest must outlive the agent, and a crash of the source would then need an operator. |
+| The word before the list | WORDFIRST |
+| A refusal that counts over the link | Built first, and wrong. The destination could crash before it had written the refusal, and etcd's account then said `committed` of a guest that ran at home. It now counts only in etcd. |
+
+## What the checks found in the new design
+
+A review, the two judges and an independent check with real processes found these before it landed.
+
+- A VM that was revived on its source had the very record of one that was taken back, so a destination that returned ran it too. A revival now skips an epoch.
+- An old migration's word could end a later migration's quarantined copy.
+- A source with one copy in quarantine and another to take back read etcd for ever.
+- A source waited 1.5 s for a list that it had been told was held back, while a resident of the destination waited for frames.
+- A report named the source as the host that might have the only copies when it was the destination. Another let a drain exit with 0 after both hosts had lost the VMs.
+
+## Size
+
+COUNTS

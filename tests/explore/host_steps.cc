@@ -219,8 +219,9 @@ void World::Explorer::report(World& world, const Event& event) {
 void World::Explorer::guest_on_destination(GuestIndex guest) {
   const Copy& copy = world_.destination_.copies[raw(guest)];
   if (!copy.whole()) return;
-  const auto kill = [=](World& next) {
+  const auto kill = [&](World& next) {
     next.destination_.copies[raw(guest)] = {.killed = true};
+    next.guest_died_before_list_ = !between_list_and_word() && !world_.settled_owner(guest);
     if (next.destination_.life == Life::kUp && copy.standing != Standing::kResident)
       next.destination_.local.emplace_back(Died{guest});
   };

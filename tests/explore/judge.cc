@@ -130,7 +130,10 @@ const char* World::unsettled() const {
 
   if (faults_ <= 1 && needs_operator() && !died_between_list_and_word_)
     return "a single fault needs an operator";
-  if (parted() && !terms_->commit_each && std::ranges::none_of(source_.copies, &Copy::killed) &&
+  if (!parted() || terms_->commit_each) return nullptr;
+  if (faults_ == 1 && guest_died_before_list_)
+    return "P8: the group is parted by a death that came before the list";
+  if (std::ranges::none_of(source_.copies, &Copy::killed) &&
       std::ranges::none_of(destination_.copies, &Copy::killed))
     return "P8: the group is parted, though no guest has lost a copy";
   return nullptr;

@@ -39,6 +39,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
 | [templates.md](templates.md) | Keeping templates on disk, and guarding the last copy |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
+| [exploration.md](exploration.md) | How the commit is judged with three and four faults, and why the word does not come before the list |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |

@@ -14,3 +14,11 @@
 - A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
 - If an operator changes a roll's options while a standby of another operator has become its runner, that runner stops, as it would for a forgery.
 - Rolls that were stored by f70948f are under other keys, and are not read. End one before upgrading.
+
+## What the exploration shows of the commit
+
+- Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
+- Two single faults part a group: a guest's death while the list is on its way, and the death of the destination's agent while it notes the leave beside its guests.
+- A source that has lost every guest of a round that has no outcome waits for the destination for ever, and a cancel does not end that. It holds no copy of them.
+- The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
+  even after a source that lost guests has proposed `commit`.

@@ -22,3 +22,12 @@
 - A source that has lost every guest of a round that has no outcome waits for the destination for ever, and a cancel does not end that. It holds no copy of them.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
+
+## Reports and records around the commit
+
+- The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
+  `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. It does not model `vm revive` either.
+- A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
+- `quarantined_vms` goes on naming a VM that an operator has revived or discarded. It does not name the destination's quarantined copies; the reason and `host show` do.
+- While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
+- If the source has no etcd, a VM whose process died on the destination after leave stays silent until it has.

@@ -42,7 +42,7 @@ The fourth loss was on the source. A lent copy whose process was still exiting w
 | Patch each loss | Not built. It is what had been done before. |
 | One key, the list without the outcome | Not built. An earlier model of 27 million states showed that it parts groups more often, and is not much simpler. |
 | A destination that refuses the whole group when one listed guest dies | Not built. It would keep the group whole under that fault, but the refusal of a living guest must outlive the agent, and a crash of the source would then need an operator. |
-| The word before the list | WORDFIRST |
+| The word before the list | Built in the protocol and the exploration (db6b8a2 and 4039f38), and not kept, because it is larger. [exploration.md](exploration.md#the-word-before-the-list) has the figures. |
 | A refusal that counts over the link | Built first, and wrong. The destination could crash before it had written the refusal, and etcd's account then said `committed` of a guest that ran at home. It now counts only in etcd. |
 
 ## What the checks found in the new design
@@ -57,4 +57,16 @@ A review, the two judges and an independent check with real processes found thes
 
 ## Size
 
-COUNTS
+The aim was to end no larger. That was met for states and for fields, and missed for lines.
+
+| | f70948f | now |
+| --- | --- | --- |
+| States of the commit, on the source and the destination | 9 and 5 | 8 and 4 |
+| Timers that decide anything after the leave | 5 | 2: the lease, and the wait before the source lists |
+| Fields in etcd beside the outcome | 5: `vms`, `ceded`, `missing`, `answered`, `lost` | 5: `vms`, `by_source`, `alive`, `refused`, and the record of the leave |
+| Notes beside a guest | 3 | 2 |
+| Lines of `commit.{h,cc}`, `requests.cc`, `migrations_recovery.cc`, `outbound.cc`, `inbound.cc` and `arrivals.cc` | 1,436 | 1,359 |
+| The same with the new `word.{h,cc}`, `settlement.cc` and `custody.h` | 1,436 | 1,645 |
+
+The new lines are mostly what the old code lacked: the source's word, the destination's quarantine, and the refusal. About 60 of them came from `source.cc` and `destination.cc`.
+The next thing to delete is the state `Abandoning`, whose abort could be part of the write that opens the next round.

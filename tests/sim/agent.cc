@@ -40,7 +40,7 @@ class CopyHandle final : public GuestProcess {
 
   void ring() override { copy_.ring(); }
   void kill() override {
-    copy_.machine().world().oracle.copy_given_up(copy_);
+    copy_.machine().world().custody.copy_ended(copy_);
     copy_.kill();
   }
   bool exited() const override { return copy_.exited(); }
@@ -129,6 +129,7 @@ void Agent::take_over_host() {
     if (orphan->is(Standing::kLent)) chronicle.reach("an agent adopted a lent guest");
     if (orphan->is(Standing::kInDoubt)) chronicle.reach("an agent adopted a guest in doubt");
     if (orphan->applying_checkpoint()) chronicle.reach("an agent adopted half of a checkpoint");
+    machine_.world().custody.agent_adopts(*orphan);
     if (const auto vm = SimulatedGuest::adopt(*hypervisor_, reopen(orphan->region())))
       SimulatedGuest::of(*vm).attach(watch(vm, *orphan));
   }
@@ -148,7 +149,6 @@ void Agent::serve_guests() {
       if (std::exchange(next->copy->rang_agent, false)) {
         if (vm) hypervisor_->guest_signalled(*vm);
       } else {
-        machine_.world().oracle.exit_noticed(*next->copy);
         watched_.erase(next);
         if (vm) report_exit(*hypervisor_, *vm);
       }
@@ -202,7 +202,10 @@ void Agent::lock() {
   CHECK(!std::exchange(locked_, true));
 }
 
-void Agent::unlock() { CHECK(std::exchange(locked_, false)); }
+void Agent::unlock() {
+  CHECK(std::exchange(locked_, false));
+  machine_.world().custody.look_at(machine_);
+}
 
 void Agent::unlocked(absl::FunctionRef<void()> work) {
   unlock();

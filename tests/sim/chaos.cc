@@ -1,5 +1,6 @@
 #include "sim/chaos.h"
 
+#include "migration/protocol/timing.h"
 #include "sim/commands.h"
 
 namespace caravan::sim {
@@ -7,16 +8,18 @@ namespace {
 
 using Kind = wire::Header::KindCase;
 
-Machine& other_end(const Move& move, const Machine& one) {
-  return &one == move.source ? *move.destination : *move.source;
-}
-
 std::vector<Copy*> live_copies(Machine& machine) { return machine.copies(&Copy::alive); }
+
+std::vector<Process*> processes_of(Machine& machine) {
+  std::vector processes = {&machine.agent().process()};
+  for (Copy* const copy : live_copies(machine)) processes.push_back(&copy->process());
+  return processes;
+}
 
 }  // namespace
 
 Chaos::Chaos(World& world) : world_(world) {
-  const std::pair<const char*, Fault> all[] = {
+  const NamedFault all[] = {
       {"crash", &Chaos::crash_host},
       {"kill the agent of", &Chaos::kill_agent},
       {"kill both agents, and a guest of", &Chaos::kill_agents_and_guest},
@@ -42,6 +45,7 @@ Chaos::Chaos(World& world) : world_(world) {
   for (uint32_t kinds = dice_.between(1, 6); kinds > 0; --kinds) faults_.push_back(dice_.pick(all));
   world.network.taps.push_back(this);
   world.oracle.on_fate = std::bind_front(&Chaos::decided, this);
+  world.etcd.on_step = std::bind_front(&Chaos::step_taken, this);
   if (dice_.chance(0.15)) world.reports.on_committed = std::bind_front(&Chaos::switch_off, this);
 }
 
@@ -67,13 +71,16 @@ void Chaos::ambush(uint32_t most) {
 void Chaos::stop() {
   ambushes_.clear();
   aftershocks_ = 0;
+  besieges_ = false;
   world_.oracle.on_fate = [](const Move&, Move::Fate) {};
   world_.reports.on_committed = [](const Move&) {};
   CHECK(world_.await([&] { return faults_under_way_ == 0; }, kForever, 20ms));
+  world_.etcd.on_step = [](const std::string&) {};
   world_.network.taps.remove(this);
 }
 
 void Chaos::spring(const Crossing& crossing, bool delivered) {
+  watch_commit(crossing);
   std::erase_if(ambushes_, [&](Ambush& ambush) {
     if (ambush.kind != crossing.header.kind_case() || ambush.on_delivery != delivered ||
         ambush.passes_left-- > 0) {
@@ -97,6 +104,69 @@ void Chaos::volley(const Move& move) {
   while (dice_.chance(++count < kUsualMost ? volley_chance_ : 0.3));
 }
 
+void Chaos::watch_commit(const Crossing& crossing) {
+  if (!is_step_of_commit(crossing)) return;
+  const Move& move = world_.oracle.move(crossing.migration);
+  step_taken(move.source->name());
+  // With several rounds, it may be any of them.
+  if (!besieges_ || !crossing.header.has_leave() ||
+      (move.options.commit_each() && dice_.chance(0.5)) || !besieged_.insert(move.id).second)
+    return;
+  ++faults_under_way_;
+  struck_ = true;
+  world_.scheduler.spawn([this, &move] {
+    besiege(move);
+    --faults_under_way_;
+  });
+}
+
+void Chaos::step_taken(const std::string& host) {
+  ++steps_[host];
+  stepped_.wake_all();
+}
+
+// A sound commit has some twenty steps, and the first fault may fall on any. The others follow a
+// few steps on, or while the hosts wait.
+void Chaos::besiege(const Move& move) {
+  static constexpr NamedFault kFaults[] = {
+      {"kill a moving guest on", &Chaos::kill_member},
+      {"kill a moving guest on", &Chaos::kill_member},
+      {"kill a moving guest on", &Chaos::kill_member},
+      {"hold still", &Chaos::stand_still},
+      {"hold still", &Chaos::stand_still},
+      {"crash", &Chaos::crash_host},
+      {"crash", &Chaos::crash_host},
+      {"kill the agent of", &Chaos::kill_agent},
+      {"stop etcd for all, and so for", &Chaos::stop_etcd},
+      {"cut etcd from", &Chaos::cut_etcd},
+      {"make etcd time out for", &Chaos::slow_etcd},
+      {"cut the link of", &Chaos::cut_link},
+      {"cancel the migration of", &Chaos::cancel_move},
+  };
+  const auto steps = [&] { return steps_[move.source->name()] + steps_[move.destination->name()]; };
+  uint64_t cue = steps() + dice_.between(0, 20);
+  Duration patience = 1s;
+  for (uint32_t count = dice_.between(1, 5); count > 0; --count) {
+    stepped_.wait_until([&] { return steps() >= cue; }, patience);
+    ++faults_under_way_;
+    world_.scheduler.spawn([this, &move] {
+      const NamedFault& fault = dice_.pick(kFaults);
+      inflict(move, fault, *dice_.one_of({move.source, move.destination}));
+      --faults_under_way_;
+    });
+    cue = steps() + dice_.between(0, dice_.one_of({3, 12, 40}));
+    patience = dice_.one_of({dice_.scale(1ms, 2s), dice_.scale(1s, 12s)});
+  }
+}
+
+void Chaos::inflict(const Move& move, const NamedFault& fault, Machine& victim) {
+  world_.chronicle.trace("FAULT: {} {}", fault.first, victim.name());
+  if (++faults_in_force_ == 3) world_.chronicle.reach("three faults overlapped");
+  (this->*fault.second)(move, victim);
+  --faults_in_force_;
+  world_.chronicle.trace("fault over: {} {}", fault.first, victim.name());
+}
+
 // As `caravan drain h1 && reboot` would. No guest that moved has an excuse in this.
 void Chaos::switch_off(const Move& move) {
   ++faults_under_way_;
@@ -115,13 +185,8 @@ void Chaos::strike(const Move& move) {
     const Duration etcd = world_.etcd.latency;
     world_.scheduler.sleep(dice_.one_of({Duration(), dice_.scale(10us, 20ms),
                                          dice_.scale(etcd / 4, 4 * etcd), dice_.scale(20ms, 4s)}));
-    const auto [name, fault] = dice_.pick(faults_);
-    Machine& victim = *dice_.one_of({move.source, move.destination});
-    world_.chronicle.trace("FAULT: {} {}", name, victim.name());
-    if (++faults_in_force_ == 3) world_.chronicle.reach("three faults overlapped");
-    (this->*fault)(move, victim);
-    --faults_in_force_;
-    world_.chronicle.trace("fault over: {} {}", name, victim.name());
+    const NamedFault& fault = dice_.pick(faults_);
+    inflict(move, fault, *dice_.one_of({move.source, move.destination}));
     if (aftershocks_ > 0 && !move.ending) {
       world_.chronicle.reach("a fault followed on the heels of another");
       --aftershocks_;
@@ -132,11 +197,14 @@ void Chaos::strike(const Move& move) {
 }
 
 // Too short to be noticed, about as long as the protocol's own limits, or past every deadline.
+Duration Chaos::any_length() {
+  return dice_.one_of(
+      {dice_.scale(1ms, 1s), dice_.scale(1s, 5s), dice_.scale(1s, 5s), dice_.scale(5s, 15s)});
+}
+
 void Chaos::last() {
   world_.deadlines.patrol();
-  const Duration length = dice_.one_of(
-      {dice_.scale(1ms, 1s), dice_.scale(1s, 5s), dice_.scale(1s, 5s), dice_.scale(5s, 15s)});
-  world_.scheduler.sleep(length);
+  world_.scheduler.sleep(any_length());
 }
 
 void Chaos::impose(const std::vector<int*>& counts) {
@@ -146,9 +214,10 @@ void Chaos::impose(const std::vector<int*>& counts) {
   world_.deadlines.patrol();
 }
 
-void Chaos::freeze(const std::vector<Process*>& processes) {
+void Chaos::freeze(const std::vector<Process*>& processes, Duration length) {
   for (Process* const process : processes) ++process->freezes;
-  last();
+  world_.deadlines.patrol();
+  world_.scheduler.sleep(length);
   for (Process* const process : processes) world_.scheduler.thaw(*process);
   world_.deadlines.patrol();
 }
@@ -168,7 +237,7 @@ void Chaos::kill_agent(const Move&, Machine& victim) {
 
 // One end is left with a part of the group, and the other cannot say at once what it has.
 void Chaos::kill_agents_and_guest(const Move& move, Machine& victim) {
-  Machine& other = other_end(move, victim);
+  Machine& other = move.other_end(victim);
   victim.kill_agent();
   other.kill_agent();
   kill_guest(move, victim);
@@ -216,17 +285,32 @@ void Chaos::kill_guest(const Move&, Machine& victim) {
   world_.kill_slowly(copy, dice_.scale(1us, 200ms));
 }
 
-void Chaos::freeze_host(const Move&, Machine& victim) {
-  std::vector processes = {&victim.agent().process()};
-  for (Copy* const copy : live_copies(victim)) processes.push_back(&copy->process());
-  freeze(processes);
+void Chaos::kill_member(const Move& move, Machine& victim) {
+  const std::string& name = dice_.pick(move.members).life->spec.name;
+  const std::vector<Copy*> copies =
+      victim.copies([&](const Copy& copy) { return copy.alive() && copy.name() == name; });
+  if (!copies.empty()) world_.kill_slowly(*copies.back(), dice_.scale(1us, 2s));
 }
 
-void Chaos::freeze_agent(const Move&, Machine& victim) { freeze({&victim.agent().process()}); }
+// For longer than any one of the timers, or than all.
+void Chaos::stand_still(const Move&, Machine& victim) {
+  const std::vector agent = {&victim.agent().process()};
+  freeze(dice_.chance(0.5) ? agent : processes_of(victim),
+         dice_.one_of({any_length(), dice_.scale(kStuckLimit, 15s), dice_.scale(35s, 45s)}));
+}
+
+void Chaos::freeze_host(const Move&, Machine& victim) {
+  freeze(processes_of(victim), any_length());
+}
+
+void Chaos::freeze_agent(const Move&, Machine& victim) {
+  freeze({&victim.agent().process()}, any_length());
+}
 
 void Chaos::freeze_guest(const Move&, Machine& victim) {
   if (const auto copies = live_copies(victim); !copies.empty()) {
-    freeze({&dice_.pick(copies)->process()});
+    Process* const process = &dice_.pick(copies)->process();
+    freeze({process}, any_length());
   }
 }
 
@@ -238,7 +322,7 @@ void Chaos::cut_link(const Move& move, Machine&) {
 }
 
 void Chaos::cut_one_way(const Move& move, Machine& victim) {
-  impose({&world_.network.wire(victim.name(), other_end(move, victim).name()).cuts});
+  impose({&world_.network.wire(victim.name(), move.other_end(victim).name()).cuts});
 }
 
 void Chaos::cut_one_stream(const Move& move, Machine&) {
@@ -254,7 +338,7 @@ void Chaos::reset_links(const Move& move, Machine&) {
 }
 
 void Chaos::trickle(const Move& move, Machine& victim) {
-  Wire& wire = world_.network.wire(victim.name(), other_end(move, victim).name());
+  Wire& wire = world_.network.wire(victim.name(), move.other_end(victim).name());
   const double factor = dice_.scale(100e3, 1e6) / wire.bits_per_s;
   if (factor > 0.5) return;
   world_.network.set_rate(wire, wire.bits_per_s * factor);

@@ -129,7 +129,19 @@ Status remove(Machine& machine, const std::string& vm) {
   });
 }
 
+Status revive(Machine& machine, const std::string& vm) {
+  Life& life = machine.world().oracle.lives().at(vm);
+  life.revived_on = machine.name();
+  api::ReviveVmRequest request;
+  request.set_name(vm);
+  request.set_recorded_epoch(life.record ? life.record->epoch() : 0);
+  return order(machine, "revive " + vm,
+               [&](Agent& agent) { return revive_vm(agent.host(), request); });
+}
+
 Status discard(Machine& machine, const std::string& vm) {
+  for (Holding& holding : machine.world().oracle.lives().at(vm).holdings)
+    holding.given_up |= &holding.copy->machine() == &machine;
   return order(machine, "discard " + vm,
                [&](Agent& agent) { return discard_vm(agent.host(), vm); });
 }

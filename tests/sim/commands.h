@@ -26,13 +26,13 @@ Status drop_template(Machine& machine, const std::string& name);
 void fill(Machine& machine, uint32_t frames_to_leave);
 
 // Each makes a set of guests, named SET-0 and so on, and returns their names.
-using Names = std::vector<std::string>;
 Result<Names> create_set(Machine& machine, const Image& image, WorkloadSpec spec, uint32_t count);
 Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpec spec,
                         uint32_t count);
 
 Status pause(Machine& machine, const std::string& vm, bool paused);
 Status remove(Machine& machine, const std::string& vm);
+Status revive(Machine& machine, const std::string& vm);
 Status discard(Machine& machine, const std::string& vm);
 // Straight from etcd, as if its owner did not answer the operator.
 void remove_by_force(World& world, const std::string& vm);

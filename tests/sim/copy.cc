@@ -48,7 +48,10 @@ void Copy::live() {
       rang_agent = true;
       machine_.doorbell().wake_all();
     }
-    if (effects.exit) return kill();
+    if (effects.exit) {
+      machine_.world().custody.copy_ended(*this);
+      return kill();
+    }
     const Duration rest = std::min(effects.wake_at - machine_.now(), kForever);
     if (rest <= 0s || !doorbell_.wait_until([&] { return rung_; }, rest)) scheduler_.sleep(0s);
   }

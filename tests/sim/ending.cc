@@ -34,21 +34,29 @@ std::string find_unsettled(World& world) {
   return "";
 }
 
-// The one case that needs an operator: a guest was confirmed, and then destroyed.
-void discard_copies_of_the_dead(World& world) {
+// The one case that needs an operator: the host that was to run a guest has lost it, and cannot say
+// that it never ran it. If it did not, the other copy must be fit to run.
+void resolve_quarantines(World& world) {
   for (auto& [name, life] : world.oracle.lives()) {
-    if (life.move == nullptr || !life.move->source->healthy()) continue;
-    const Move::Member& member = life.move->member(name);
-    const std::shared_ptr<Vm> vm = life.move->source->agent().hypervisor().find(name);
-    if (vm && is_quarantined(*vm) && member.fate == Move::Fate::kConfirmed &&
-        (member.struck_there || life.struck))
-      discard(*life.move->source, name).IgnoreError();
+    for (const Holding& holding : life.holdings) {
+      Machine& machine = holding.copy->machine();
+      if (holding.until || holding.move == nullptr || !machine.healthy()) continue;
+      const std::shared_ptr<Vm> vm = machine.agent().hypervisor().find(name);
+      const Move::Member& member = holding.move->member(name);
+      const Machine& other = holding.move->other_end(machine);
+      if (!vm || !is_quarantined(*vm) || !life.promised || holding.move->runner(member) != &other ||
+          life.whole_on(other, world.scheduler.now()))
+        continue;
+      (member.taken_over_by == nullptr ? revive(machine, name) : discard(machine, name))
+          .IgnoreError();
+      break;
+    }
   }
 }
 
 void settle(World& world) {
   const auto settled = [&] {
-    discard_copies_of_the_dead(world);
+    resolve_quarantines(world);
     return find_unsettled(world).empty();
   };
   if (!world.await(settled, kSettleWithin, kInterval)) {
@@ -75,27 +83,14 @@ void check_survivor(World& world, Life& life, Copy& copy) {
   world.chronicle.violation("{} is stuck on {}", copy.name(), copy.machine().name());
 }
 
-// Whether faults left no whole and current copy that a host could have known to keep.
-bool loss_is_excused(const Life& life) {
-  if (life.struck) return true;
-  if (life.move == nullptr) return false;
-  const Move::Member& member = life.move->member(life.spec.name);
-  // It answered after the commit, and died with the confirmation on its way.
-  if (member.fate == Move::Fate::kConfirmed) return member.struck_there > Move::Fate::kAborted;
-
-  if (!member.lost_at_home) return false;
-  if (member.struck_there || !member.leave_accepted) return true;
-  // The destination had a whole copy, and leave. A write that was sent while the source had one too
-  // may take that from it.
-  return !member.pending() && member.fate_proposed_at <= *member.lost_at_home;
-}
-
+// Custody has judged every copy that a host has ended. Any other that is left must run.
 void check_fate(World& world, Life& life) {
   if (Copy* const copy = life.copy_that_is(Standing::kResident)) {
     return check_survivor(world, life, *copy);
   }
-  if (life.promised && !loss_is_excused(life)) {
-    world.chronicle.violation("P3 or P4: {} is lost, though a whole copy could have been kept",
+  const auto kept = [](const Holding& holding) { return !holding.until; };
+  if (life.promised && std::ranges::any_of(life.holdings, kept)) {
+    world.chronicle.violation("P3 or P4: {} does not run, though a whole copy is left",
                               life.spec.name);
   }
 }

@@ -4,9 +4,10 @@
 
 namespace caravan::sim {
 
-// What must hold once the faults and the clients have stopped. Everything settles, with no help
-// from an operator; each VM lives where etcd says, unless faults destroyed every copy that could be
-// kept; each has the right memory and makes progress; and when all is deleted, no host has a frame.
+// What must hold once the faults and the clients have stopped. Everything settles, with an
+// operator's help only for a quarantine; each VM lives where etcd says, unless faults destroyed its
+// last copy; each has the right memory and makes progress; and when all is deleted, no host has a
+// frame.
 void check_ending(World& world);
 
 }  // namespace caravan::sim

@@ -68,12 +68,6 @@ Result<Store::Reply> Etcd::apply(Transaction transaction, const Caller& caller) 
   return reply;
 }
 
-std::optional<Outcome> Etcd::outcome(const std::string& id) {
-  const Snapshot snapshot = store_->read({KeyRange::only(keys::outcome(id))}).value();
-  if (snapshot.entries.empty()) return std::nullopt;
-  return snapshot.has(keys::outcome(id), keys::kCommit) ? Outcome::kCommit : Outcome::kAbort;
-}
-
 std::optional<records::Arrivals> Etcd::arrivals(const std::string& id) {
   const Snapshot snapshot = store_->read({KeyRange::only(keys::arrivals(id))}).value();
   if (snapshot.entries.empty()) return std::nullopt;
@@ -86,7 +80,13 @@ class Etcd::Remote final : public Store {
 
   Result<Reply> transact(const Transaction& transaction) override {
     const Caller caller{host_, etcd_.scheduler_.now()};
-    return etcd_.call<Reply>(host_, [=, this] { return etcd_.apply(transaction, caller); });
+    etcd_.on_step(host_);
+    Result<Reply> reply = etcd_.call<Reply>(host_, [=, this] {
+      etcd_.on_step(host_);
+      return etcd_.apply(transaction, caller);
+    });
+    etcd_.on_step(host_);
+    return reply;
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     return etcd_.call<LeaseId>(host_, [this, ttl] { return etcd_.store_->grant_lease(ttl); });

@@ -38,13 +38,14 @@ class Etcd {
 
   // The store itself, which answers at once.
   Registry& truth() { return truth_; }
-  // Of a migration or a round, as they were written and not as the registry interprets them.
-  std::optional<Outcome> outcome(const std::string& id);
+  Snapshot read(const std::string& key) { return store_->read({KeyRange::only(key)}).value(); }
   std::optional<records::Arrivals> arrivals(const std::string& id);
 
   Duration latency = 1ms;  // The most that a message takes, one way.
   // After each transaction that wrote something.
   std::function<void(const Caller&)> on_change = [](const Caller&) {};
+  // As a host's transaction is sent, as it is applied, and as it is answered.
+  std::function<void(const std::string& host)> on_step = [](const std::string&) {};
 
  private:
   class Remote;

@@ -61,6 +61,13 @@ Copy* Life::copy_that_is(Standing standing) const {
   return found == copies.end() ? nullptr : *found;
 }
 
+bool Life::whole_on(const Machine& machine, Time time) const {
+  return std::ranges::any_of(holdings, [&](const Holding& holding) {
+    return &holding.copy->machine() == &machine && holding.whole_since &&
+           *holding.whole_since <= time && (!holding.until || time < *holding.until);
+  });
+}
+
 Copy& Life::latest_on(const Machine& machine) const {
   const auto found = std::find_if(copies.rbegin(), copies.rend(),
                                   [&](Copy* copy) { return &copy->machine() == &machine; });

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
-
 #include <string>
 #include <vector>
 
@@ -15,6 +15,17 @@ namespace caravan::sim {
 
 struct Move;
 
+// One host's copy of a VM. If it is lent, it can outlive a process and get another.
+struct Holding {
+  Copy* copy;            // Its latest process.
+  const Process* agent;  // The latest that has had it in hand.
+  Standing standing = Standing::kCreating;
+  Move* move = nullptr;             // While it is lent or in doubt.
+  std::optional<Time> whole_since;  // One that arrives is whole once it has leave.
+  std::optional<Time> until;        // When it was ended, or destroyed by faults.
+  bool given_up = false;            // By an operator.
+};
+
 // All that the oracle knows of one VM, whichever hosts it passes through.
 struct Life {
   // Clients use the first word of each client page, one request at a time.
@@ -25,6 +36,7 @@ struct Life {
   // How the pages that are present differ from what its twin and its clients say. Empty if not.
   std::string find_difference(const Copy& copy) const;
   Copy* copy_that_is(Standing standing) const;
+  bool whole_on(const Machine& machine, Time time) const;
   bool deleted() const { return !promised && !record; }
   Copy& latest_on(const Machine& machine) const;  // There must have been one.
 
@@ -38,6 +50,7 @@ struct Life {
   std::vector<Time> write_faults;
 
   std::vector<Copy*> copies;
+  std::deque<Holding> holdings;
   std::optional<records::Vm> record;  // What etcd says.
   Move* move = nullptr;               // The latest.
 
@@ -45,9 +58,9 @@ struct Life {
   std::pair<const Copy*, Standing> last_compared{};
   uint64_t steps = 0;  // When it last executed.
 
-  bool erased = false;    // It has had a record, and lost it.
-  bool promised = false;  // An operator was told that it exists, and has not given it up.
-  bool struck = false;    // A fault has killed it as a resident, and no copy has taken over since.
+  std::string revived_on;  // The host where an operator has ordered that.
+  bool erased = false;     // It has had a record, and lost it.
+  bool promised = false;   // An operator was told that it exists, and has not given it up.
 };
 
 }  // namespace caravan::sim

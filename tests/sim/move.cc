@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "sim/machine.h"
+#include "sim/world.h"
 
 namespace caravan::sim {
 
@@ -26,9 +26,27 @@ void Move::Member::give_leave(const std::string& in_round) {
 
 bool Move::may_commit(const Member& member) const {
   const auto lost = [&](const Member& each) {
-    return each.round == member.round && each.lost_at_home;
+    return each.round == member.round &&
+           !each.life->whole_on(*source, source->world().scheduler.now());
   };
   return member.leave_heard || (!member.round.empty() && std::ranges::any_of(members, lost));
+}
+
+Machine& Move::other_end(const Machine& one) const {
+  return &one == source ? *destination : *source;
+}
+
+std::set<std::string> Move::rounds() const {
+  std::set<std::string> ids;
+  for (const Member& member : members) {
+    if (!member.round.empty()) ids.insert(member.round);
+  }
+  return ids;
+}
+
+const Machine* Move::runner(const Member& member) const {
+  if (!member.listed) return nullptr;
+  return *member.listed && !member.refused ? destination : source;
 }
 
 bool Move::leave_sent() const {

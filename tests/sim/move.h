@@ -38,20 +38,24 @@ struct Move {
     Life* life;
     std::vector<FrameId> frames;  // On the source, at the start.
 
-    std::string round;  // Its id, once leave has been sent, or noted by an agent that died.
+    std::string round;          // Its id, once leave has been sent, or noted by an agent that died.
+    bool leave_stands = false;  // It was sent, and the source has not been told that it is void.
     bool leave_heard = false;
     bool leave_accepted = false;
     Fate fate = Fate::kOpen;
-    Time fate_proposed_at{};  // When the write that set it was sent.
-
-    // What faults have done to its two copies.
-    std::optional<Fate> struck_there;  // Its fate when the destination's was killed.
-    std::optional<Time> lost_at_home;  // When the source's was past getting a new process.
+    std::optional<bool> listed;  // Once there is a list of arrivals.
+    bool refused = false;        // The destination has said that it will never take it over.
+    const Machine* taken_over_by = nullptr;  // After the commit.
+    std::set<std::string> vouched_for_by;  // The hosts whose word for it the other can have heard.
   };
 
   Member& member(const std::string& name);
   const Member& member(const std::string& name) const;
+  Machine& other_end(const Machine& one) const;
   bool leave_sent() const;
+  std::set<std::string> rounds() const;
+  // The host that is to run it after its commit. Null until that is settled.
+  const Machine* runner(const Member& member) const;
   // The destination has heard its leave, or the source gave it and then lost a guest of its round.
   bool may_commit(const Member& member) const;
   // How the sharing among the members that live on `machine` has changed other than by their own
@@ -85,6 +89,7 @@ struct Move {
 
   // From etcd, the reports, and the operator.
   std::set<std::string> committed;  // Whether or not they were confirmed.
+  std::set<std::pair<std::string, std::string>> words_in_etcd;  // By round and host.
   std::optional<api::Migration> ending;
   bool said_committed = false;
   bool cancelled = false;

@@ -106,6 +106,8 @@ void Circuit::End::start(Ports given) {
 }
 
 void Circuit::End::wake(Lane lane) {
+  if (lane == Lane::kControl && !control_waits_since)
+    control_waits_since = circuit.scheduler_.now();
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
 }
 
@@ -136,9 +138,12 @@ Status Circuit::send(Pipe& pipe) {
     RETURN_IF_ERROR(wait_for_room(pipe));
     if (end.ports.produce(pipe.lane, *message)) {
       if (end.closed) return closed();
-      for (Tap* tap : taps_) tap->sent(crossing(pipe, *message));
+      Crossing leaving = crossing(pipe, *message);
+      leaving.handed_over_at = end.control_waits_since.value_or(scheduler_.now());
+      for (Tap* tap : taps_) tap->sent(leaving);
       if (pipe.lane == Lane::kBulk) end.wake(Lane::kBulk);
     } else {
+      if (pipe.lane == Lane::kControl) end.control_waits_since.reset();
       end.senders[raw(pipe.lane)].wait_until([&] { return wanted || end.closed; },
                                              kKeepAliveInterval);
       wanted = false;

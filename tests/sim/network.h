@@ -32,6 +32,8 @@ struct Crossing {
   bool forward;  // To the destination.
   Lane lane;
   const wire::Header& header;
+  // As it is sent: its sender cannot have put it in line for the link before this.
+  Time handed_over_at{};
 };
 
 class Tap {
@@ -108,6 +110,7 @@ class Circuit {
     bool closed = false;
     int pumps = 0;
     WaitList pump_ended{circuit.scheduler_};
+    std::optional<Time> control_waits_since;
     std::array<bool, 2> wanted{};  // By lane, as is the next.
     std::array<WaitList, 2> senders{WaitList(circuit.scheduler_), WaitList(circuit.scheduler_)};
   };

@@ -17,40 +17,16 @@ void Oracle::copy_launched(Copy& copy) {
   Life& life = lives_.at(copy.name());
   if (life.copies.empty()) life.begin(copy);
   life.copies.push_back(&copy);
+  world_.custody.copy_launched(copy);
 }
 
-void Oracle::copy_killed(const Copy& copy) {
-  const auto member = [&]() -> Move::Member& {
-    return move(copy.metadata().migration.str()).member(copy.name());
-  };
-  if (copy.is(Standing::kResident) || copy.is(Standing::kCreating)) {
-    lives_.at(copy.name()).struck = true;
-  } else if (copy.is(Standing::kArriving) || copy.is(Standing::kInDoubt)) {
-    member().struck_there = member().fate;
-  } else if (copy.is(Standing::kLent) && copy.machine().agent().process().dead) {
-    member().lost_at_home = world_.scheduler.now();
-  }
-}
-
-// A lent copy that was resumed while its process was exiting has, for all that the agent can tell,
-// died in the middle of a step.
-void Oracle::exit_noticed(const Copy& copy) {
-  Move* const move = lives_.at(copy.name()).move;
-  if (move == nullptr || move->source != &copy.machine() ||
-      copy.metadata().standing != Standing::kResident)
-    return;
-  move->member(copy.name()).lost_at_home = world_.scheduler.now();
-}
-
-// The memory of a lent copy outlives its process only for as long as the agent holds it.
 void Oracle::agent_dies(const Machine& machine) {
   world_.reports.inspect_agents();
+  world_.custody.agent_dies(machine);
   for (Move& move : moves_) {
     if (move.source != &machine) continue;
     for (Move::Member& member : move.members) {
       const Copy& copy = member.life->latest_on(machine);
-      if (!copy.alive() && copy.metadata().standing != Standing::kGone && !member.lost_at_home)
-        member.lost_at_home = world_.scheduler.now();
       // Its successor goes by the notes, though the leave may not have reached the wire.
       if (member.life->move == &move && copy.metadata().has_leave)
         member.give_leave(copy.metadata().migration.str());
@@ -59,26 +35,11 @@ void Oracle::agent_dies(const Machine& machine) {
   }
 }
 
-void Oracle::copy_given_up(const Copy& copy) {
-  const Life& life = lives_.at(copy.name());
-  if (!copy.alive() || !life.promised || life.move == nullptr ||
-      life.move->destination != &copy.machine()) {
-    return;
-  }
-  const Move::Member& member = life.move->member(copy.name());
-  if (member.leave_accepted && member.fate != Move::Fate::kAborted &&
-      member.fate != Move::Fate::kLeftOut) {
-    world_.chronicle.violation("P3: {} gives up {}, which may be the only copy",
-                               copy.machine().name(), copy.name());
-  }
-}
-
 void Oracle::copy_ran(Copy& copy, bool executed) {
   Life& life = lives_.at(copy.name());
   note_write_faults(life, copy);
   if (copy.is(Standing::kCreating)) return;
 
-  if (copy.is(Standing::kGone) && released_.insert(&copy).second) check_release(life, copy);
   if (!executed && !copy.may_execute()) {
     if (life.last_compared.first == &copy && copy.is(Standing::kLent)) life.last_compared = {};
     return;
@@ -115,7 +76,6 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
     return;
   }
 
-  life.struck = false;
   check_owner(life);
   if (life.erased &&
       std::ranges::count(*world_.etcd.truth().tombstones_of(host), copy.metadata().id) == 0) {
@@ -131,15 +91,6 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
   if (const std::string change = life.move->find_change_of_structure(copy.machine());
       !change.empty()) {
     world_.chronicle.violation("P7: after {}, on {}, {}", life.move->id, host, change);
-  }
-}
-
-void Oracle::check_release(const Life& life, const Copy& copy) {
-  if (!life.promised || copy.metadata().migration.str().empty()) return;
-  const Move& move = this->move(copy.metadata().migration.str());
-  if (move.source == &copy.machine() && move.member(copy.name()).fate != Move::Fate::kConfirmed) {
-    world_.chronicle.violation("P3: {} has freed {} before the destination confirmed it",
-                               copy.machine().name(), copy.name());
   }
 }
 
@@ -191,6 +142,7 @@ void Oracle::check_new_owner(const Life& life, const std::set<const Life*>& move
   const std::string& name = life.record->name();
   const std::string& owner = life.record->host();
   chronicle.trace("etcd gives {} to {}", name, owner);
+  if (life.revived_on == owner) return chronicle.reach("an operator revived a copy in quarantine");
   Move* const move = life.move;
   if (move != nullptr && owner == move->source->name() &&
       move->member(name).fate == Move::Fate::kLeftOut) {

@@ -15,8 +15,8 @@ namespace caravan::sim {
 
 struct World;
 
-// Checks what must never happen, at the moment when it could: P1 to P3, P7 and P8. Deadlines and
-// Reports have the rest.
+// Checks what must never happen, at the moment when it could: P1 to P3, P7 and P8. Custody,
+// Deadlines and Reports have the rest.
 //
 // It believes nothing that the state machines say of themselves. It goes by guests' memory and page
 // tables, by what clients were told, by the wire and by etcd.
@@ -30,9 +30,6 @@ class Oracle final : Tap {
 
   void copy_launched(Copy& copy);
   void copy_ran(Copy& copy, bool executed);
-  void copy_killed(const Copy& copy);    // By a fault.
-  void copy_given_up(const Copy& copy);  // By its agent.
-  void exit_noticed(const Copy& copy);
   void agent_dies(const Machine& machine);
   // Call it before anything else has happened.
   Move& move_started(const api::Migration& status, const api::MigrationOptions& options,
@@ -47,7 +44,6 @@ class Oracle final : Tap {
   // oracle.cc: guests and etcd.
   void note_write_faults(Life& life, const Copy& copy);
   void check_takeover(Life& life, const Copy& copy);
-  void check_release(const Life& life, const Copy& copy);
   void check_owner(const Life& life);
   void etcd_changed(const Etcd::Caller& caller);
   void check_new_owner(const Life& life, const std::set<const Life*>& moved);
@@ -65,7 +61,6 @@ class Oracle final : Tap {
   World& world_;
   std::map<std::string, Life> lives_;
   std::deque<Move> moves_;
-  std::set<const Copy*> released_;
 };
 
 }  // namespace caravan::sim

@@ -29,7 +29,7 @@ std::string describe(const wire::Header& header) {
 
 Move::Fate fate_of(const Move::Member& member, Etcd& etcd, bool by_destination) {
   using Fate = Move::Fate;
-  const std::optional<Outcome> outcome = etcd.outcome(member.round);
+  const std::optional<Outcome> outcome = outcome_in(etcd, member.round);
   if (!outcome) return Fate::kOpen;
   if (outcome == Outcome::kAbort) return Fate::kAborted;
   const std::optional<records::Arrivals> arrivals = etcd.arrivals(member.round);
@@ -106,6 +106,7 @@ void Oracle::sent(const Crossing& crossing) {
     if (member.round != round && (member.fate > Move::Fate::kAborted || member.leave_accepted))
       chronicle.violation("P3: {} gives a second leave for {}", move.id, member.life->spec.name);
     member.give_leave(round);
+    member.leave_stands = true;
   }
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
 }
@@ -142,12 +143,6 @@ void Oracle::follow_landings(Move& move, const wire::Header& answer) {
 void Oracle::consumed(const Crossing& crossing) {
   for (const uint32_t share : crossing.header.frames().shares())
     move(crossing.migration).shares_taken_in.push_back(share);
-  for (const uint32_t guest : crossing.header.leave().guests()) {
-    Move& move = this->move(crossing.migration);
-    Move::Member& member = move.members.at(guest);
-    // A leave that is said again may find the guest a resident by now.
-    member.leave_accepted |= member.life->latest_on(*move.destination).is(Standing::kInDoubt);
-  }
 }
 
 void Oracle::check_frames(Move& move, const wire::Frames& frames) {
@@ -190,9 +185,12 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
     if (member.round.empty() || !member.pending()) continue;
     const Move::Fate fate = fate_of(member, world_.etcd, caller.host == move.destination->name());
     if (std::exchange(member.fate, fate) == fate) continue;
-    member.fate_proposed_at = caller.sent_at;
+    if (fate == Move::Fate::kAborted) world_.custody.abort_won(move, member, caller);
+    if (const std::optional<Names> list = list_in(world_.etcd, member.round))
+      member.listed = std::ranges::count(*list, member.life->spec.name) > 0;
     news.insert(fate);
   }
+  world_.custody.read_words(move, caller);
   if (news.contains(Move::Fate::kConfirmed)) check_whole(move);
   for (const Move::Fate fate : news) on_fate(move, fate);
 }
@@ -200,13 +198,17 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
 // A group may be parted only to save a guest that has lost one of its two copies. If that was the
 // destination's, the group goes back whole for as long as the source is there to take it.
 void Oracle::check_whole(const Move& move) {
-  const auto lost_at_home = [](const Move::Member& each) { return each.lost_at_home.has_value(); };
+  const Time now = world_.scheduler.now();
+  const auto lost_at_home = [&](const Move::Member& each) {
+    return each.vouched_for_by.empty() && !each.life->whole_on(*move.source, now);
+  };
   if (std::ranges::any_of(move.members, lost_at_home)) return;
   const bool may_part = move.options.commit_each() || world_.network.circuit_of(move.id)->severed();
   for (const Move::Member& member : move.members) {
     if (member.fate != Move::Fate::kLeftOut) continue;
     world_.chronicle.reach("a guest was left out of the arrivals");
-    if ((member.struck_there && may_part) || !member.life->promised) continue;
+    const bool lost_there = !member.life->whole_on(*move.destination, now);
+    if ((lost_there && may_part) || !member.life->promised) continue;
     world_.chronicle.violation("P8: {} confirms others, but not {}", move.id,
                                member.life->spec.name);
   }

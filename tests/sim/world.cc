@@ -26,7 +26,7 @@ bool World::await(absl::FunctionRef<bool()> done, Duration limit, Duration inter
 void World::kill(Copy& copy) {
   if (!copy.alive()) return;
   chronicle.trace("{} is killed on {}", copy.name(), copy.machine().name());
-  oracle.copy_killed(copy);
+  custody.copy_killed(copy);
   copy.kill();
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/chronicle.h"
+#include "sim/custody.h"
 #include "sim/deadlines.h"
 #include "sim/etcd.h"
 #include "sim/machine.h"
@@ -22,7 +23,7 @@ struct World {
   Machine& add_machine(uint32_t capacity, double clock_rate = 1);
   // Lets time pass until `done`, which is asked every `interval`. False if `limit` passed first.
   bool await(absl::FunctionRef<bool()> done, Duration limit, Duration interval = 100us);
-  // As a fault, which the oracle will take as an excuse for losing this copy.
+  // As a fault.
   void kill(Copy& copy);
   // The same, and returns once the process has taken this long to exit.
   void kill_slowly(Copy& copy, Duration exiting);
@@ -38,6 +39,7 @@ struct World {
   Etcd etcd{scheduler, chronicle};
   std::deque<Machine> machines;
   Oracle oracle{*this};
+  Custody custody{*this};
   Reports reports{*this};
   Deadlines deadlines{*this};
 };

@@ -1,0 +1,187 @@
+#include "sim/custody.h"
+
+#include <algorithm>
+
+#include "sim/world.h"
+
+namespace caravan::sim {
+namespace {
+
+// An operator has had it moved again, so what an earlier move has left of it is out of date.
+bool has_moved_on(const Life& life, const Move& move, const std::deque<Move>& moves) {
+  return std::ranges::any_of(moves, [&](const Move& later) {
+    return later.started > move.started && later.committed.contains(life.spec.name);
+  });
+}
+
+}  // namespace
+
+Custody::Custody(World& world) : world_(world) { world.network.taps.push_back(this); }
+
+Holding* Custody::find(const Copy& copy) {
+  const std::list<Holding*>& kept = kept_[copy.machine().name()];
+  const auto found = std::ranges::find(kept, &copy, &Holding::copy);
+  return found == kept.end() ? nullptr : *found;
+}
+
+void Custody::copy_launched(Copy& copy) {
+  Life& life = world_.oracle.lives().at(copy.name());
+  std::list<Holding*>& kept = kept_[copy.machine().name()];
+  const auto same_memory =
+      std::ranges::find(kept, copy.name(), [](const Holding* each) { return each->copy->name(); });
+  if (same_memory != kept.end()) {
+    (*same_memory)->copy = &copy;
+  } else if (!copy.is(Standing::kGone)) {
+    kept.push_back(&life.holdings.emplace_back(Holding{&copy, &copy.machine().agent().process()}));
+  }
+}
+
+void Custody::agent_adopts(const Copy& copy) {
+  if (Holding* const holding = find(copy)) holding->agent = &copy.machine().agent().process();
+}
+
+// A lent copy was not executing, so its memory is whole for as long as an agent holds it.
+void Custody::copy_killed(const Copy& copy) {
+  Holding* const holding = find(copy);
+  if (holding != nullptr && (holding->standing != Standing::kLent || holding->agent->dead))
+    drop(*holding);
+}
+
+void Custody::agent_dies(const Machine& machine) {
+  look_at(machine);
+  for (Holding* const holding : std::list(kept_[machine.name()])) {
+    if (!holding->copy->alive()) drop(*holding);
+  }
+}
+
+void Custody::copy_ended(const Copy& copy) {
+  if (Holding* const holding = find(copy)) end(*holding);
+}
+
+void Custody::look_at(const Machine& machine) {
+  std::list<Holding*>& kept = kept_[machine.name()];
+  for (auto next = kept.begin(); next != kept.end();) {
+    Holding& holding = **next++;
+    if (holding.copy->metadata().standing != holding.standing) follow(holding);
+  }
+}
+
+void Custody::follow(Holding& holding) {
+  const Standing standing = holding.copy->metadata().standing;
+  if (standing == Standing::kGone) return end(holding);
+  const Standing before = std::exchange(holding.standing, standing);
+  if (standing == Standing::kCreating || standing == Standing::kArriving) return;
+  if (!holding.whole_since) holding.whole_since = world_.scheduler.now();
+
+  const Life& life = world_.oracle.lives().at(holding.copy->name());
+  if (standing != Standing::kResident) holding.move = life.move;
+  if (holding.move == nullptr) return;
+  Move::Member& member = holding.move->member(life.spec.name);
+  member.leave_accepted |= standing == Standing::kInDoubt;
+  if (standing != Standing::kResident) return;
+  if (before == Standing::kInDoubt && member.refused && life.promised) {
+    world_.chronicle.violation("P3: {} takes {} over, though it said that it never would",
+                               holding.copy->machine().name(), life.spec.name);
+  }
+  if (member.fate > Move::Fate::kAborted) member.taken_over_by = &holding.copy->machine();
+  holding.move = nullptr;
+}
+
+void Custody::end(Holding& holding) {
+  if (holding.whole_since) check_end(holding);
+  drop(holding);
+}
+
+void Custody::drop(Holding& holding) {
+  holding.until = world_.scheduler.now();
+  kept_[holding.copy->machine().name()].remove(&holding);
+}
+
+void Custody::check_end(const Holding& holding) {
+  const Life& life = world_.oracle.lives().at(holding.copy->name());
+  if (!life.promised || holding.given_up) return;
+  const Machine& host = holding.copy->machine();
+  const auto object = [&](std::string_view why) {
+    world_.chronicle.violation("P3: {} ends its copy of {}, {}", host.name(), life.spec.name, why);
+  };
+  if (holding.move == nullptr) return object("which lives there");
+  const Move& move = *holding.move;
+  const Move::Member& member = move.member(life.spec.name);
+  if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
+  if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
+  if (!member.vouched_for_by.contains(move.other_end(host).name()) &&
+      !has_moved_on(life, move, world_.oracle.moves())) {
+    object("without the other host's word that it has it alive");
+  }
+}
+
+void Custody::abort_won(const Move& move, const Move::Member& member, const Etcd::Caller& caller) {
+  const Life& life = *member.life;
+  if (!life.promised) return;
+  if (caller.host == move.source->name() && member.leave_stands &&
+      !life.whole_on(*move.source, caller.sent_at)) {
+    world_.chronicle.violation("P3: {} proposed abort, though it had lost {}, which has leave",
+                               caller.host, life.spec.name);
+  }
+  if (caller.host == move.destination->name() && member.leave_accepted &&
+      life.whole_on(*move.destination, caller.sent_at)) {
+    world_.chronicle.violation("P3: {} proposed abort, though it may have the only copy of {}",
+                               caller.host, life.spec.name);
+  }
+}
+
+void Custody::check_word(Move& move, const Word& word, Time sent_at) {
+  const auto object = [&](const std::string& name, std::string_view claim, std::string_view why) {
+    if (!move.member(name).life->promised) return;
+    world_.chronicle.violation("P3: {} says that it {} {}, {}", word.speaker->name(), claim, name,
+                               why);
+  };
+  for (const std::string& name : word.alive) {
+    const Move::Member& member = move.member(name);
+    if (!member.life->whole_on(*word.speaker, sent_at)) object(name, "has", "and does not");
+    if (move.runner(member) != word.speaker)
+      object(name, "has", "before it is settled that it runs it");
+  }
+  for (const std::string& name : word.refused) {
+    Move::Member& member = move.member(name);
+    if (member.taken_over_by == word.speaker) object(name, "never took over", "but it did");
+    if (word.speaker == move.destination) member.refused = true;
+  }
+}
+
+void Custody::hear(Move& move, const Word& word) {
+  for (const std::string& name : word.alive)
+    move.member(name).vouched_for_by.insert(word.speaker->name());
+}
+
+void Custody::read_words(Move& move, const Etcd::Caller& caller) {
+  for (const Machine* const speaker : {move.source, move.destination}) {
+    if (speaker->name() != caller.host) continue;
+    for (const std::string& round : move.rounds()) {
+      if (move.words_in_etcd.contains({round, caller.host})) continue;
+      const std::optional<Word> word = word_in(world_.etcd, move, round, *speaker);
+      if (!word) continue;
+      move.words_in_etcd.emplace(round, caller.host);
+      check_word(move, *word, caller.sent_at);
+      hear(move, *word);
+    }
+  }
+}
+
+void Custody::sent(const Crossing& crossing) {
+  if (crossing.header.has_heartbeat()) return;
+  Move& move = world_.oracle.move(crossing.migration);
+  if (const std::optional<Word> word = word_in(crossing, move))
+    check_word(move, *word, crossing.handed_over_at);
+}
+
+void Custody::delivered(const Crossing& crossing) {
+  if (crossing.header.has_heartbeat()) return;
+  Move& move = world_.oracle.move(crossing.migration);
+  if (const std::optional<Word> word = word_in(crossing, move)) hear(move, *word);
+  for (Move::Member& member : move.members) {
+    if (voids_leave(crossing, member.round)) member.leave_stands = false;
+  }
+}
+
+}  // namespace caravan::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+// All that the oracle knows of how the commit is written down, on the wire and in etcd. It reads
+// the keys themselves, and not what the registry makes of them.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/etcd.h"
+#include "sim/move.h"
+#include "sim/network.h"
+
+namespace caravan::sim {
+
+using Names = std::vector<std::string>;
+
+// What a host says of the guests of a round.
+struct Word {
+  const Machine* speaker;
+  Names alive;    // It has them.
+  Names refused;  // It never took them over, and never will.
+};
+
+std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round);
+// The guests that are the destination's to run. The rest are the source's.
+std::optional<Names> list_in(Etcd& etcd, const std::string& round);
+std::optional<Word> word_in(Etcd& etcd, const Move& move, const std::string& round,
+                            const Machine& speaker);
+std::optional<Word> word_in(const Crossing& crossing, const Move& move);
+// Whether it tells the source that the destination holds no leave for that round.
+bool voids_leave(const Crossing& crossing, const std::string& round);
+// Whether it is one of the steps from the leave to the last word.
+bool is_step_of_commit(const Crossing& crossing);
+
+}  // namespace caravan::sim

@@ -4,5 +4,5 @@ if(CARAVAN_SANITIZE)
 endif()
 
 caravan_test(explore_test SOURCES explore_test.cc judge.cc successors.cc world.cc
-  USES caravan::protocol absl::flat_hash_set)
+  USES caravan::protocol absl::flat_hash_map)
 target_include_directories(explore_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -1,11 +1,12 @@
 // Tries every order of messages, answers, crashes and timeouts, for a guest or two and a few
 // faults.
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <map>
 #include <set>
 
 #include "explore/world.h"
@@ -13,75 +14,91 @@
 namespace caravan::explore {
 namespace {
 
+// It makes a pass for each number of faults, so a world is judged with the fewest that lead to it.
 class Search {
  public:
-  // Depth first, so the stack is the way that a wrong world came about.
-  void from(const World& world, const char* action) {
-    const uint64_t fingerprint = world.fingerprint();
-    if (failed_ || !seen.insert(fingerprint).second) return;
-    path_.emplace_back(action, &world);
-    const char* wrong = path_.size() > kLongestStory ? "it never ends" : world.unsafe();
-    bool settled = true;
-    if (wrong == nullptr) {
-      world.successors(
-          [&](const World& next, const char* step) {
-            settled = settled && next.fingerprint() == fingerprint;
-            from(next, step);
-          },
-          [&](const World& next, const char* fault) { from(next, fault); });
+  void run(const Scope& scope) {
+    const World start(scope);
+    for (pass_ = 0; pass_ <= scope.faults; ++pass_) {
+      visit({start, "the start", start.fingerprint(), true});
+      std::cout << seen_.size() << " worlds with up to " << pass_ << " faults" << std::endl;
     }
-    const std::optional<World> later = settled ? world.after_waiting() : std::nullopt;
-    if (wrong == nullptr && later) {
-      from(*later, "time passes");
-    } else if (wrong == nullptr && settled) {
-      wrong = world.unsettled();
-      endings.insert(world.ending());
-    }
-    if (wrong != nullptr) fail(wrong);
-    path_.pop_back();
+    for (const auto& [wrong, story] : stories_) ADD_FAILURE() << wrong << "\n" << story.second;
   }
 
-  absl::flat_hash_set<uint64_t> seen;
   std::set<std::string> endings;
 
  private:
   static constexpr size_t kLongestStory = 300;
 
-  void fail(const char* wrong) {
-    std::string story;
-    for (const auto& [action, world] : path_) story += action + (":\n" + world->describe());
-    ADD_FAILURE() << story << wrong;
-    failed_ = true;
+  // Depth first, so the stack is the way that a wrong world came about.
+  void visit(const Successor& here) {
+    const World& world = here.world;
+    auto& [faults, pass] = seen_.try_emplace(here.fingerprint, world.faults(), -1).first->second;
+    if (world.faults() > faults || std::exchange(pass, pass_) == pass_) return;
+    path_.push_back(&here);
+    const char* wrong = path_.size() > kLongestStory ? "it never ends" : world.unsafe();
+    if (wrong == nullptr) {
+      const std::vector<Successor> successors = world.successors(pass_);
+      if (std::ranges::none_of(successors, &Successor::progress)) {
+        wrong = world.unsettled();
+        endings.insert(world.ending());
+      }
+      for (const Successor& next : successors) visit(next);
+    }
+    if (wrong != nullptr) keep_story(wrong);
+    path_.pop_back();
   }
 
-  std::vector<std::pair<const char*, const World*>> path_;
-  bool failed_ = false;
+  // The shortest, for each wrong and the faults that bring it about.
+  void keep_story(std::string wrong) {
+    for (size_t i = 1; i < path_.size(); ++i) {
+      if (path_[i]->world.faults() > path_[i - 1]->world.faults())
+        wrong += std::string("; ") + path_[i]->action;
+    }
+    auto& [length, story] = stories_[wrong];
+    if (length != 0 && length <= path_.size()) return;
+    length = path_.size();
+    story.clear();
+    for (const Successor* step : path_) story += step->action + (":\n" + step->world.describe());
+  }
+
+  int pass_ = 0;
+  absl::flat_hash_map<uint64_t, std::pair<int, int>>
+      seen_;  // The fewest faults, and the last pass.
+  std::vector<const Successor*> path_;
+  std::map<std::string, std::pair<size_t, std::string>> stories_;
 };
 
 // CARAVAN_EXPLORE_FAULTS allows so many more. Each multiplies the time by about ten.
-std::set<std::string> explore(uint32_t guests, bool commit_each, Budget budget) {
+std::set<std::string> explore(Scope scope) {
   const char* const more = std::getenv("CARAVAN_EXPLORE_FAULTS");
-  if (more != nullptr) budget.faults += std::stoi(more);
+  if (more != nullptr) scope.faults += std::stoi(more);
   Search search;
-  search.from(World(guests, commit_each, budget), "the start");
-  std::cout << search.seen.size() << " worlds\n";
+  search.run(scope);
   return search.endings;
 }
 
 using testing::IsSupersetOf;
 
 TEST(Exploration, OneGuest) {
-  EXPECT_THAT(explore(1, false, {.faults = 2}),
+  EXPECT_THAT(explore({.guests = 1, .start = Start::kReady, .faults = 2, .writes = 1}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "aborted alone"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {
-  EXPECT_THAT(explore(2, false, {.faults = 1}), IsSupersetOf({"committed", "taken back"}));
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kReady, .faults = 1, .writes = 1}),
+              IsSupersetOf({"committed", "taken back"}));
 }
 
 // Rounds multiply the worlds, so a client's write is left to the other two.
 TEST(Exploration, TwoGuestsThatCommitEach) {
-  EXPECT_THAT(explore(2, true, {.faults = 1, .writes = 0}),
+  EXPECT_THAT(explore({.guests = 2, .commit_each = true, .start = Start::kReady, .faults = 1}),
+              IsSupersetOf({"committed", "split", "taken back"}));
+}
+
+TEST(Exploration, TheCommitOfTwoGuests) {
+  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 2}),
               IsSupersetOf({"committed", "split", "taken back"}));
 }
 

@@ -43,7 +43,10 @@ void walk(const T& value, const auto& number, const auto& deadline) {
     number(value.size());
     for (const auto& element : value) into(element);
   } else if constexpr (requires { value.protocol; }) {
-    into(value.protocol.state());
+    // One that has finished no longer reads the clock, or its facts.
+    const auto& state = value.protocol.state();
+    value.protocol.finished() ? into(state.commit) : into(state);
+    into(state.loans);
     into(value.members);
     into(value.call);
   } else {
@@ -61,13 +64,13 @@ const Ended* end_of(const Host<SourceProtocol>& source) {
 }  // namespace
 
 uint64_t World::fingerprint() const {
-  uint64_t hash = violation_ != nullptr ? 1 : 0;
-  const auto number = [&](uint64_t value) { hash = mix(hash + 1, value); };
+  uint64_t hash = reinterpret_cast<uintptr_t>(violation_);
+  const auto number = [&](uint64_t value) { hash = mix(hash + value + 1); };
   const auto deadline = [&](Instant at) {
     number(at == kNever ? 1 : std::max(at - now_, Duration::zero()).count());
   };
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
-  all(budget_, source_, destination_, link_, etcd_, acknowledged_, may_split_, ping_overdue_);
+  all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, may_split_);
   return hash;
 }
 
@@ -103,6 +106,37 @@ bool World::arrived(GuestIndex guest) const {
   return std::ranges::any_of(etcd_.rounds, [&](const Keys& keys) {
     return keys.arrivals && std::ranges::count(*keys.arrivals, guest) > 0;
   });
+}
+
+// The guests for which a word from this host would be true, and given once it is settled who runs
+// them.
+Guests World::truly_has(Part host) const {
+  Guests guests = terms_->all_guests();
+  std::erase_if(guests, [&](GuestIndex guest) {
+    const Copy& copy = (host == Part::kSource ? source_.copies : destination_.copies)[raw(guest)];
+    if (copy.killed || copy.standing == Standing::kNone) return true;
+    if (host == Part::kDestination) return !arrived(guest);
+    return arrived(guest) || !copy.round || !etcd_.rounds[*copy.round].arrivals;
+  });
+  return guests;
+}
+
+// The one rule.
+void World::judge_ending(Part host, GuestIndex guest) {
+  const bool at_source = host == Part::kSource;
+  const Copy& copy = (at_source ? source_.copies : destination_.copies)[raw(guest)];
+  const Copy& other = (at_source ? destination_.copies : source_.copies)[raw(guest)];
+  if (copy.killed || copy.memory.vouched_for) return;
+  if (!at_source && (!copy.round || etcd_.rounds[*copy.round].outcome == Outcome::kAbort)) return;
+  if (at_source) {
+    violation_ = other.killed ? "the source ends a guest's last copy, without a true word"
+                              : "the source ends a copy without a true word";
+  } else if (other.killed && !etcd_.rounds[*copy.round].taken_back) {
+    violation_ = "the destination ends a guest's last copy, by its own list";
+  } else {
+    violation_ = other.killed ? "the destination ends a guest's last copy, without a true word"
+                              : "the destination ends a copy without a true word";
+  }
 }
 
 const char* World::unsafe() const {
@@ -147,6 +181,7 @@ const char* World::unsettled() const {
     const Copy& owned = arrived(guest) ? there : here;
     // Whether a guest that has no copy left could have been kept is judged when it loses the last.
     const bool lost = owned.killed || (here.killed && there.standing == Standing::kNone);
+    if (here.standing == Standing::kQuarantined) continue;
     if (!lost && (owned.standing != Standing::kResident || !executes(owned)))
       return "a guest runs nowhere, though its owner lives";
     if ((arrived(guest) ? here : there).standing != Standing::kNone)

@@ -1,6 +1,8 @@
 // All that may happen next.
 
 #include <algorithm>
+#include <array>
+#include <functional>
 
 #include "explore/steps.h"
 
@@ -8,18 +10,22 @@ namespace caravan::explore {
 
 class World::Explorer {
  public:
-  Explorer(const World& world, const Visit& progress, const Visit& fault)
-      : world_(world), progress_(progress), fault_(fault) {}
+  Explorer(const World& world, int most_faults)
+      : world_(world), fingerprint_(world.fingerprint()), may_fail_(world.faults_ < most_faults) {}
 
-  void run() {
+  std::vector<Successor> run() && {
+    if (world_.start_ == Start::kAudited) step_of_a_loan();
+    if (!found_.empty()) return std::move(found_);
+    actor_ = Part::kSource;
     agents(&World::source_);
-    agents(&World::destination_);
     source();
-    destination();
     reconnect();
+    actor_ = Part::kDestination;
+    agents(&World::destination_);
+    destination();
     etcd();
-    for (const Instant deadline : world_.deadlines())
-      may_fail("all stands still for a while", [&](World& next) { next.now_ = deadline + 1ns; });
+    time();
+    return std::move(found_);
   }
 
  private:
@@ -29,9 +35,6 @@ class World::Explorer {
     for (const auto& [protocol, members, recovered_round, call] : world.destination_.parties) {
       world.may_split_ |= is<destination_commit::Confirming>(protocol.state().commit) &&
                           !protocol.state().facts.peer_present();
-      const auto* const pinging =
-          std::get_if<destination_commit::Pinging>(&protocol.state().commit);
-      world.ping_overdue_ |= pinging != nullptr && world.now_ > pinging->until;
     }
     world.crash_after_.reset();
     world.arriving_.reset();
@@ -39,30 +42,101 @@ class World::Explorer {
     if (!world.source_.linked) world.link_.back = world.link_.bulk_back = {};
   }
 
+  bool add(World next, const char* name, bool progress) {
+    tidy(next);
+    const uint64_t fingerprint = next.fingerprint();
+    if (fingerprint == fingerprint_) return false;
+    found_.push_back({std::move(next), name, fingerprint, progress});
+    return true;
+  }
+
   // It may also be cut short by the agent's death, after any of its effects.
-  void may(const char* name, const Action& action) {
+  void may(const char* name, const Action& action) { may(actor_, name, action); }
+  void may(Part actor, const char* name, const Action& action) {
     World next = world_;
     action(next);
-    tidy(next);
-    progress_(next, name);
-    for (size_t effects = 1; world_.budget_.faults > 0; ++effects) {
+    if (add(std::move(next), name, /*progress=*/true)) {
+      busy_.insert(actor);
+      Successor& added = found_.back();
+      if (world_.still_ == actor) {
+        added.world.still_.reset();
+        added.fingerprint = added.world.fingerprint();
+      }
+    }
+    for (size_t effects = 1; may_fail_; ++effects) {
       next = world_;
-      --next.budget_.faults;
+      ++next.faults_;
+      next.still_.reset();
       next.crash_after_ = effects;
       action(next);
       if (*next.crash_after_ > 0) return;
-      tidy(next);
-      fault_(next, "the agent dies in the middle of a step");
+      add(std::move(next), "the agent dies in the middle of a step", /*progress=*/false);
     }
   }
 
   void may_fail(const char* name, const Action& action) {
-    if (world_.budget_.faults == 0) return;
+    if (!may_fail_) return;
     World next = world_;
-    --next.budget_.faults;
+    ++next.faults_;
     action(next);
-    tidy(next);
-    fault_(next, name);
+    add(std::move(next), name, /*progress=*/false);
+  }
+
+  // At most one, and with no fault.
+  void step_of_a_loan() {
+    const auto of_a_loan = [](const Event& event) {
+      return is<Renew, Grant, Recall, Returned, Paused>(event);
+    };
+    const auto take = [&](const char* name, const Action& action) {
+      if (!found_.empty()) return;
+      World next = world_;
+      action(next);
+      add(std::move(next), name, /*progress=*/true);
+    };
+    const Link& link = world_.link_;
+    if (world_.still_ != Part::kSource && !link.back.empty() && of_a_loan(link.back.front().event))
+      take("the source receives",
+           [](World& next) { receive(next, next.source_, pop(next.link_.back)); });
+    if (world_.still_ == Part::kDestination) return;
+    if (!link.forward.empty() && of_a_loan(link.forward.front().event))
+      take("the destination receives", destination_receives);
+    const std::vector<Event>& local = world_.destination_.local;
+    if (const auto paused = std::ranges::find_if(local, of_a_loan); paused != local.end()) {
+      take("a guest on the destination stops", [&](World& next) {
+        report(next, pop(next.destination_.local, paused - local.begin()));
+      });
+    }
+    if (needs_lease()) take("the destination asks for a lease", asks_for_lease);
+  }
+
+  static void destination_receives(World& world) {
+    receive(world, world.destination_, pop(world.link_.forward));
+  }
+
+  static void asks_for_lease(World& world) {
+    world.send(&Link::back, {Renew{world.now_, kShortestLease}});
+  }
+
+  // Steps come in any order, so a part that stands still is noticed only when time passes. That is
+  // one fault, however many deadlines go by before its next step.
+  void time() {
+    const std::set<Instant> deadlines = world_.deadlines();
+    for (const Instant deadline : deadlines)
+      may_fail("all stands still for a while", [&](World& next) { next.now_ = deadline + 1ns; });
+    if (deadlines.empty() || busy_.size() > 1) return;
+    World next = world_;
+    next.now_ = *deadlines.begin() + 1ns;
+    next.still_ = busy_.empty() ? std::nullopt : std::optional(*busy_.begin());
+    if (busy_.empty() || next.still_ == world_.still_) {
+      add(std::move(next), "time passes", /*progress=*/busy_.empty());
+      return;
+    }
+    constexpr std::array kNames{"the source stands still", "the destination stands still",
+                                "etcd is away"};
+    may_fail(kNames.at(static_cast<size_t>(*next.still_)), [&](World& faulty) {
+      faulty.now_ = next.now_;
+      faulty.still_ = next.still_;
+    });
   }
 
   template <typename T>
@@ -75,6 +149,8 @@ class World::Explorer {
   template <typename P>
   static void receive(World& world, Host<P>& host, const Message& message) {
     world.arriving_ = message.version;
+    for (const GuestIndex guest : message.vouches_for)
+      host.copies[raw(guest)].memory.vouched_for = true;
     world.step(host, 0, message.event);
   }
 
@@ -134,16 +210,20 @@ class World::Explorer {
       // What changes nothing in etcd is answered at once, since an answer may wait for any time.
       if (!is<Probe, CheckPeer, Record, ReadArrivals>(*request))
         return may("a request leaves", [&](World& next) {
-          const bool excused =
-              is<Confirm>(*request) && (next.destination_.linked || next.ping_overdue_);
-          party(next).call = {*request, round, std::nullopt, std::same_as<P, DestinationProtocol>,
-                              excused ? Guests{} : next.lost_at_home()};
+          party(next).call = {*request, round, std::nullopt, std::same_as<P, DestinationProtocol>};
+          const auto* const decide = std::get_if<Decide>(&*request);
+          if (decide != nullptr && decide->proposal == Outcome::kAbort &&
+              !next.lost_from_round(round).empty() &&
+              std::ranges::any_of(next.lost_from_round(round), [&](GuestIndex guest) {
+                return next.destination_.copies[raw(guest)].standing == Copy::Standing::kInDoubt;
+              }))
+            next.violation_ = "the source proposes `abort`, though it has lost a guest with leave";
         });
-      may("etcd is read", [&](World& next) {
+      may(Part::kEtcd, "etcd is read", [&](World& next) {
         next.step(next.*side, index, next.serve({*request, round}, now.members));
       });
     } else if (!now.call->answer) {
-      may("etcd takes a request",
+      may(Part::kEtcd, "etcd takes a request",
           [&](World& next) { party(next).call->answer = next.serve(*now.call, now.members); });
       may_fail("a request is late", [&](World& next) {
         if (!now.recovered_round && is<Decide, Confirm>(now.call->request))
@@ -151,7 +231,7 @@ class World::Explorer {
         party(next).call.reset();
       });
     } else {
-      may("etcd answers", [&](World& next) {
+      may(Part::kEtcd, "etcd answers", [&](World& next) {
         party(next).call.reset();
         next.step(next.*side, index, *now.call->answer);
       });
@@ -193,6 +273,8 @@ class World::Explorer {
         may_fail("a guest is wanted back", tell_source(Wanted{guest}));
       // They are alike, so the first that is at home goes first.
       if (!is<source_loan::Home>(protocol.loan(guest)) || !std::exchange(ready, false)) continue;
+      if (world_.start_ == Start::kAudited)
+        return may("the policy gives up", tell_source(GiveUp{}));
       may("a guest is due", tell_source(Due{guest}));
       may_fail("a guest is due, without a loan", tell_source(Due{guest, false}));
     }
@@ -228,19 +310,13 @@ class World::Explorer {
           [=](World& next) { report(next, pop(next.destination_.local, i)); });
     }
     for (const GuestIndex guest : world_.terms_->all_guests()) guest_on_destination(guest);
-    if (!host.linked) return;
-    if (!world_.link_.forward.empty()) {
-      may("the destination receives",
-          [](World& next) { receive(next, next.destination_, pop(next.link_.forward)); });
-    }
-    if (needs_lease(host.parties.front().protocol)) {
-      may("the destination asks for a lease", [](World& next) {
-        next.send(&Link::back, {Renew{next.now_, kShortestLease}});
-      });
-    }
+    if (!world_.link_.forward.empty()) may("the destination receives", destination_receives);
+    if (needs_lease()) may("the destination asks for a lease", asks_for_lease);
   }
 
-  bool needs_lease(const DestinationProtocol& protocol) const {
+  bool needs_lease() const {
+    if (!world_.destination_.linked) return false;
+    const DestinationProtocol& protocol = world_.destination_.parties.front().protocol;
     const auto of_lease = [](const Message& message) { return is<Renew, Grant>(message.event); };
     return is<destination_copy::Receiving>(protocol.state().copy) && world_.source_.linked &&
            is<source_copy::Copying>(world_.source_.parties.front().protocol.state().copy) &&
@@ -260,6 +336,7 @@ class World::Explorer {
       world.send(&Link::bulk_back, {.event = event, .loan = copy.memory.loan});
     }
     if (is<Paused>(event)) copy.running = false;
+    if (copy.standing == Copy::Standing::kNone && !copy.running) copy = {.killed = copy.killed};
     tell(world, world.destination_, event);
   }
 
@@ -271,15 +348,15 @@ class World::Explorer {
       next.destination_.copies[raw(guest)] = {.killed = true};
       if (!next.destination_.parties.empty()) next.destination_.local.emplace_back(Died{guest});
     });
-    if (!world_.executes(copy) || world_.budget_.writes == 0) return;
+    if (!world_.executes(copy) || world_.writes_left_ == 0) return;
     World next = world_;
-    --next.budget_.writes;
+    --next.writes_left_;
     Copy::Memory& memory = next.destination_.copies[raw(guest)].memory;
     ++memory.version;
     memory.differs = true;
     memory.reply_awaits = memory.checkpoints + 1;
     next.take_checkpoint(guest, /*last=*/false);
-    fault_(next, "a client writes");  // Like a fault, it need not ever happen.
+    add(std::move(next), "a client writes", /*progress=*/false);
   }
 
   // The destination may not have noticed that the last link is lost.
@@ -303,9 +380,22 @@ class World::Explorer {
   }
 
   void etcd() {
+    for (size_t round = 0; round < world_.etcd_.rounds.size(); ++round) {
+      const Keys& keys = world_.etcd_.rounds[round];
+      const auto in_doubt = [](const Copy& copy) {
+        return copy.standing == Copy::Standing::kInDoubt;
+      };
+      if (!keys.arrivals || keys.answered_for ||
+          world_.destination_.life != Host<DestinationProtocol>::Life::kUp ||
+          std::ranges::any_of(world_.destination_.copies, in_doubt))
+        continue;
+      may(Part::kEtcd, "the destination answers for the list", [=](World& next) {
+        next.etcd_.rounds[round].answered_for = next.truly_has(Part::kDestination);
+      });
+    }
     for (size_t i = 0; i < world_.etcd_.orphans.size(); ++i) {
       for (const bool takes_effect : {false, true}) {
-        may("a late request ends", [=](World& next) {
+        may(Part::kEtcd, "a late request ends", [=](World& next) {
           std::vector<Call>& orphans = next.etcd_.orphans;
           if (takes_effect) next.serve(orphans[i], next.terms_->all_guests());
           orphans.erase(orphans.begin() + static_cast<ptrdiff_t>(i));
@@ -315,20 +405,15 @@ class World::Explorer {
   }
 
   const World& world_;
-  const Visit& progress_;
-  const Visit& fault_;
+  const uint64_t fingerprint_;
+  const bool may_fail_;
+  Part actor_{};
+  std::set<Part> busy_;  // Those that have a step to take.
+  std::vector<Successor> found_;
 };
 
-void World::successors(const Visit& progress, const Visit& fault) const {
-  Explorer(*this, progress, fault).run();
-}
-
-std::optional<World> World::after_waiting() const {
-  const std::set<Instant> all = deadlines();
-  if (all.empty()) return std::nullopt;
-  World next = *this;
-  next.now_ = *all.begin() + 1ns;
-  return next;
+std::vector<Successor> World::successors(int most_faults) const {
+  return Explorer(*this, most_faults).run();
 }
 
 }  // namespace caravan::explore

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "explore/steps.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::explore {
 namespace {
@@ -38,8 +39,12 @@ std::map<uint32_t, Guests> by_round(const std::vector<Copy>& copies, Standing st
 
 }  // namespace
 
-World::World(uint32_t guests, bool commit_each, Budget budget)
-    : terms_(&terms_for(guests, commit_each)), budget_(budget), acknowledged_(guests) {
+World::World(const Scope& scope)
+    : terms_(&terms_for(scope.guests, scope.commit_each)),
+      start_(scope.start),
+      writes_left_(scope.writes),
+      acknowledged_(scope.guests) {
+  const uint32_t guests = scope.guests;
   const Guests all = terms_->all_guests();
   source_.copies.assign(guests, {Standing::kResident, true});
   source_.parties.push_back({SourceProtocol(*terms_), all});
@@ -50,6 +55,23 @@ World::World(uint32_t guests, bool commit_each, Budget budget)
     step(source_, 0, event);
     step(destination_, 0, event);
   }
+  if (scope.start == Start::kReady) return;
+  step(source_, 0, Renew{now_, kShortestLease});
+  for (const GuestIndex guest : all) {
+    step(source_, 0, Due{guest});
+    step(source_, 0, Paused{guest});
+  }
+  for (const Message& message : link_.forward) step(destination_, 0, message.event);
+  for (const Message& message : link_.back) step(source_, 0, message.event);
+  for (const GuestIndex guest : all) {
+    step(destination_, 0, Audited{guest});
+    // Under `--commit each` the order of the audits and the rounds matters.
+    if (!scope.commit_each) step(source_, 0, Audited{guest});
+  }
+  source_.local = destination_.local = {};
+  link_ = {};
+  for (const GuestIndex guest : scope.commit_each ? all : Guests{})
+    send(&Link::bulk_back, {.event = Audited{guest}, .loan = 1});
 }
 
 void World::send(std::vector<Message> Link::*lane, Message message) {
@@ -61,7 +83,12 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
   Copy::Memory& memory = copy.memory;
   std::visit(
       Cases{
-          [&](const Send& sent) { send(&Link::forward, {as_event(sent.message)}); },
+          [&](const Send& sent) {
+            Message message{as_event(sent.message)};
+            if (is<Abort>(sent.message)) message.vouches_for = truly_has(Part::kSource);
+            send(&Link::forward, std::move(message));
+          },
+          [&](Quarantine) { copy.standing = Standing::kQuarantined; },
           [&](Pause) { host.local.emplace_back(Paused{guest}); },
           [&](HandOver handover) {
             copy.standing = Standing::kLent;
@@ -89,7 +116,8 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
                           [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
           },
           [&](Retire) {
-            if (!arrived(guest)) violation_ = "the source frees a copy unconfirmed";
+            if (copy.standing == Standing::kQuarantined) return;
+            judge_ending(Part::kSource, guest);
             copy = {};
           },
           [&](Destroy) { violation_ = "the source ends a guest that nobody deleted"; },
@@ -113,6 +141,8 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    if (const auto* returned = std::get_if<Returned>(&sent.message)) {
                      if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
                    }
+                   if (is<Confirmed>(sent.message))
+                     message.vouches_for = truly_has(Part::kDestination);
                    // The exploration asks for leases itself, when one would make a difference.
                    if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
                  },
@@ -153,17 +183,8 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    acknowledged_[raw(guest)] = memory.version;
                  },
                  [&](Destroy) {
-                   const uint32_t round = copy.round.value_or(0);
-                   const Keys keys = round < etcd_.rounds.size() ? etcd_.rounds[round] : Keys{};
-                   const bool may_win = !keys.outcome || (*keys.outcome == Outcome::kCommit &&
-                                                          (!keys.arrivals || arrived(guest)));
-                   if (copy.standing == Standing::kInDoubt && may_win)
-                     violation_ = "the destination gives up a copy that may be the only one";
-                   if (copy.standing == Standing::kInDoubt &&
-                       std::ranges::count(keys.only_there, guest) > 0)
-                     violation_ = "P3: a guest's only copy is given up";
-                   copy.standing =
-                       Standing::kNone;  // It may execute until it says that it has stopped.
+                   judge_ending(Part::kDestination, guest);
+                   copy.standing = Standing::kNone;  // It may execute until it has stopped.
                    report(Paused{guest});
                  },
                  [](const auto&) {},
@@ -220,8 +241,7 @@ void World::restart_destination() {
   for (Call& call : etcd_.orphans) {
     auto* const decide = std::get_if<Decide>(&call.request);
     if (decide == nullptr || !call.by_destination) continue;
-    if (std::exchange(decide->proposal, Outcome::kAbort) == Outcome::kCommit)
-      call.only_there.clear();
+    decide->proposal = Outcome::kAbort;
   }
 }
 
@@ -236,6 +256,16 @@ Event World::serve(const Call& call, const Guests& members) {
     }
     return guests;
   };
+  // Those that are listed, and that the destination has not answered for.
+  const auto at_risk = [&] {
+    Guests guests = listed();
+    std::erase_if(guests, [&](GuestIndex guest) {
+      const GuestIndex member = members[raw(guest)];
+      return source_.copies[raw(member)].memory.vouched_for =
+                 keys.answered_for && std::ranges::count(*keys.answered_for, member) > 0;
+    });
+    return guests;
+  };
   return std::visit(
       Cases{
           [](Probe) -> Event { return Reachable{}; },
@@ -247,28 +277,26 @@ Event World::serve(const Call& call, const Guests& members) {
             return Decided{abandon.round.number, Outcome::kAbort};
           },
           [&](const Decide& decide) -> Event {
-            if (!keys.outcome && decide.proposal == Outcome::kAbort)
-              keys.only_there = call.only_there;
             keys.outcome = keys.outcome.value_or(decide.proposal);
             return Decided{decide.round.number, *keys.outcome};
           },
           [&](const Confirm& confirm) -> Event {
             if (!keys.arrivals) {
               keys.arrivals.emplace();
-              keys.only_there = call.only_there;
               for (const GuestIndex guest : confirm.alive)
                 keys.arrivals->push_back(members[raw(guest)]);
             }
             return Arrived{confirm.round.number, listed()};
           },
           [&](const ReadArrivals& read) -> Event {
-            return keys.arrivals ? Event(Arrived{read.round.number, listed()}) : Reachable{};
+            return keys.arrivals && at_risk().empty() ? Event(Arrived{read.round.number, listed()})
+                                                      : Reachable{};
           },
           [&](const TakeBack& take_back) -> Event {
             if (keys.outcome != Outcome::kCommit) violation_ = "a take-back without a commit";
             keys.arrivals = keys.arrivals.value_or(lost_from_round(call.round));  // They are ceded.
             keys.taken_back = true;
-            TakenBack back{take_back.round.number, listed()};
+            TakenBack back{take_back.round.number, listed(), {}, at_risk()};
             for (const GuestIndex guest : take_back.round.guests) back.epochs[guest] = Epoch{3};
             return back;
           },

@@ -4,7 +4,6 @@
 // memory is one number. The protocol in it is the real code. The world is a value, so the
 // exploration can try everything that may happen next from one copy of it.
 
-#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,7 +17,7 @@ using namespace protocol;
 
 // One guest's copy on one host, with what is noted beside it. It outlives the host's agent.
 struct Copy {
-  enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt };
+  enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt, kQuarantined };
 
   // Memory is one page, and each write gives it a higher version.
   struct Memory {
@@ -27,6 +26,8 @@ struct Copy {
     uint64_t checkpoints = 0;
     uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
     uint32_t loan = 0;
+    // Only the judge knows this: the host has had a word for the guest that it may rely on.
+    bool vouched_for = false;
   };
 
   Standing standing = Standing::kNone;
@@ -43,7 +44,6 @@ struct Call {
   uint32_t round = 0;
   std::optional<Event> answer;
   bool by_destination = false;
-  Guests only_there;  // Those that it must not rule out, since the source had lost them.
 };
 
 // A protocol, and what its agent keeps for it. After a restart there is one for each round.
@@ -69,7 +69,7 @@ struct Keys {
   std::optional<Outcome> outcome;
   std::optional<Guests> arrivals;
   bool taken_back = false;
-  Guests only_there;  // Of the write that ruled guests out: an `abort`, or the arrivals.
+  std::optional<Guests> answered_for;
 };
 
 struct Etcd {
@@ -81,6 +81,7 @@ struct Message {
   Event event;
   std::optional<uint64_t> version;  // Of the page, if that goes with it.
   uint32_t loan = 0;                // Of an audit.
+  Guests vouches_for;
 };
 
 // Each is in order, and nothing is ordered between them.
@@ -90,21 +91,33 @@ struct Link {
   std::vector<Message> bulk_back;
 };
 
-struct Budget {
-  int faults;
-  int writes = 1;
+enum class Start {
+  kReady,  // The destination is ready, and no guest has been handed over.
+  // Every guest is lent and audited. To leave room for more faults, the source gives up if one
+  // comes home, and the steps that renew or end a loan are taken in one order only.
+  kAudited,
 };
+
+struct Scope {
+  uint32_t guests;
+  bool commit_each = false;
+  Start start;
+  int faults;
+  int writes = 0;  // By clients, to a guest on loan.
+};
+
+// What may stand still while time passes for the rest.
+enum class Part { kSource, kDestination, kEtcd };
+
+struct Successor;
 
 class World {
  public:
-  // It starts where the destination is ready, and no guest has been handed over.
-  World(uint32_t guests, bool commit_each, Budget budget);
+  explicit World(const Scope& scope);
 
-  using Visit = std::function<void(const World& next, const char* action)>;
-  // Gives every world that can follow this one. Progress happens sooner or later; a fault need not.
-  void successors(const Visit& progress, const Visit& fault) const;
-  // When nothing else can happen, time passes until the next deadline, if there is one.
-  std::optional<World> after_waiting() const;
+  // Every other world that can follow this one with no more than so many faults in all.
+  std::vector<Successor> successors(int most_faults) const;
+  int faults() const { return faults_; }
 
   // Equal for worlds that differ only in how much time has passed.
   uint64_t fingerprint() const;
@@ -135,11 +148,16 @@ class World {
   bool executes(const Copy& copy) const { return copy.running && now_ < copy.lease_end; }
   bool arrived(GuestIndex guest) const;
   Guests lost_at_home() const;
+  Guests truly_has(Part host) const;
+  void judge_ending(Part host, GuestIndex guest);
   Guests lost_from_round(uint32_t round) const;
 
   const Terms* terms_;
+  Start start_;
   Instant now_{1h};
-  Budget budget_;
+  int faults_ = 0;
+  int writes_left_;
+  std::optional<Part> still_;  // It has taken no step since time last passed.
   Host<SourceProtocol> source_;
   Host<DestinationProtocol> destination_;
   Link link_;
@@ -148,11 +166,17 @@ class World {
   const char* violation_ = nullptr;
   // Data comes before P8: a destination that has lost its source confirms whichever guests it has.
   bool may_split_ = false;
-  bool ping_overdue_ = false;  // A guest that is silent for so long may be taken for dead.
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.
   // The agent dies once it has carried out this many more effects.
   std::optional<size_t> crash_after_;
+};
+
+struct Successor {
+  World world;
+  const char* action;
+  uint64_t fingerprint;
+  bool progress;  // It happens sooner or later. A fault need not.
 };
 
 }  // namespace caravan::explore

@@ -57,6 +57,8 @@ std::optional<Request> request_of(const Host<P>& host, const Party<P>& party) {
 template <typename P>
 void World::step(Host<P>& host, size_t index, const Event& event) {
   if (const auto* word = std::get_if<Word>(&event)) add_to(host.vouched_for, word->alive);
+  if (const auto* claim = std::get_if<Claim>(&event))
+    add_to(host.vouched_for, etcd_.rounds[claim->round].guests);
   if (const auto* listed = std::get_if<Listed>(&event); listed != nullptr && listed->peers_word)
     add_to(host.vouched_for, listed->peers_word->alive);
 

@@ -245,6 +245,18 @@ Next on(const In<InDoubt, Deciding, Unconfirmed> auto& state, const Word& word, 
   return next;
 }
 
+// Once its own list may be on its way, this host must not rely on a word that came before any list.
+template <In<InDoubt, Deciding, Unconfirmed> S>
+Next on(const S& state, const Claim&, Turn& turn) {
+  if constexpr (std::same_as<S, Unconfirmed>) {
+    if (!state.list_at) return kStay;
+  }
+  Progress progress = state.progress;
+  let_go<Moved>(state.round.guests, progress, turn);
+  turn.raise(Emptied{state.round.number});
+  return between_rounds(progress, turn);
+}
+
 Next on(Settling state, const Word& word, Turn& turn) {
   hear(word, state.progress, turn);
   return settle(state, turn);
@@ -347,7 +359,22 @@ Next on(const Proposing& state, Decided decided, Turn& turn) {
   // A process can take seconds to exit, and the source should not wait for that.
   const Guests& kept = state.progress.kept;
   for (const GuestIndex guest : without(kept, runnable(kept, turn.look))) turn.raise(Died{guest});
-  return Listing{state.progress, state.round};
+  if (runnable(kept, turn.look) != state.round.guests || !turn.facts.peer_present())
+    return Listing{state.progress, state.round};
+  turn.send(Claim{state.round.number});
+  return Listing{state.progress, state.round, turn.now + kReleaseWait};
+}
+
+Next on(Listing state, Tick, Turn& turn) {
+  if (!state.list_at || turn.now < *state.list_at) return kStay;
+  state.list_at.reset();
+  return state;
+}
+
+Next on(Listing state, Released, Turn& turn) {
+  let_go<Moved>(state.round.guests, state.progress, turn);
+  if (const std::optional<Ended> ending = end_if_due(state.progress, turn)) return Over{*ending};
+  return Open{state.progress};
 }
 
 Next on(const Proposing& state, const Abort& last_word, Turn& turn) {
@@ -401,8 +428,10 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
   if (const auto* s = std::get_if<Proposing>(&state))
     return Decide{s->round, s->progress.kept.empty() ? Outcome::kAbort : Outcome::kCommit};
   if (const auto* s = std::get_if<Listing>(&state)) {
+    if (s->list_at && facts.peer_present()) return std::nullopt;
     // A group that lacks a guest should go back whole, and only a source that lives can take it.
-    const Guests held = runnable(s->progress.kept, look);
+    // After a restart, some may be residents already.
+    const Guests held = runnable(s->round.guests, look);
     if (s->round.number == 0 && held != s->round.guests && facts.peer_present())
       return Read{s->round};
     return List{s->round, held};

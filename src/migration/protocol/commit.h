@@ -65,7 +65,8 @@ namespace destination_commit {
 struct Open { Progress progress; };
 // The copies here may be the only ones, so no trouble makes a host that has any propose `abort`.
 struct Proposing { Progress progress; Round round; };
-struct Listing { Progress progress; Round round; };  // The commit has won.
+// The commit has won. Until `list_at`, the source may make the list needless.
+struct Listing { Progress progress; Round round; std::optional<Instant> list_at; };
 struct Over { Ended end; };
 
 using State = std::variant<Open, Proposing, Listing, Over>;

@@ -52,11 +52,14 @@ struct Declined { uint32_t round; };      // The destination has not taken that 
 // and those that it has never run as its own, and never will. Of any others it cannot say. A refusal
 // counts only in etcd, so the link does not carry it.
 struct Word { uint32_t round; Guests alive; Guests refused; };
+// The commit has won, and the destination has every guest of the round alive. There is no list yet.
+struct Claim { uint32_t round; };
+struct Released { uint32_t round; };      // The source has freed its copies on that word.
 struct Failing { std::string reason; };   // It will abort, once the round is settled.
 // No further commit can win. It names the last round that did, since that may be news.
 struct Abort { std::string reason; std::optional<uint32_t> won; };
 using PeerMessage = std::variant<
-    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort>;
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Claim, Released, Failing, Abort>;
 
 // Requests to the registry. A request stands until it is answered.
 struct Probe {};                                   // Answered by Reachable.
@@ -113,14 +116,15 @@ struct Moved { GuestIndex guest; };        // It is the destination's for good.
 struct Deleted { GuestIndex guest; };      // An operator deleted it on the way.
 struct Unvouched { GuestIndex guest; };    // It is the peer's, which has not said that it has it.
 struct Settled { Round round; Guests taken; Guests refused; };  // This host's part of the list.
+struct Emptied { uint32_t round; };        // The orders to free its copies have all been given.
 struct Ended { Verdict verdict; std::string reason; };  // No more guests will move.
 
 using Event = std::variant<
-    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
+    Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Claim, Released, Failing, Abort,
     Reachable, Recorded, Decided, Listed, TakenBack, Vouched,
     Tick, GiveUp, Cancelled, LinkLost, Reconnected, ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
-    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Ended>;
+    Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Emptied, Ended>;
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
 // guest before anything is done that depends on it.

@@ -47,6 +47,9 @@ inline constexpr Duration kDefaultResumeWithin = 30s;
 inline constexpr Duration kConfirmationWait = 1500ms;
 static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
 
+// The destination waits this long for the source to free its copies, and then lists its arrivals.
+inline constexpr Duration kReleaseWait = 200ms;
+
 // Guests wait on the destination for etcd for this long, and then go home.
 inline constexpr Duration kRegistryWait = 2s;
 

@@ -37,6 +37,12 @@ Next on(const State& state, const Reconnected&, Turn& turn) {
   return kStay;
 }
 
+// Only now, since a source that died with a copy left could still take its guest back.
+Next on(const State&, const Emptied& emptied, Turn& turn) {
+  turn.send(Released{emptied.round});
+  return kStay;
+}
+
 Next on(const State& state, const Vouched& vouched, Turn&) {
   if (last_round(state) != vouched.round) return kStay;
   return State{state.last};

@@ -66,7 +66,7 @@ uint64_t World::fingerprint() const {
     number(scope_->start == Start::kReady ? (at - now_).count() : is_soon(at) ? 2 : 3);
   };
   const auto all = [&](const auto&... parts) { (walk(parts, number, deadline), ...); };
-  all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_,
+  all(writes_left_, still_, source_, destination_, link_, etcd_, acknowledged_, refused_, released_,
       died_between_list_and_word_ && faults_ == 1);
   return hash;
 }

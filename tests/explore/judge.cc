@@ -29,6 +29,7 @@ bool finished(const Host<P>& host) {
 
 // The list gives each guest of its round to one host, and the destination may refuse its own.
 std::optional<Part> World::settled_owner(GuestIndex guest) const {
+  if (contains(released_, guest)) return Part::kDestination;
   if (etcd_.lists(guest)) return contains(refused_, guest) ? Part::kSource : Part::kDestination;
   const auto left_out = [&](const Keys& keys) {
     return keys.arrivals && contains(keys.guests, guest);
@@ -49,10 +50,20 @@ void World::judge_word(Part host, const Word& word) {
   }
 }
 
+// It must be true, but nothing is settled yet.
+void World::judge_claim(uint32_t round) {
+  for (const GuestIndex guest : etcd_.rounds[round].guests) {
+    if (!copy_on(Part::kDestination, guest).whole()) violation_ = "a claim is false";
+  }
+}
+
 // The one rule. Its only exception is an operator's order.
 void World::judge_end_of_copy(Part host, GuestIndex guest) {
   const Copy& copy = copy_on(host, guest);
   if (!copy.whole() || contains(etcd_.deleted, guest)) return;
+  // In place of the demand that a word be given only once the owner is settled.
+  const Copy& other = copy_on(peer_of(host), guest);
+  if (copy.round && !other.whole() && !other.killed) violation_ = "both hosts end their copies";
   if (host == Part::kSource) {
     if (!contains(source_.vouched_for, guest))
       violation_ = "the source ends a whole copy without the destination's word";
@@ -90,7 +101,7 @@ const char* World::unsafe() const {
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
     const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
     // A copy in quarantine says that the source does not know.
-    if (given_up ? !etcd_.lists(guest) : moved)
+    if (given_up ? !etcd_.lists(guest) && !contains(source_.vouched_for, guest) : moved)
       return "P9: the source is wrong about which guests have moved";
     if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
         here.standing != Standing::kQuarantined && !here.killed)

@@ -116,6 +116,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
                 host.parties.front().protocol.loan(guest));
             send(&Link::forward, {Applied{guest, number}});
           },
+          [&](NoteClaim) { memory.claimed = true; },
           [&](Resend) { memory.differs |= arriving_.has_value(); },
           [&](NoteRound noted) { copy.round = noted.round; },
           [&](Resume) {
@@ -130,6 +131,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
           },
           [&](In<Retire, Destroy, Discard> auto) {
             judge_end_of_copy(Part::kSource, guest);
+            if (is<Retire>(effect) && !settled_owner(guest)) add_to(released_, {guest});
             copy = {.killed = copy.killed};
           },
           []<typename E>(const E&) requires(!In<E, Retire, Destroy, Discard>){},
@@ -151,64 +153,63 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
     copy.standing = Standing::kNone;  // It may execute until it says that it has stopped.
     report(Paused{guest});
   };
-  std::visit(
-      Cases{
-          [&](const Send& sent) {
-            Message message{as_event(sent.message)};
-            if (const auto* claim = std::get_if<Claim>(&sent.message))
-              judge_word(Part::kDestination, {claim->round, etcd_.rounds[claim->round].guests});
-            if (const auto* returned = std::get_if<Returned>(&sent.message)) {
-              if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
-            }
-            if (const auto* word = std::get_if<Word>(&sent.message))
-              judge_word(Part::kDestination, *word);
-            // The exploration asks for leases itself, when one would make a difference.
-            if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
-          },
-          [&](Borrow borrow) {
-            memory = {.version = arriving_.value_or(memory.version), .loan = borrow.loan};
-            const Copy& lent = source_.copies[raw(guest)];
-            if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
-                lent.memory.version != memory.version && !copy.killed)
-              violation_ = "P1: a guest is handed over with other memory than the source's";
-            copy.running = !copy.killed;
-            report(Audited{guest});
-          },
-          [&](SetLease lease) { copy.lease_end = lease.until; },
-          [&](ReleaseOutput output) {
-            if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
-            acknowledged_[raw(guest)] = memory.version;
-            memory.reply_awaits = 0;
-            memory.differs = false;
-          },
-          [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
-          [&](RepeatCheckpoints) { report(Checkpoint{guest}); },
-          [&](Pause) { report(Paused{guest}); },
-          [&](RollBack) {
-            if (copy.running) violation_ = "a guest is rolled back while it executes";
-            memory.reply_awaits = 0;
-            std::erase_if(host.local, [&](const Event& event) {
-              return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
-            });
-          },
-          [&](NoteRound noted) {
-            copy.round = noted.round;
-            if (!copy.killed) copy.standing = Standing::kInDoubt;
-          },
-          [&](Resume) {
-            if (copy.killed) return;
-            copy = {Standing::kResident, true, kNever, std::nullopt, {memory.version}};
-            acknowledged_[raw(guest)] = ++memory.version;  // Its clients no longer wait.
-          },
-          [&](Quarantine) {
-            if (copy.whole()) copy.standing = Standing::kQuarantined;
-            report(Paused{guest});
-          },
-          [&](Discard) { destroy(); },
-          [&](Destroy) { destroy(); },
-          [](const auto&) {},
-      },
-      effect);
+  std::visit(Cases{
+                 [&](const Send& sent) {
+                   Message message{as_event(sent.message)};
+                   if (const auto* claim = std::get_if<Claim>(&sent.message))
+                     judge_claim(claim->round);
+                   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
+                     if (host.copies[raw(returned->guest)].memory.differs) message.version = 0;
+                   }
+                   if (const auto* word = std::get_if<Word>(&sent.message))
+                     judge_word(Part::kDestination, *word);
+                   // The exploration asks for leases itself, when one would make a difference.
+                   if (!is<Renew>(sent.message)) send(&Link::back, std::move(message));
+                 },
+                 [&](Borrow borrow) {
+                   memory = {.version = arriving_.value_or(memory.version), .loan = borrow.loan};
+                   const Copy& lent = source_.copies[raw(guest)];
+                   if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
+                       lent.memory.version != memory.version && !copy.killed)
+                     violation_ = "P1: a guest is handed over with other memory than the source's";
+                   copy.running = !copy.killed;
+                   report(Audited{guest});
+                 },
+                 [&](SetLease lease) { copy.lease_end = lease.until; },
+                 [&](ReleaseOutput output) {
+                   if (memory.reply_awaits == 0 || output.checkpoint < memory.reply_awaits) return;
+                   acknowledged_[raw(guest)] = memory.version;
+                   memory.reply_awaits = 0;
+                   memory.differs = false;
+                 },
+                 [&](TakeLastCheckpoint) { report(Checkpoint{.guest = guest, .last = true}); },
+                 [&](RepeatCheckpoints) { report(Checkpoint{guest}); },
+                 [&](Pause) { report(Paused{guest}); },
+                 [&](RollBack) {
+                   if (copy.running) violation_ = "a guest is rolled back while it executes";
+                   memory.reply_awaits = 0;
+                   std::erase_if(host.local, [&](const Event& event) {
+                     return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
+                   });
+                 },
+                 [&](NoteRound noted) {
+                   copy.round = noted.round;
+                   if (!copy.killed) copy.standing = Standing::kInDoubt;
+                 },
+                 [&](Resume) {
+                   if (copy.killed) return;
+                   copy = {Standing::kResident, true, kNever, std::nullopt, {memory.version}};
+                   acknowledged_[raw(guest)] = ++memory.version;  // Its clients no longer wait.
+                 },
+                 [&](Quarantine) {
+                   if (copy.whole()) copy.standing = Standing::kQuarantined;
+                   report(Paused{guest});
+                 },
+                 [&](Discard) { destroy(); },
+                 [&](Destroy) { destroy(); },
+                 [](const auto&) {},
+             },
+             effect);
 }
 
 void World::take_checkpoint(GuestIndex guest, bool last) {
@@ -227,6 +228,8 @@ void World::take_up(Host<SourceProtocol>& host, uint32_t round) {
                                          kept_for(round, keys.guests, host.copies), keys.leave,
                                          now_, look_at(host.copies, keys.guests)),
                           keys.guests, round});
+  if (std::ranges::any_of(host.copies, [](const Copy& copy) { return copy.memory.claimed; }))
+    step(host, host.parties.size() - 1, Claim{0});
 }
 
 void World::take_up(Host<DestinationProtocol>& host, uint32_t round) {

@@ -30,6 +30,7 @@ struct Copy {
     uint64_t checkpoints = 0;
     uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
     uint32_t loan = 0;
+    bool claimed = false;
   };
 
   Standing standing = Standing::kNone;
@@ -170,6 +171,7 @@ class World {
 
   // The judge.
   void judge_word(Part host, const Word& word);
+  void judge_claim(uint32_t round);
   void judge_end_of_copy(Part host, GuestIndex guest);
   void judge_abort_by_source(uint32_t round);
   std::optional<Part> settled_owner(GuestIndex guest) const;
@@ -196,6 +198,7 @@ class World {
   Etcd etcd_;
 
   std::vector<uint64_t> acknowledged_;  // The newest version of each guest that a client has seen.
+  Guests released_;                     // The source has freed these on a claim.
   Guests refused_;                      // The destination has said that it will never run these.
   // The one fault that may need an operator by itself: the destination has died after its list
   // left, or a guest that it had taken over has, and its word had yet to leave.

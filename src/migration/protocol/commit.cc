@@ -252,6 +252,7 @@ Next on(const S& state, const Claim&, Turn& turn) {
     if (!state.list_at) return kStay;
   }
   Progress progress = state.progress;
+  for (const GuestIndex guest : progress.kept) turn.order(NoteClaim{guest});
   let_go<Moved>(state.round.guests, progress, turn);
   turn.raise(Emptied{state.round.number});
   return between_rounds(progress, turn);
@@ -359,7 +360,9 @@ Next on(const Proposing& state, Decided decided, Turn& turn) {
   // A process can take seconds to exit, and the source should not wait for that.
   const Guests& kept = state.progress.kept;
   for (const GuestIndex guest : without(kept, runnable(kept, turn.look))) turn.raise(Died{guest});
-  if (runnable(kept, turn.look) != state.round.guests || !turn.facts.peer_present())
+  // A new agent settles only the last round, so every other needs its list.
+  if (state.round.number > 0 || runnable(kept, turn.look) != state.round.guests ||
+      !turn.facts.peer_present())
     return Listing{state.progress, state.round};
   turn.send(Claim{state.round.number});
   return Listing{state.progress, state.round, turn.now + kReleaseWait};

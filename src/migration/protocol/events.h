@@ -143,6 +143,7 @@ struct Redirect { GuestIndex guest; };     // Send its clients to the destinatio
 struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
 struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
+struct NoteClaim { GuestIndex guest; };    // A successor that finds this hears the Claim again.
 struct NoteEpoch { GuestIndex guest; Epoch epoch; };
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
 
@@ -160,7 +161,7 @@ struct RollBack { GuestIndex guest; };
 
 using Effect = std::variant<
     Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
-    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Retire,
+    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteClaim, NoteEpoch, Retire,
     Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack>;
 
 // clang-format on

@@ -208,6 +208,13 @@ TEST_F(Commit, AGuestThatDiesInDoubtGoesHomeThoughOnlyTheSourceReachesEtcd) {
   --etcd_cuts(destination);
 }
 
+TEST_F(Commit, TheSourceDoesNotWaitForAListThatIsHeldBack) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  world.kill(copy(vms[0], destination));
+  EXPECT_TRUE(live_on(source, vms, kConfirmationWait / 2));
+}
+
 TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
   start_and_hold_leave();
   Copy& frozen = copy(vms[0], destination);

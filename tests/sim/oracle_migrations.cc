@@ -195,8 +195,8 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
     news.insert(fate);
     if (fate == Fate::kAborted) world_.custody.abort_won(move, member, caller);
     if (fate == Fate::kUnlisted) member.won_at = world_.scheduler.now();
-    if (fate != Fate::kListed) continue;
-    member.ceded = caller.host == move.source->name();
+    if (before != Fate::kUnlisted) continue;
+    member.ceded = fate == Fate::kListed && caller.host == move.source->name();
     listed_rounds.insert(member.round);
   }
   world_.custody.read_words(move, caller);
@@ -204,34 +204,31 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
   for (const Fate fate : news) on_fate(move, fate);
 }
 
-// A list may part a group only to save a guest that has lost one of its two copies. If that was the
-// destination's, the group goes back whole for as long as the source is there to take it.
+// A host claims every guest that it holds, and none that it had lost by the commit. The destination
+// parts a group only if the source cannot take it back whole.
 void Oracle::check_list(const Move& move, const std::string& round, const Etcd::Caller& caller) {
   const Time now = world_.scheduler.now();
-  const bool by_source = caller.host == move.source->name();
-  // A list that is on its way to etcd cannot be called back by a link that comes later.
-  const Circuit& link = *world_.network.circuit_of(move.id);
-  const bool may_part = move.options.commit_each() || link.severed() ||
-                        link.opened_at() > caller.began_at ||
-                        std::ranges::any_of(move.members, [&](const Move::Member& each) {
-                          return each.round == round && !each.life->whole_on(*move.source, now);
-                        });
+  const Machine& writer = caller.host == move.source->name() ? *move.source : *move.destination;
+  bool claims = false;
+  bool cedes = false;
+  bool source_has_all = true;
   for (const Move::Member& member : move.members) {
     const Life& life = *member.life;
-    if (member.round != round || !life.promised) continue;
-    const bool listed = member.fate == Move::Fate::kListed;
-    const auto object = [&](std::string_view what) {
-      world_.chronicle.violation("P8: in {}, {} {} {}", round, caller.host, what, life.spec.name);
-    };
-    if (by_source) {
-      if (listed && life.whole_on(*move.source, now)) object("cedes, though it holds it,");
-    } else if (listed) {
-      if (!life.whole_on(*move.destination, member.won_at)) object("lists, long after its death,");
-    } else {
-      world_.chronicle.reach("a guest was left out of the arrivals");
-      if (!may_part || life.whole_on(*move.destination, now)) object("lists others, but not");
-    }
+    if (member.round != round) continue;
+    source_has_all &= life.whole_on(*move.source, now);
+    if (!life.promised) continue;
+    const bool claimed = move.runner(member) == &writer;
+    (claimed ? claims : cedes) = true;
+    if (claimed ? life.whole_on(writer, member.won_at) : !life.whole_on(writer, now)) continue;
+    world_.chronicle.violation("P8: the list of {} {} {}, which it {}", writer.name(),
+                               claimed ? "claims" : "cedes", life.spec.name,
+                               claimed ? "had lost" : "holds");
   }
+  if (&writer == move.source || !claims || !cedes) return;
+  world_.chronicle.reach("a guest was left out of the arrivals");
+  if (source_has_all && !move.options.commit_each() &&
+      !world_.network.circuit_of(move.id)->severed())
+    world_.chronicle.violation("P8: {} parts a group that could go back whole", move.id);
 }
 
 }  // namespace caravan::sim

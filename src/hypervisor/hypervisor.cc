@@ -84,8 +84,10 @@ void Hypervisor::guest_exited(Vm& vm) {
   vm.failed_boots = vm.execution().booted() ? 0 : vm.failed_boots + 1;
   if (!vm.outlives_process()) return;
   const std::shared_ptr<Vm> whole = find(vm.name());
+  // It may come home meanwhile, and is still whole if the new process dies before it is let go.
+  const Vm::Stop stop(*whole);
   if (!launch(whole).ok()) whole->failed_boots = Vm::kMostFailedBoots;
-  whole->awaits_process = false;
+  whole->awaits_process &= whole->execution().dying();
 }
 
 void Hypervisor::serve_faults(Vm& vm) {

@@ -188,6 +188,7 @@ void Inbound::close(const std::string& id, const std::string& reason) {
   api::Migration last =
       id == id_ ? status().value_or(entry->record.status()) : entry->record.status();
   last.set_reason(reason);
+  *last.mutable_quarantined_vms() = entry->record.status().quarantined_vms();
   entry->account.apply_to(last);
   if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
   if (id == id_) {

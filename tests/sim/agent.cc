@@ -204,6 +204,7 @@ void Agent::lock() {
 void Agent::unlock() {
   CHECK(std::exchange(locked_, false));
   machine_.world().custody.look_at(machine_);
+  if (const auto hook = machine_.on_unlock) hook();  // It may be replaced while it blocks.
 }
 
 void Agent::unlocked(absl::FunctionRef<void()> work) {

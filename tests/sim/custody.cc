@@ -113,10 +113,7 @@ void Custody::check_end(const Holding& holding) {
   };
   if (holding.move == nullptr) return object("which lives there");
   const Move& move = *holding.move;
-  if (holding.copy->metadata().quarantined) {
-    world_.chronicle.reach(&host == move.source ? "a word ended a quarantine on a source"
-                                                : "a word ended a quarantine on a destination");
-  }
+  if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");
   const Move::Member& member = move.member(life.spec.name);
   if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");

@@ -46,7 +46,7 @@ void resolve_quarantines(World& world) {
       const Machine& other = holding.move->other_end(machine);
       const bool stranded =
           holding.move->runner(member) == &other || holding.move->left_to_operator(member);
-      if (!vm || !is_quarantined(*vm) || !life.promised || !stranded ||
+      if (!vm || !is_quarantined(*vm) || life.deleted() || !stranded ||
           life.whole_on(other, world.scheduler.now()))
         continue;
       (member.taken_over_by == nullptr ? revive(machine, name) : discard(machine, name))

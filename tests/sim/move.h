@@ -83,6 +83,8 @@ struct Move {
 
   // From the wire.
   bool accepted = false;
+  const Circuit* link = nullptr;  // The latest that the destination has taken up.
+  Time resumed_at{};
   bool share_delivered = false;
   std::set<uint32_t> shares_sent;  // Those that have landed, and those sent on the present link.
   // A share has landed if the destination took it in, and went on using that link afterwards.

@@ -82,6 +82,7 @@ void Oracle::sent(const Crossing& crossing) {
 
   move.accepted |= header.has_accept() || header.resumed().has_accept();
   if (header.has_accept()) {
+    move.link = world_.network.circuit_of(move.id);
     if (header.accept().capacity().linked_frames() > 0) chronicle.reach("a template was linked");
   }
   if (header.has_map() && header.map().first_page() > 0) chronicle.reach("a map came in slices");
@@ -132,6 +133,8 @@ void Oracle::follow_landings(Move& move, const wire::Header& answer) {
   if (answer.heartbeat().tally().shared_frames_resent() > 0)
     world_.chronicle.violation("P7: a share of {} has landed twice", move.id);
   if (!answer.has_resumed()) return move.shares_landed.insert(taken_in.begin(), taken_in.end());
+  move.resumed_at = world_.scheduler.now();
+  move.link = world_.network.circuit_of(move.id);
   world_.chronicle.reach("a migration resumed");
   if (move.leave_sent()) world_.chronicle.reach("a migration resumed after leave was given");
   if (move.shares_sent.size() > move.shares_landed.size() + taken_in.size())
@@ -226,8 +229,9 @@ void Oracle::check_list(const Move& move, const std::string& round, const Etcd::
   }
   if (&writer == move.source || !claims || !cedes) return;
   world_.chronicle.reach("a guest was left out of the arrivals");
-  if (source_has_all && !move.options.commit_each() &&
-      !world_.network.circuit_of(move.id)->severed())
+  // It may have made its list while an earlier link was down.
+  const bool linked = !move.link->severed() && move.resumed_at < move.members.front().won_at;
+  if (source_has_all && !move.options.commit_each() && linked)
     world_.chronicle.violation("P8: {} parts a group that could go back whole", move.id);
 }
 

@@ -16,17 +16,22 @@ class Words : public Stage {
     return world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 5s, 1us);
   }
 
-  // Returns once the destination has taken its guests over. It stands still before it can say so.
+  // Returns once the host has taken its guests over. It stands still before it can say so.
+  void freeze_before_the_word(Machine& host) {
+    Process& agent = host.agent().process();
+    host.on_unlock = [&] {
+      if (move->committed.empty() || !copy(vms[0], host).is(Standing::kResident)) return;
+      agent.freezes = 1;
+      world.scheduler.sleep(0s);
+    };
+    ASSERT_TRUE(world.await([&] { return agent.freezes > 0; }, 5s));
+    host.on_unlock = nullptr;
+    ASSERT_EQ(count(Kind::kWord), 0);
+  }
+
   void start_and_freeze_before_the_word() {
     start(vms, Options::POSTCOPY);
-    ASSERT_TRUE(await_list());
-    Process& agent = destination.agent().process();
-    world.etcd.on_step = [&](const std::string& host) {
-      if (host == destination.name()) agent.freezes = 1;
-    };
-    AWAIT(copy(vms[0], destination).is(Standing::kResident));
-    world.etcd.on_step = [](const std::string&) {};
-    ASSERT_EQ(count(Kind::kWord), 0);
+    freeze_before_the_word(destination);
   }
 
   // Returns as the source writes its list. The destination has stood still since it won, and wakes.
@@ -56,6 +61,23 @@ TEST_F(Words, AGuestThatDiesWhileTheWordWaitsIsLeftOutOfItAndQuarantined) {
   EXPECT_THAT(move->ending->quarantined_vms(), ElementsAre(vms[0]));
   EXPECT_TRUE(copy(vms[0], source).is(Standing::kLent));
   EXPECT_FALSE(copy(vms[1], source).is(Standing::kLent));
+}
+
+TEST_F(Words, ADestinationKeepsAGuestThatTheSourcesWordLeavesOut) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(await_commit());
+  ++etcd_cuts(destination);
+  held = every(Kind::kRenew);  // So that the guests come home the moment that they are taken back.
+  freeze_before_the_word(source);
+  world.kill(copy(vms[0], source));
+  release();
+  world.scheduler.thaw(source.agent().process());
+  AWAIT(count(Kind::kWord) > 0 && count(Kind::kAbort) > 0);
+  world.scheduler.sleep(100ms);
+
+  --etcd_cuts(destination);
+  ASSERT_TRUE(world.await([&] { return !copy(vms[1], destination).alive(); }, 5s));
+  EXPECT_TRUE(copy(vms[0], destination).alive());
 }
 
 TEST_F(Words, TheSourceKeepsItsCopiesUntilTheWordComesInEtcd) {

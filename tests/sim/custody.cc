@@ -43,8 +43,9 @@ void Custody::agent_adopts(const Copy& copy) {
 // A lent copy was not executing, so its memory is whole for as long as an agent holds it.
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
-  if (holding != nullptr && (holding->standing != Standing::kLent || holding->agent->dead))
-    drop(*holding);
+  if (holding == nullptr) return;
+  if (holding->standing != Standing::kLent) holding->until = world_.scheduler.now();
+  if (holding->agent->dead) drop(*holding);
 }
 
 void Custody::agent_died(const Machine& machine) {
@@ -70,7 +71,10 @@ void Custody::follow(Holding& holding) {
   const Standing standing = holding.copy->metadata().standing;
   if (standing == Standing::kGone) return end(holding);
   const Standing before = std::exchange(holding.standing, standing);
-  if (standing == Standing::kCreating || standing == Standing::kArriving) return;
+  // A resident that was killed between two steps can still be handed over, and is whole again then.
+  if (holding.until && standing == Standing::kLent)
+    holding.until = holding.whole_since = std::nullopt;
+  if (holding.until || standing == Standing::kCreating || standing == Standing::kArriving) return;
   if (!holding.whole_since) holding.whole_since = world_.scheduler.now();
 
   const Life& life = world_.oracle.lives().at(holding.copy->name());
@@ -95,12 +99,12 @@ void Custody::follow(Holding& holding) {
 }
 
 void Custody::end(Holding& holding) {
-  if (holding.whole_since) check_end(holding);
+  if (holding.whole_since && !holding.until) check_end(holding);
   drop(holding);
 }
 
 void Custody::drop(Holding& holding) {
-  holding.until = world_.scheduler.now();
+  if (!holding.until) holding.until = world_.scheduler.now();
   kept_[holding.copy->machine().name()].remove(&holding);
 }
 

@@ -114,9 +114,12 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
 
 void Deadlines::sent(const Crossing& crossing) {
   const auto ban = bans_on_leave_.find(crossing.migration);
-  // One that is said again on a new link gives nothing more away.
+  if (crossing.header.has_resumed()) relinked_.insert(crossing.migration);
+  if (crossing.header.has_handover()) relinked_.erase(crossing.migration);
+  // One that is said again on a new link gives nothing more away, even if the first never got out.
   if (!crossing.header.has_leave() ||
-      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second)
+      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second ||
+      relinked_.contains(crossing.migration))
     return;
   if (ban != bans_on_leave_.end())
     world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);

@@ -44,7 +44,7 @@ class Machine {
   void restart();
 
   MemoryFolder disk;
-  bool freezes_new_copies = false;          // Before they have booted.
+  bool freezes_new_copies = false;  // Before they have booted.
   std::function<void()> on_unlock;  // As the agent lets go of the host's lock.
   // Keeps a thread of the agent in a gap for as long as this says so.
   std::function<bool(std::string_view thread, Gap)> holds_thread = [](auto, Gap) { return false; };

@@ -67,7 +67,6 @@ class Circuit {
   bool control_severed() const { return (faults() & 0b1111) != 0; }
   Duration round_trip() const;  // At most, on an empty link.
   bool severed() const { return faults() != 0 || source_.closed || destination_.closed; }
-  Time opened_at() const { return opened_at_; }
 
   // The streams of bulk on the way to the destination come last.
   size_t streams() const { return pipes_.size(); }
@@ -127,7 +126,6 @@ class Circuit {
   Scheduler& scheduler_;
   const std::list<Tap*>& taps_;
   const std::string migration_;
-  const Time opened_at_ = scheduler_.now();
   uint64_t bandwidth_bits_per_s_;  // One for both ends.
   End source_;
   End destination_;

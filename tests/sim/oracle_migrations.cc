@@ -229,8 +229,8 @@ void Oracle::check_list(const Move& move, const std::string& round, const Etcd::
   }
   if (&writer == move.source || !claims || !cedes) return;
   world_.chronicle.reach("a guest was left out of the arrivals");
-  // It may have made its list while an earlier link was down.
-  const bool linked = !move.link->severed() && move.resumed_at < move.members.front().won_at;
+  // A list that is on its way to etcd cannot be called back by a link that comes later.
+  const bool linked = !move.link->severed() && move.resumed_at < caller.began_at;
   if (source_has_all && !move.options.commit_each() && linked)
     world_.chronicle.violation("P8: {} parts a group that could go back whole", move.id);
 }

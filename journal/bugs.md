@@ -466,3 +466,9 @@ Each one that a test or a check found in code that had landed.
 - **Found:** By the simulator, in seeds 4990 and 7693.
 - **Cause:** It used its own ending while etcd had none, and it took a group with no guests left for one that had arrived.
 - **Fix:** It reports `committing` while a round is undecided, and lists only what it has counted.
+
+## A page that found no frame kept its old bytes
+
+One seed in a million (100983674 at a5b23f7). A private page overtook the list that said that it was stale, was stamped, and found the destination full. Before that thread
+had the lock again and could end the migration, the list arrived and passed for old news, and the guest was handed over with the share that it had split off. Its checkpoint
+would have been refused, so no client could see it. The failure is now kept with the guest's stamps, and the next list returns it.

@@ -173,6 +173,7 @@ Status Receiver::forget(const wire::Stale& stale) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
     Guest& state = state_of(guest);
     const MutexLock lock(state.mutex);
+    RETURN_IF_ERROR(state.failure);
     if (state.sealed) return protocol_error("a page went stale after its handover");
     std::vector<PageNumber> pages;
     for (const PageNumber page : to_pages(list.pages())) {
@@ -199,9 +200,10 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
     if (state.sealed &&
         std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
       return protocol_error("a page was sent again after its handover");
-    ASSIGN_OR_RETURN(std::unique_ptr<PageWriter> writer, memory.install(run, reservation_));
+    Result<std::unique_ptr<PageWriter>> writer = memory.install(run, reservation_);
+    if (!writer.ok()) return state.failure = writer.status();
     landings.push_back(
-        {std::move(writer), bytes.subspan(first * kPageBytes, run.size() * kPageBytes)});
+        {*std::move(writer), bytes.subspan(first * kPageBytes, run.size() * kPageBytes)});
   }
   return ok();
 }

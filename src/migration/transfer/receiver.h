@@ -82,6 +82,9 @@ class Receiver {
     Bitmap mapped_slices GUARDED_BY(mutex);
     bool sealed GUARDED_BY(mutex) = false;
     bool finished GUARDED_BY(mutex) = false;
+    // Of pages that were stamped and then found no frames. They still show their old bytes, so a
+    // Stale that they have overtaken must not pass for old news, and let a handover follow.
+    Status failure GUARDED_BY(mutex);
     uint32_t unprotected_below = 0;  // It needs the host's lock.
   };
 

@@ -69,7 +69,22 @@ A holder sends four copies at a time, and tells further callers that it is busy.
 **The guard on the last copy now counts only hosts that are alive.** With `template prune`, one command could otherwise have deleted every copy but the one on a dead host.
 Pruning is planned by the command line, from each host's survey, and carried out by the ordinary guarded delete. So a stale plan can cost a fetch, and never the last copy.
 
+On a busy machine, over loopback with TLS, copying 256 MiB took 0.9 to 1.1 s from an imported template, and 0.5 to 0.6 s from a seed, in three runs each.
+
+## Templates ahead of a roll's drains
+
+Sending a template just before a drain saves nothing, since the same link carries it either way. It pays in two cases: while the spare has to wait anyway, and when only
+a seed need be sent. To find the spares that wait, the runner asks its own schedule what it would begin if the roll's limits were higher.
+
+The first version fetched a template only if the VMs mapped three quarters of it, on the guess that a dozen VMs together map nearly all. They do not: Lumenfield's VMs
+write much the same pages, and map 64% of each template. The bar is now a half, and a drain that falls due waits only for the one fetch that is under way. By arithmetic, at full size
+and 1 Gbit/s, that risks 13 s of a drain's 646 to save up to 69. The saving has been seen in bytes (`test_template_copies.py`), and not yet timed at that size.
+
+Following the schedule's prediction strictly would never finish a fetch. A spare looks fuller in mid-fetch, so the schedule prefers another. Hence a fetch that has begun goes on.
+
 ## What is left
 
 - A file is checked when an agent starts, and not while it runs, although one that disappears is noticed.
 - Entering a template in the host's index is one walk of its pages under the host's lock, as it was before.
+- A fetch that breaks off starts again from the beginning.
+- `fleet roll --dry-run` does not allow for the time that templates sent ahead will save.

@@ -14,6 +14,7 @@
 #include "cli/flags.h"
 #include "cli/fleet_views.h"
 #include "cli/roll_flags.h"
+#include "control/client/short_ids.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
@@ -118,7 +119,12 @@ Result<Rolls> rolls_in_hand(Store& store) {
 
 // The roll that was named, or the current one of the hosts that were, or the only one in hand.
 Result<std::string> choose(Store& store, const SteerFlags& flags) {
-  if (!flags.id.empty()) return flags.id;
+  if (!flags.id.empty()) {
+    ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(store));
+    Names ids;
+    for (const Roll& head : heads) ids.push_back(head.id());
+    return whole_id("roll", flags.id, std::move(ids));
+  }
   if (!flags.hosts.empty()) {
     ASSIGN_OR_RETURN(Rolls current, read_current_rolls(store));
     for (auto roll = current.rbegin(); roll != current.rend(); ++roll) {
@@ -153,7 +159,8 @@ Result<Report> list(const Client& client, const ListFlags& flags) {
 // Of several, the JSON is the newest's, and names the others.
 Result<Report> status(const Client& client, const SteerFlags& flags) {
   if (!flags.id.empty()) {
-    ASSIGN_OR_RETURN(const StoredRoll stored, read_roll(client.store(), flags.id));
+    ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
+    ASSIGN_OR_RETURN(const StoredRoll stored, read_roll(client.store(), id));
     return report(stored.roll);
   }
   ASSIGN_OR_RETURN(Rolls rolls, rolls_in_hand(client.store()));

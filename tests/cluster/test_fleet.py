@@ -181,7 +181,7 @@ def test_sites_roll_at_once_and_are_steered_and_listed_apart(cluster, fleet):
     listed = [(roll["sites"], roll["state"]) for roll in cluster.cli("fleet", "list")]
     assert listed == [(["oslo"], "done"), (["lima"], "done"), (["lima", "oslo"], "done")]
     assert len(cluster.cli("fleet", "list", "--limit", 2)) == 2
-    assert "no roll 'r-0'" in cluster.cli.error("fleet", "status", "r-0")
+    assert "no roll 'r-x'" in cluster.cli.error("fleet", "status", "r-x")
 
 
 def window_from_now(first_hour, last_hour):

@@ -76,6 +76,15 @@ def test_a_roll_is_done_once_a_dead_host_is_deleted(cluster):
     assert cluster.cli("fleet", "roll", "--exec", "true")["state"] == "done"
 
 
+def test_a_roll_that_failed_on_a_dead_host_is_done_once_that_is_deleted(cluster):
+    cluster.add_hosts("a", "dead")[1].kill_agent(signal.SIGTERM)
+    roll = cluster.cli("fleet", "roll", "--retries", 0, expect=FAILED)
+    cluster.cli("host", "delete", "dead")
+    roll = cluster.cli("fleet", "resume", roll["id"][2:6])
+    assert (roll["state"], roll["hosts"][1]["reason"]) == ("done", "it has been deleted")
+    assert names(cluster) == ["a"]
+
+
 def test_force_gives_up_a_hosts_vms_and_frees_their_names(cluster, herd):
     a = cluster.hosts["a"]
     a.freeze()

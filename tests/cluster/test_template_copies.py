@@ -210,3 +210,53 @@ def test_prunes_at_once_leave_a_copy(cluster, image):
         cluster.cli(*copy("a", "b"))
         cluster.each(prune, ["a", "b"])
         assert len(holders(cluster)) == 1
+
+
+def roll_to_a_spare(cluster, fleet, *flags):
+    """Starts a roll of `a`, with a VM, and of `c`, whose hook keeps the spare `b` waiting."""
+    cluster.add_host("c", "1MiB", flags=("--label", "rolled=yes"))
+    a = cluster.hosts["a"]
+    a.kill_agent(signal.SIGTERM)
+    a.command += ["--label", "rolled=yes"]
+    a.start()
+    cluster.cli(*create("old", "a"))
+    hold = fleet.hold("c")
+    return fleet.roll("--selector", "rolled=yes", *flags), hold
+
+
+def test_a_roll_gives_a_spare_its_templates_while_it_waits(cluster, fleet, image):
+    _, hold = roll_to_a_spare(cluster, fleet)
+    wait_until(lambda: holders(cluster) == ["a", "b"], "the spare to get the template")
+    assert fleet.steps()["a"] == "pending"
+    hold.unlink()
+    fleet.wait_for("done")
+    (drain,) = cluster.cli("migration", "list")
+    assert drain["linked_bytes"] > NOISE_BYTES and drain["wire_bytes"] < MIB
+    cluster.assert_no_leaks()
+
+
+def test_a_drain_that_falls_due_in_mid_fetch_does_not_send_the_template_again(
+    cluster, fleet, image
+):
+    _, hold = roll_to_a_spare(cluster, fleet, "--bandwidth", "5mbit")
+    wait_until(lambda: cluster.hosts["b"].show()["frames_used"] > 0, "the first pages")
+    hold.unlink()
+    fleet.wait_for("done")
+    assert cluster.cli("migration", "list")[0]["wire_bytes"] < MIB
+
+
+@pytest.mark.parametrize("order", ["pause", "cancel"])
+def test_a_roll_that_is_stopped_stops_its_fetches(cluster, fleet, image, order):
+    roll_to_a_spare(cluster, fleet, "--bandwidth", "1mbit")
+    wait_until(lambda: cluster.hosts["b"].show()["frames_used"] > 0, "the first pages")
+    fleet.start(order)
+    cluster.hosts["b"].wait_for_frames(0)
+    assert holders(cluster) == ["a"]
+
+
+def test_a_roll_sends_a_seed_ahead_of_a_drain_on_a_slow_link(cluster):
+    cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "web", "--host", "a", "--size", "16MiB")
+    cluster.cli(*create("old", "a"))
+    assert cluster.cli("fleet", "roll", "--bandwidth", "10mbit")["state"] == "done"
+    assert cluster.cli("migration", "list")[0]["wire_bytes"] < MIB

@@ -72,7 +72,7 @@ Result<api::Template> TemplateExchange::fetch_from_any(const api::FetchTemplateR
   std::map<std::string, std::string> failures;  // By holder.
   for (bool busy = true; busy && !called_off();) {
     busy = false;
-    ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, nearest_holders(name));
+    ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, nearest_holders(request));
     for (const HostEntry& holder : holders) {
       if (failures.contains(holder.record.name())) continue;
       // A neighbour that is busy is still better than another site.
@@ -98,12 +98,13 @@ Result<api::Template> TemplateExchange::fetch_from_any(const api::FetchTemplateR
 }
 
 // A host that has the template only on disk counts among the holders itself.
-Result<std::vector<HostEntry>> TemplateExchange::nearest_holders(const std::string& name) {
-  ASSIGN_OR_RETURN(std::vector<HostEntry> holders, host_.registry.holders_of(name));
+Result<std::vector<HostEntry>> TemplateExchange::nearest_holders(
+    const api::FetchTemplateRequest& request) {
+  ASSIGN_OR_RETURN(std::vector<HostEntry> holders, host_.registry.holders_of(request.name()));
   std::ranges::shuffle(holders, std::mt19937_64(host_.platform.fresh_seed()));
   std::ranges::stable_sort(holders, {}, [&](const HostEntry& holder) {
-    return std::pair(holder.record.name() != host_.name(),
-                     site_in(holder.record.labels()) != site_in(host_.labels));
+    return std::tuple(holder.record.name() != host_.name(), holder.record.name() != request.from(),
+                      site_in(holder.record.labels()) != site_in(host_.labels));
   });
   return holders;
 }

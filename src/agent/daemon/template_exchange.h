@@ -35,7 +35,7 @@ class TemplateExchange {
 
   Result<api::Template> fetch_from_any(const api::FetchTemplateRequest& request,
                                        const CalledOff& called_off);
-  Result<std::vector<HostEntry>> nearest_holders(const std::string& name);
+  Result<std::vector<HostEntry>> nearest_holders(const api::FetchTemplateRequest& request);
   Result<Fetched> fetch_from(const records::Host& holder, TemplateOrder order);
 
   Host& host_;

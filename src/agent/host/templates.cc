@@ -377,6 +377,8 @@ api::Template Templates::describe(const TemplateIdentity& identity) const {
   description.set_digest(identity.digest);
   description.set_pages(identity.pages);
   description.set_on_disk(on_disk(identity));
+  description.set_generated(description.on_disk() &&
+                            files_.at(identity.name).label.header().has_generated());
   const TemplateIndex& index = host_.store().templates();
   if (const std::optional<TemplateSlot> slot = index.slot_of(identity)) {
     description.set_frames(host_.store().frames_of(index.entries().at(*slot)));

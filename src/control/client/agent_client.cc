@@ -163,12 +163,14 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
   return sanitized(std::move(reply));
 }
 
-Result<api::Template> AgentClient::fetch_template(const std::string& name,
-                                                  uint64_t bandwidth_bits_per_s) const {
-  api::FetchTemplateRequest request;
-  request.set_name(name);
-  request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
-  return work(&Stub::FetchTemplate, request);
+Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateRequest& request,
+                                                  const std::stop_token& stop) const {
+  api::Template reply;
+  RETURN_IF_ERROR(work([&](grpc::ClientContext& context) {
+    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+    return stub_->FetchTemplate(&context, request, &reply);
+  }));
+  return sanitized(std::move(reply));
 }
 
 Status AgentClient::delete_template(const std::string& name, bool force) const {

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -49,8 +50,8 @@ class AgentClient {
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
                                         const PageSource& pages = {}) const;
-  Result<api::Template> fetch_template(const std::string& name,
-                                       uint64_t bandwidth_bits_per_s = 0) const;
+  Result<api::Template> fetch_template(const api::FetchTemplateRequest& request,
+                                       const std::stop_token& stop = {}) const;
   // The fleet's last copy needs `force`.
   Status delete_template(const std::string& name, bool force) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "control/client/parallel.h"
+#include "control/client/short_ids.h"
 #include "control/client/unsettled.h"
 
 namespace caravan {
@@ -66,17 +67,11 @@ bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
 }
 
 Result<MigrationEntry> find_migration(Registry& registry, const std::string& id) {
-  constexpr size_t kMostNamed = 5;
   Result<MigrationEntry> exact = registry.migration(id);
   if (!absl::IsNotFound(exact.status())) return exact;
-  ASSIGN_OR_RETURN(std::vector<std::string> ids,
-                   registry.migration_ids(id.starts_with('m') ? id : "m-" + id));
-  if (ids.empty()) return exact;
-  const size_t count = ids.size();
-  if (count == 1) return registry.migration(ids.front());
-  ids.resize(std::min(count, kMostNamed));
-  return invalid("'{}' begins the ids of {} migrations, such as {}; give more of the id", id, count,
-                 absl::StrJoin(ids, ", "));
+  ASSIGN_OR_RETURN(auto ids, registry.migration_ids(with_letter("migration", id)));
+  ASSIGN_OR_RETURN(const std::string whole, whole_id("migration", id, std::move(ids)));
+  return registry.migration(whole);
 }
 
 }  // namespace

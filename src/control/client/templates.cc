@@ -79,9 +79,12 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
                                 uint64_t bandwidth_bits_per_s) {
   RETURN_IF_ERROR(client.registry().find_template(name).status());
   for (const std::string& host : hosts) RETURN_IF_ERROR(client.registry().host(host).status());
+  api::FetchTemplateRequest request;
+  request.set_name(name);
+  request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
   const auto copies = map_in_parallel(hosts, [&](const std::string& host) -> Result<api::Template> {
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
-    return agent.fetch_template(name, bandwidth_bits_per_s);
+    return agent.fetch_template(request);
   });
 
   Templates made;

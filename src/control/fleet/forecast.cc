@@ -172,8 +172,7 @@ class DryRun {
   int64_t drain_ms(const api::Host& source, const std::string& destination) const {
     const uint64_t bytes = need_bytes(estimate_footprint(source),
                                       destination.empty() ? api::Host() : fleet_.at(destination));
-    const auto limit = static_cast<double>(roll_.options().migration().bandwidth_bits_per_s());
-    const double bits_per_s = kUsefulShare * (limit > 0 ? limit : kUsualLinkBitsPerS);
+    const double bits_per_s = assumed_bits_per_s(roll_.options().migration());
     return from_seconds(static_cast<double>(bytes) * 8 / bits_per_s) / 1ms + 1;
   }
 
@@ -210,6 +209,11 @@ class DryRun {
 
 api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time) {
   return DryRun(std::move(roll), std::move(fleet), std::move(rules), service_time).play();
+}
+
+double assumed_bits_per_s(const api::MigrationOptions& options) {
+  const auto limit = static_cast<double>(options.bandwidth_bits_per_s());
+  return kUsefulShare * (limit > 0 ? limit : kUsualLinkBitsPerS);
 }
 
 }  // namespace caravan

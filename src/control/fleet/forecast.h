@@ -9,4 +9,7 @@ namespace caravan {
 // drain takes what the link needs for the host's published figures, and nothing fails.
 api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time);
 
+// The rate at which a drain is taken to move frames, since no link is measured beforehand.
+double assumed_bits_per_s(const api::MigrationOptions& options);
+
 }  // namespace caravan

@@ -153,6 +153,7 @@ Status HostTask::await_return() const {
   const Instant deadline = Clock::now() + limit;
   for (Poll poll; directive != Directive::kLeave; poll.pause()) {
     const Result<api::Host> now = show_host(client, host.name());
+    if (absl::IsNotFound(now.status())) return ok();  // The hook, or an operator, has deleted it.
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
       const Result<api::HostCheck> check = client.agent(now->name(), now->address()).check_host();

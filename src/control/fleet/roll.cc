@@ -266,6 +266,15 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
   }
 }
 
+void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
+  RollHost& member = *find_host(roll, host);
+  if (member.step() != RollHost::PENDING && !is_stuck(member)) return;
+  member.set_cordoned(false);
+  finish(member, RollHost::DONE, "it has been deleted", now_ms);
+  roll.set_failures_forgiven(
+      std::min(roll.failures_forgiven(), count_hosts(roll, RollHost::FAILED)));
+}
+
 void advance(Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms) {
   if (is_over(roll)) return;
   roll.clear_opens_unix_ms();

@@ -51,6 +51,8 @@ Result<api::Roll> make_roll(const std::string& id, const api::RollOptions& optio
 void take_over(api::Roll& roll, const std::string& runner);
 // The work of `host`'s step has ended so. `host` has the figures from after it.
 void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
+// A host that has left the fleet needs no service, so it is done, once any task of its has ended.
+void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do.
 void advance(api::Roll& roll, const Fleet& fleet, const RuleMap& rules, int64_t now_ms);
 

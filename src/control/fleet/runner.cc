@@ -15,6 +15,7 @@
 #include "control/fleet/host_task.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/rule_store.h"
+#include "control/fleet/stocking.h"
 
 namespace caravan {
 namespace {
@@ -119,6 +120,7 @@ class Runner {
       if (is_under_way(host) && !tasks_.contains(host.name()))
         start_task(host, emptied.contains(host.name()));
     }
+    stocker_.stock_waiting_spares(roll, rules_);
     return !is_over(roll);
   }
 
@@ -159,11 +161,15 @@ class Runner {
         if (host.state() != api::Host::UNREACHABLE) note_seen(host);
       }
     }
+    std::erase_if(fleet_, [&](const auto& known) { return !published.contains(known.first); });
     for (auto& [name, host] : published) {
-      if (Clock::now() >= seen_until_[name]) fleet_[name] = std::move(host);
+      if (Clock::now() >= seen_until_[name] || !fleet_.contains(name))
+        fleet_[name] = std::move(host);
     }
+    deleted_.clear();
     for (const RollHost& host : stored_.roll.hosts()) {
-      if (fleet_.contains(host.name())) continue;
+      if (published.contains(host.name())) continue;
+      deleted_.insert(host.name());
       api::Host& unknown = fleet_[host.name()];
       unknown.set_name(host.name());
       unknown.set_state(api::Host::UNREACHABLE);
@@ -194,6 +200,7 @@ class Runner {
             ->mutable_hook_output()
             ->Assign(ending.hook_output.begin(), ending.hook_output.end());
     }
+    for (const std::string& name : deleted_) excuse_deleted(next, name, unix_ms());
     note_cordons(next);
     if (!leaving) advance(next, fleet_, rules_, unix_ms());
     return next;
@@ -249,13 +256,20 @@ class Runner {
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
-    tasks_[host.name()] = std::jthread([this, task, emptied, lodgers] {
-      Ending ending = task.host.step() == RollHost::SERVICING ? service(task.host.name(), emptied)
-                                                              : perform(task, lodgers);
-      const MutexLock lock(mutex_);
-      endings_[task.host.name()] = std::move(ending);
-      ended_.signal();
-    });
+    std::unique_ptr<Stocking> stocking;
+    if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
+    tasks_[host.name()] =
+        std::jthread([this, task, emptied, lodgers, stocking = std::move(stocking)]() mutable {
+          while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
+            std::this_thread::sleep_for(10ms);
+          stocking.reset();
+          Ending ending = task.host.step() == RollHost::SERVICING
+                              ? service(task.host.name(), emptied)
+                              : perform(task, lodgers);
+          const MutexLock lock(mutex_);
+          endings_[task.host.name()] = std::move(ending);
+          ended_.signal();
+        });
   }
 
   // etcd's word is not enough for a hook, which may reboot its host.
@@ -307,6 +321,8 @@ class Runner {
   Fleet fleet_;
   std::map<std::string, Instant> seen_until_;
   Instant next_refresh_{};
+  std::set<std::string> deleted_;  // Hosts of the roll that the fleet no longer has.
+  Stocker stocker_{client_, fleet_, options_.log};
 
   std::atomic<Directive> directive_ = Directive::kGoOn;
   Notifier ended_;

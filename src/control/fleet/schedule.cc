@@ -190,4 +190,16 @@ std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, const Ru
   return turns;
 }
 
+std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const RuleMap& rules,
+                                  int64_t now_ms) {
+  api::RollOptions& limits = *roll.mutable_options();
+  const uint32_t parallel = limits.max_parallel();
+  limits.set_max_unavailable(std::ranges::count_if(roll.hosts(), is_under_way) + parallel);
+  limits.set_max_parallel(std::ranges::count_if(roll.hosts(), is_moving) + parallel);
+  std::vector<Turn> turns = next_turns(roll, fleet, rules, now_ms);
+  std::erase_if(
+      turns, [](const Turn& turn) { return turn.destination.empty() || !turn.lodgers_of.empty(); });
+  return turns;
+}
+
 }  // namespace caravan

@@ -33,4 +33,9 @@ struct Turn {
 std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, const RuleMap& rules,
                              int64_t now_ms);
 
+// The drains that wait only for the roll's limits on the whole fleet, and have their spares. There
+// are at most as many as can run at once.
+std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const RuleMap& rules,
+                                  int64_t now_ms);
+
 }  // namespace caravan

@@ -31,3 +31,12 @@
 - `quarantined_vms` goes on naming a VM that an operator has revived or discarded. It does not name the destination's quarantined copies; the reason and `host show` do.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
 - If the source has no etcd, a VM whose process died on the destination after leave stays silent until it has.
+
+## Templates, hosts and the command line
+
+- redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
+- A dry run ends for a real migration, but for its second or so it still holds its VMs against `vm pause`, `vm delete` and another dry run.
+- `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. The figures in `bench/fleet.md` predate the rosters.
+- A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
+- Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
+- Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.

@@ -30,7 +30,8 @@
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
 - `quarantined_vms` goes on naming a VM that an operator has revived or discarded. It does not name the destination's quarantined copies; the reason and `host show` do.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
-- If the source has no etcd, a VM whose process died on the destination after leave stays silent until it has.
+- If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
+- `vm revive --force` past a destination that is only frozen, with the list of arrivals already in its hands, leaves the VM running on both hosts. That host logs it, but does not stop its copy.
 
 ## Templates, hosts and the command line
 

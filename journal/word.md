@@ -50,6 +50,7 @@ The fourth loss was on the source. A lent copy whose process was still exiting w
 A review, the two judges and an independent check with real processes found these before it landed.
 
 - A VM that was revived on its source had the very record of one that was taken back, so a destination that returned ran it too. A revival now skips an epoch.
+- A guest was set free before it was marked as a resident. If the agent was killed between the two, the next one could refuse a guest that had acknowledged writes. The mark now comes first.
 - An old migration's word could end a later migration's quarantined copy.
 - A source with one copy in quarantine and another to take back read etcd for ever.
 - A source waited 1.5 s for a list that it had been told was held back, while a resident of the destination waited for frames.

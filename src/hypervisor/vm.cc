@@ -22,7 +22,9 @@ void Vm::start() {
 }
 
 void Vm::take_residence() {
-  if (metadata_.standing == Standing::kLent) {
+  // The mark comes first, so that no later agent can think that this copy has never run as the only
+  // one.
+  if (metadata_.standing.exchange(Standing::kResident) == Standing::kLent) {
     // They are from before the handover, and serving them now could split a page for nothing.
     memory_.drop_faults();
     awaits_process = !alive() || execution_.dying();
@@ -35,7 +37,6 @@ void Vm::take_residence() {
   execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
   metadata_.quarantined = false;
-  metadata_.standing = Standing::kResident;
   start();
 }
 

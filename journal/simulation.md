@@ -43,32 +43,44 @@ thread, it is left out of the thread sanitizer's build.
 a host may hold whole, in part or not at all, as clones, and with merged pages. Clients read and write
 through old and new addresses. Up to five migrations overlap or follow each other, in modes drawn from
 the API's enum, while an operator creates, pauses and deletes (by force too). One seed in fifty adds a
-set of 40 guests. No operator ever helps a migration to its end.
+set of 40 guests. No operator helps a migration to its end, though one may cancel it.
 
-`chaos` has 19 kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
+`chaos` has some twenty kinds of fault, of which a seed uses a few. Faults at random times nearly always miss
 the moments that matter, so each one waits for a cue and strikes that migration. A cue is a message of some
 kind, a write to etcd (the commit, the abort, the confirmation or the take-back), or the end of another fault,
 such as an agent's restart. Several faults may strike on one cue, though seldom more than three. In one seed of seven, the source is
 switched off the moment that anybody first says `committed`.
+
+In two seeds of five, every commit is also *besieged*. Its steps are its messages and each host's calls to etcd, as they are sent, applied and answered.
+Up to six faults fall on them in any order, each a few steps after the last or just after the next decision: a guest dies, a host crashes or stands
+still for up to 45 s, an agent is killed, etcd or the link goes away, or an operator cancels. Aimed by steps alone, one seed in 5,000 left the only
+copy in quarantine on a destination. So half of the sieges open by bringing about a take-back or a late word, and one seed in 230 now does.
 
 ## What is checked
 
 | | how |
 | --- | --- |
 | P1, P2 | Whenever a copy takes over, every page that is present equals the guest's twin and what its clients were told. Every read by a client is checked. Between honest hosts, a failed audit or a protocol error is a failure too. |
-| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, or that a source gave before it lost a guest, and a source frees only what was confirmed. A destination never ends a copy that has leave until etcd has ruled it out. A VM that was deleted never returns. |
-| P4 | A lent guest is home within 5 s of a cancel, a timeout, a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link. That holds after an unconfirmed commit too. A group does not stand still for 5 s unless its memory is moving or a guest is stuck. The only excuse is a source that has given leave, cannot reach etcd, and says so. No leave is given once etcd has been away for 0.5 s, nor after a timeout or a cancel. |
-| P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s. When all is deleted, no frame is in use. |
+| P3 | No copy runs while another may. A resident is whole, and is where etcd says. Ownership changes only with leave that has arrived, or that a source gave before it lost a guest. Copies end only by the rule below. A VM that was deleted never returns. |
+| P4 | A lent guest is home within 5 s of a cancel, a timeout, a crash or a cut that lasts, even of one stream, and of the latest fault of any kind on its link. That holds after an unconfirmed commit too. A group does not stand still for 5 s unless its memory is moving or a guest is stuck. The only excuse is a source that has given leave, cannot reach etcd, and says so. A guest that the list gives to the destination waits for its word. No leave is given once etcd has been away for 0.5 s, nor after a timeout or a cancel. |
+| P5 | A host with no working link has no inbound migration, reservation, arriving guest, pin or memory behind free frames after 10 s, but for a copy in quarantine that the source has not vouched for. When all is deleted, no frame is in use. |
 | P6 | The cap and a recount, every 50 ms. No frame before admission. A resident waits at most 0.5 s for a guest that has no leave, and for one that has, 2 s once etcd answers. |
 | P7 | No share crosses twice, and no frame is asked for twice. Pages share a frame afterwards only if they did before, and still do unless a write faulted on them or `--no-sharing` moved them. |
-| P8 | One write to etcd moves the whole group, unless each was to commit on its own. The destination leaves a guest out only if a copy on the source was destroyed, or if that guest's own was and the link has failed. |
-| P9 | Every status of the source, the destination and the registry is held against what the destination has confirmed: at each write to etcd, as an agent dies, and every 50 ms while a migration is open. `committed_vms` never names too many, and at the end it is exact. An ending must stay true, and the source must report a confirmation within 5 s. A creation, a deletion or a pause that succeeds has had its effect. |
+| P8 | One write to etcd moves the whole group, unless each was to commit on its own. A list claims every guest that its writer holds, and none that it had lost when the commit won. The destination lists part of a group only if the source has lost a copy or the link has failed. |
+| P9 | Every status of the source, the destination and the registry is held against what the destination has taken over: at each write to etcd, as an agent dies, and every 50 ms while a migration is open. `committed_vms` never names too many, and at the end it is exact. An ending must stay true, and the source must report a confirmation within 5 s. A creation, a deletion or a pause that succeeds has had its effect. |
 
-A VM may be lost only in these ways (`ending.cc`):
+### Who may end a copy
 
-- A fault killed the resident copy, or killed the destination's after it had answered for a confirmation.
-- The source's copy was destroyed, and the destination's was too, or had no leave.
-- The source's copy was destroyed, and an abort or a take-back had been sent to etcd before that.
+The judge does not ask at the end whether a loss can be excused. `custody.cc` follows every copy by its process and its standing, and judges each as its host ends it.
+
+- Once `commit` has won, that takes the other host's word that it has the guest alive. The word must have been delivered, or be in etcd.
+- Every word must be true at the instant that it is sent, and the list must have given its sender those guests. A refusal must be of a guest that never ran there as a resident, and never does.
+- Before the commit only the destination ends a copy: one that has no leave, or whose `abort` has won.
+- No `abort` may win that the source sent after it had lost a guest with leave, or that the destination sent while it held one.
+- The only exception is an operator's order: a deletion, a discard, a revival, or a later migration of that VM whose commit has won.
+
+`formats.cc` has all that the judge knows of how these are written on the wire and in etcd. [word.md](word.md) says what it found in the protocol before this one,
+whose judge excused three kinds of loss by the same reasoning as the code.
 
 An earlier judge ran the operator's `reclaim` before it looked, and took a hand-back for an injected fault.
 So it passed millions of seeds on a protocol that lost data. On that protocol (478b165), this judge's first
@@ -78,9 +90,10 @@ and of an outage of etcd all failed.
 The simulator does not run the client or the command line, so exit codes are left to `tests/cluster`. Nor does it hold
 P4 to a shorter limit on a short link.
 
-Once the faults stop everything must settle with no operator, and every guest must step and answer. `--all-paths` also
-fails unless each of some 50 rare paths was reached, and every accepted mode has committed. The rarest
-comes up in one seed of a thousand. A source that runs out of frames during a loan is rarer still, and
+Once the faults stop everything must settle. An operator steps in only for a quarantined copy whose other copy is lost, and revives it if that one never ran as a resident,
+so its memory is checked too. Every guest must step and answer. `--all-paths` also
+fails unless each of some 60 rare paths was reached, and every accepted mode has committed. The rarest
+comes up in one seed of 300. A source that runs out of frames during a loan is rarer still, and
 has a scripted test instead.
 
 ## Results

@@ -53,6 +53,8 @@ A review, the two judges and an independent check with real processes found thes
 - An old migration's word could end a later migration's quarantined copy.
 - A source with one copy in quarantine and another to take back read etcd for ever.
 - A source waited 1.5 s for a list that it had been told was held back, while a resident of the destination waited for frames.
+- A lent copy that came home while its second process was starting was lost if that one was killed too. One seed in 24,000 showed it.
+- A copy that died in quarantine on the destination kept its frames and its record for ever.
 - A report named the source as the host that might have the only copies when it was the destination. Another let a drain exit with 0 after both hosts had lost the VMs.
 
 ## Size

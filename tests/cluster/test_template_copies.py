@@ -53,9 +53,10 @@ def begin_slow_copy(cluster, host):
     return process
 
 
-def damage_memory(host, frame):
+def damage_memory(host, frames):
     with open(host.show()["store_path"], "r+b") as arena:
-        os.pwrite(arena.fileno(), b"damage", frame * PAGE)
+        for frame in frames:
+            os.pwrite(arena.fileno(), b"damage", frame * PAGE)
 
 
 def test_creating_a_vm_fetches_its_template_for_good(cluster, image):
@@ -84,8 +85,7 @@ def test_a_drains_destination_fetches_only_the_pages_that_it_lacks(cluster, imag
 def test_frames_that_went_bad_after_a_drain_are_fetched_again(cluster, image):
     cluster.cli(*create("old", "a"))
     cluster.cli("drain", "a", "--to", "b")
-    for frame in frames_of(cluster, ["old"]):
-        damage_memory(cluster.hosts["b"], frame)
+    damage_memory(cluster.hosts["b"], frames_of(cluster, ["old"]))
     assert_gives(cluster, "b", image)
     cluster.assert_no_leaks()
 
@@ -94,8 +94,7 @@ def test_a_holder_whose_copy_is_wrong_is_not_believed(cluster, image):
     cluster.add_host("c")
     cluster.cli(*copy("b"))
     cluster.cli(*create("probe", "b"))
-    for frame in frames_of(cluster, ["probe"]):
-        damage_memory(cluster.hosts["b"], frame)
+    damage_memory(cluster.hosts["b"], frames_of(cluster, ["probe"]))
     cluster.hosts["a"].freeze()
     error = cluster.cli.error(*copy("c"), expect=FAILED)
     assert "b: its bytes do not match its digest" in error

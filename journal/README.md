@@ -40,6 +40,8 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
+| [certificates.md](certificates.md) | How certificates are renewed and revoked while everything runs |
+| [events.md](events.md) | How a fleet's events are kept in order with no central process |
 | [exploration.md](exploration.md) | How the commit is judged with three and four faults, and why the word does not come before the list |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |

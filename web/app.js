@@ -3,6 +3,7 @@
 // A view has `load(get, name)`, which fetches its data, and `draw(data)`, which makes its elements.
 
 import { h, patch } from "./dom.js";
+import * as events from "./events.js";
 import * as fleet from "./fleet.js";
 import * as history from "./history.js";
 import * as host from "./host.js";
@@ -32,6 +33,7 @@ function report(error) {
 function route() {
   const [, section, name] = location.hash.split("/");
   if (section === "migrations") return [name ? migration : history, name, "#/migrations"];
+  if (section === "events") return [events, name, "#/events"];
   return [section === "hosts" && name ? host : fleet, name, "#/"];
 }
 
@@ -57,6 +59,6 @@ async function visit() {
   }
 }
 
-main.addEventListener("input", () => redraw());
+for (const kind of ["input", "change"]) main.addEventListener(kind, () => redraw());
 addEventListener("hashchange", visit);
 visit();

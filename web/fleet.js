@@ -1,6 +1,7 @@
 // The whole fleet: what is moving, and every host.
 
 import { h } from "./dom.js";
+import { found, searchBox } from "./filter.js";
 import { byName, bytes, count, duration, frames, labelsOf } from "./format.js";
 import { number, percent, sum } from "./format.js";
 import { migrationTable } from "./history.js";
@@ -26,6 +27,7 @@ export function draw({ hosts, migrations, rolls, only_host }) {
   return [
     heading("Fleet", null, only_host && hint),
     summary(hosts, running),
+    h("div", certificateNotice(hosts)),
     h("div", running.length > 0 && card("Under way", null, h("div.moves", running.map(move)))),
     h("div", rolls.map(rollCard)),
     hostsCard(hosts, running),
@@ -48,6 +50,12 @@ function summary(hosts, running) {
   );
 }
 
+function certificateNotice(hosts) {
+  const [first, ...more] = new Set(hosts.flatMap((host) => host.certificate_warnings));
+  const others = more.length > 0 && ` (and ${count(more.length, "other")})`;
+  return first && h("p.notice.due", "Warning: ", first, others);
+}
+
 const move = (status) =>
   h(
     "a",
@@ -63,20 +71,37 @@ function hostsCard(hosts, running) {
   const busy = new Set(running.flatMap((status) => [status.source, status.destination]));
   const stateOf = (host) =>
     busy.has(host.name) && host.state !== "unreachable" ? "migrating" : host.state;
-  const terms = document.querySelector("#search")?.value.split(" ") ?? [];
-  const matches = (host) => {
-    const text = [host.name, host.state, stateOf(host), ...labelsOf(host)].join(" ");
-    return terms.every((term) => text.includes(term));
-  };
-  const shown = hosts.filter(matches).sort((a, b) => byName(a.name, b.name));
-  const hint = "Name, label or state";
+  const shown = hosts
+    .filter((host) => found(host.name, host.state, stateOf(host), labelsOf(host)))
+    .sort((a, b) => byName(a.name, b.name));
   return card(
     "Hosts",
-    h("input", { id: "search", type: "search", placeholder: hint, "aria-label": hint }),
+    searchBox("Name, label or state"),
     shown.length === 0 && h("p.quiet", "No host matches."),
-    shown.length > MOST_CARDS
-      ? tiles(shown, stateOf)
-      : h("div.hosts", ...shown.map((host) => hostCard(host, stateOf(host)))),
+    shown.length > MOST_CARDS ? tiles(shown, stateOf) : cards(shown, stateOf),
+  );
+}
+
+// As [name, hosts]. Hosts without a site come last, and need no name if they are all that there is.
+function sitesOf(hosts) {
+  const sites = [...Map.groupBy(hosts, (host) => host.labels.site ?? "")];
+  sites.sort(([a], [b]) => !a - !b || byName(a, b));
+  return sites.map(([site, all]) => [site || (sites.length > 1 && "No site"), all]);
+}
+
+function cards(hosts, stateOf) {
+  const totals = (all) =>
+    [
+      count(all.length, "host"),
+      count(sum(all, residents), "VM"),
+      `${frames(sum(all, (host) => host.frames_used))} in use`,
+    ].join(" · ");
+  return sitesOf(hosts).map(([site, all]) =>
+    h(
+      "div.site",
+      site && h("h3", site, h("span.quiet", totals(all))),
+      h("div.hosts", ...all.map((host) => hostCard(host, stateOf(host)))),
+    ),
   );
 }
 
@@ -103,12 +128,10 @@ function tiles(hosts, stateOf) {
     const style = `--free:${percent(free, host.memory_cap_bytes)}`;
     return h(`a.tile.${stateOf(host)}`, { href: hostHref(host.name), title, style });
   };
-  const sites = [...Map.groupBy(hosts, (host) => host.labels.site ?? "")];
-  sites.sort(([a], [b]) => byName(a, b));
   return [
     h(
       hosts.length > MOST_LARGE_TILES ? "div.sites.many" : "div.sites",
-      sites.map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
+      sitesOf(hosts).map(([site, all]) => h("div", h("h3", site), h("div.tiles", all.map(tile)))),
     ),
     legend(["ready", "migrating", "cordoned", "unreachable"].map((state) => [state, state])),
   ];

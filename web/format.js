@@ -30,6 +30,8 @@ export function duration(seconds) {
 
 const TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 export const time = (unixMs) => TIME.format(unixMs);
+const EXACT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+export const exactTime = (unixMs) => EXACT.format(unixMs);
 
 export const sum = (items, valueOf) => items.reduce((total, item) => total + valueOf(item), 0);
 export const byName = new Intl.Collator("en", { numeric: true }).compare;

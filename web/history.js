@@ -1,21 +1,32 @@
 // Migrations, the newest first, with why each ended as it did.
 
 import { h } from "./dom.js";
+import { narrow } from "./filter.js";
 import { bytes, duration, time } from "./format.js";
+import { isRunning } from "./migration.js";
 import { card, heading, hostLink, migrationHref, pill, table } from "./parts.js";
 
 export const load = (get) => get("overview");
 
-export const draw = ({ migrations }) => [
-  heading("Migrations"),
-  card(
-    "Newest first",
-    null,
+const STATES = ["under_way", "committed", "aborted", "refused"];
+
+const about = (status) => ({
+  texts: [status.id, status.source, status.destination, status.started_by, status.reason],
+  state: isRunning(status) ? "under_way" : status.state,
+  unixMs: status.started_unix_ms,
+});
+
+export function draw({ migrations }) {
+  const [shown, controls] = narrow(migrations, "Host, operator, id or reason", STATES, about);
+  const nothing =
     migrations.length > 0
-      ? migrationTable(migrations)
-      : h("p.quiet", "None yet. Start one with ", h("code", "caravan drain HOST")),
-  ),
-];
+      ? "No migration matches."
+      : ["None yet. Start one with ", h("code", "caravan drain HOST")];
+  return [
+    heading("Migrations"),
+    card("Newest first", controls, shown.length > 0 ? migrationTable(shown) : h("p.quiet", nothing)),
+  ];
+}
 
 export const migrationTable = (migrations) =>
   table(

@@ -19,6 +19,7 @@ export function draw({ host, vms, census }) {
     warn(waiting, `The host is full: ${count(waiting, "VM")} cannot write.`),
     warn(host.vms_in_doubt, `${count(host.vms_in_doubt, "VM")} in doubt until etcd answers.`),
     warn(census.frames_leaked, `${count(census.frames_leaked, "frame")} leaked.`),
+    host.certificate_warnings.map((text) => h("p.notice.due", "Warning: ", text)),
     summary(host, census),
     card("Memory", h("span.quiet", bytes(host.memory_cap_bytes)), memory({ host, census })),
     census.pools.length > 0 && card("Who shares what", null, sharingPicture(census)),

@@ -79,3 +79,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Roll {{ $labels.roll }} is {{ $labels.state }}."
+
+      # The authority and etcd are the same for every host, so each raises one alert.
+      - record: caravan:certificate_seconds_left
+        expr: |
+          caravan_certificate_expiry_timestamp_seconds{certificate="host"} - time()
+          or min by (job, certificate) (
+            caravan_certificate_expiry_timestamp_seconds{certificate!="host"} - time()
+          )
+
+      - alert: CaravanCertificateDue
+        expr: caravan:certificate_seconds_left < 30 * 86400 >= 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: &ending >-
+            The certificate of {{ or $labels.instance $labels.certificate }} has
+            {{ $value | humanizeDuration }} left.
+
+      - alert: CaravanCertificateEnding
+        expr: caravan:certificate_seconds_left < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: *ending
+
+      - alert: CaravanCordonForgotten
+        expr: caravan_cordoned == 1
+        for: 3d
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} has been cordoned for three days."

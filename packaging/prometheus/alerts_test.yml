@@ -108,3 +108,41 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, roll: r-2, state: halted}
             exp_annotations: {summary: Roll r-2 is halted.}
+
+  - name: a certificate is due and then ending, and the fleet's own raise one alert each
+    interval: 1m
+    input_series:
+      - series: caravan_certificate_expiry_timestamp_seconds{instance="a", certificate="host"}
+        values: 2592000x5 86400x5
+      - series: caravan_certificate_expiry_timestamp_seconds{instance="b", certificate="host"}
+        values: 2678400x10
+      - series: caravan_certificate_expiry_timestamp_seconds{instance="a", certificate="etcd"}
+        values: 864060x10
+      - series: caravan_certificate_expiry_timestamp_seconds{instance="b", certificate="etcd"}
+        values: 864060x10
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CaravanCertificateDue
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, certificate: host}
+            exp_annotations: {summary: The certificate of a has 29d 23h 59m 0s left.}
+          - exp_labels: {severity: warning, certificate: etcd}
+            exp_annotations: {summary: The certificate of etcd has 10d 0h 0m 0s left.}
+      - {eval_time: 1m, alertname: CaravanCertificateEnding}
+      - eval_time: 10m
+        alertname: CaravanCertificateEnding
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, certificate: host}
+            exp_annotations: {summary: The certificate of a has 23h 50m 0s left.}
+
+  - name: a cordon that lasts for days is pointed out
+    interval: 5m
+    input_series:
+      - {series: 'caravan_cordoned{instance="a"}', values: 1x900}
+      - {series: 'caravan_cordoned{instance="b"}', values: 1x400 0 1x499}
+    alert_rule_test:
+      - eval_time: 73h
+        alertname: CaravanCordonForgotten
+        exp_alerts:
+          - exp_labels: {severity: info, instance: a}
+            exp_annotations: {summary: a has been cordoned for three days.}

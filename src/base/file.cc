@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -9,6 +10,8 @@
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
+
+#include "base/random.h"
 
 namespace caravan {
 namespace {
@@ -55,6 +58,24 @@ Result<fs::path> make_unique_folder(const fs::path& parent, std::string_view pre
   std::string path = fs::absolute(parent) / fmt::format("{}XXXXXX", prefix);
   if (::mkdtemp(path.data()) != nullptr) return fs::path(path);
   return as_invalid(os_error("cannot make a folder in {}", parent.string()));
+}
+
+Status replace_file(const std::filesystem::path& path, std::string_view text, int mode) {
+  const std::string draft = fmt::format("{}.{:x}", path.string(), fresh_seed());
+  ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
+  if (::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+      ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0) {
+    return ok();
+  }
+  Status failure = os_error("cannot write {}", path.string());
+  ::unlink(draft.c_str());
+  return failure;
+}
+
+Result<Fd> lock_folder(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(Fd folder, open_file(path, O_RDONLY | O_DIRECTORY));
+  if (::flock(folder.get(), LOCK_EX) != 0) return os_error("cannot lock {}", path.string());
+  return folder;
 }
 
 Result<Fd> create_memory_file(const std::string& name, size_t bytes) {

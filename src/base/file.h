@@ -44,6 +44,11 @@ Status make_folder(const std::filesystem::path& path);
 Result<std::filesystem::path> make_unique_folder(const std::filesystem::path& parent,
                                                  std::string_view prefix);
 
+// Whole or not at all, and durably.
+Status replace_file(const std::filesystem::path& path, std::string_view text, int mode);
+// Waits for any other process that has locked the folder. The lock lasts as long as the result.
+Result<Fd> lock_folder(const std::filesystem::path& path);
+
 // A file of zeros that lives in memory for as long as some process holds it. Pages that are never
 // touched cost nothing.
 Result<Fd> create_memory_file(const std::string& name, size_t bytes);

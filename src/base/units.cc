@@ -1,5 +1,6 @@
 #include "base/units.h"
 
+#include <fmt/chrono.h>
 #include <strings.h>
 
 #include <charconv>
@@ -114,6 +115,13 @@ std::string format_duration(Duration duration) {
   if (duration < 2min) return format_quantity(to_seconds(duration), {{"ms", 1e-3}, {"s", 1}});
   if (duration < 2h) return fmt::format("{} min {} s", duration / 1min, duration % 1min / 1s);
   return fmt::format("{} h {} min", duration / 1h, duration % 1h / 1min);
+}
+
+std::string format_utc(int64_t unix_ms) {
+  const std::time_t seconds = unix_ms / 1000;
+  std::tm parts{};
+  ::gmtime_r(&seconds, &parts);
+  return fmt::format("{:%F %T}Z", parts);
 }
 
 }  // namespace caravan

@@ -13,7 +13,7 @@ Result<Report> serve(AgentOptions options, const Program& program) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   options.etcd_urls = settings.etcd_urls;
   if (!settings.insecure) {
-    ASSIGN_OR_RETURN(options.security, load_host_credentials(settings.certs, options.name));
+    ASSIGN_OR_RETURN(options.security, Keyring::of_host(settings.certs, options.name));
   }
   RETURN_IF_ERROR(run_agent(options));
   return Report{Json{{"name", options.name}}};

@@ -1,20 +1,109 @@
 // caravan certs.
 
+#include <absl/strings/str_join.h>
+
+#include "base/units.h"
 #include "cli/command.h"
 #include "cli/flags.h"
-#include "security/authority.h"
+#include "cli/table.h"
+#include "control/client/certificates.h"
 
 namespace caravan {
 namespace {
 
-constexpr const char* kNextStep = "Once etcd runs, `caravan etcd secure` admits it there.\n";
+namespace fs = std::filesystem;
+using Role = Principal::Role;
 
-struct IssueFlags {
+struct CertsFlags {
   std::string directory;
-  std::string host;
-  std::string operator_name;
+  std::map<Role, std::vector<std::string>> names;
   std::vector<std::string> etcd_addresses;
+  bool etcd = false;
+  bool authority = false;
+  Life life;
+
+  std::set<Principal> holders() const {
+    std::set<Principal> all;
+    for (const auto& [role, of_role] : names) {
+      for (const std::string& name : of_role) all.insert({role, name});
+    }
+    return all;
+  }
 };
+
+std::string state_of(const Issued& issued) {
+  if (issued.revoked) return "revoked";
+  if (issued.expired()) return "expired";
+  return issued.due() ? "due" : "valid";
+}
+
+Report report_of(const std::vector<Issued>& certificates) {
+  Json json = Json::array();
+  std::vector<Row> rows = {{"ROLE", "NAME", "STATE", "EXPIRES", "FILE"}};
+  for (const Issued& issued : certificates) {
+    const std::string role(name_of(issued.holder.role));
+    json.push_back({{"role", role},
+                    {"name", issued.holder.name},
+                    {"state", state_of(issued)},
+                    {"serial", issued.serial},
+                    {"expires_unix_ms", issued.expires_unix_ms},
+                    {"file", issued.file.string()}});
+    rows.push_back({role, issued.holder.name, state_of(issued), format_utc(issued.expires_unix_ms),
+                    issued.file.string()});
+  }
+  return {json, format_table(rows)};
+}
+
+Result<fs::path> folder_of(const CertsFlags& flags, const Program& program) {
+  if (!flags.directory.empty()) return flags.directory;
+  if (!program.given_settings().certs.empty()) return program.given_settings().certs;
+  const Result<Settings> settings = program.settings();
+  if (settings.ok() && !settings->certs.empty()) return settings->certs;
+  return invalid("name the folder that `caravan certs init` made");
+}
+
+// As the operator of --certs, or else as the first one of `directory`.
+Result<Settings> settings_for(const fs::path& directory, const Program& program) {
+  Settings given = program.given_settings();
+  if (given.certs.empty() && !given.etcd_urls.empty()) given.certs = directory;
+  return complete_settings(given, local_cluster_directory(), operator_file());
+}
+
+Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& settings) {
+  ASSIGN_OR_RETURN(Client client, connect_with(settings));
+  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
+                   read_certificate(IdentityFiles::of_authority(directory).certificate));
+  if (client.security() &&
+      signed_by(authority.get(),
+                parse_certificate(client.security()->credentials()->certificate).get())) {
+    return client;
+  }
+  return invalid("the cluster at {} is not that of {}", settings.etcd_urls, directory.string());
+}
+
+// The folder has been changed whatever becomes of this, so a failure is a part of the report.
+void add_delivery(Report& report, const Result<Delivery>& delivery, const std::string& otherwise) {
+  const Delivery told = delivery.value_or(Delivery());
+  report.json->update({{"confirmed_hosts", told.confirmed},
+                       {"unreachable_hosts", told.unreachable},
+                       {"unconfirmed_hosts", told.unconfirmed},
+                       {"error", message_of(delivery.status())}});
+  if (!delivery.ok() || !told.unconfirmed.empty()) report.exit = Exit::kFailed;
+  if (!delivery.ok()) {
+    report.text += fmt::format("The agents have not been told: {}.\nRun this again, or {}.\n",
+                               message_of(delivery.status()), otherwise);
+    return;
+  }
+  report.text += fmt::format("In force on {}.\n", count_of(told.confirmed.size(), "host"));
+  if (!told.unreachable.empty()) {
+    report.text += fmt::format("Not on those that are unreachable, until they reach etcd: {}.\n",
+                               absl::StrJoin(told.unreachable, ", "));
+  }
+  if (!told.unconfirmed.empty()) {
+    report.text +=
+        fmt::format("Not confirmed by {}; {}.\n", absl::StrJoin(told.unconfirmed, ", "), otherwise);
+  }
+}
 
 Result<Report> init(const std::string& directory) {
   RETURN_IF_ERROR(init_authority(directory));
@@ -24,57 +113,184 @@ Result<Report> init(const std::string& directory) {
                             directory)};
 }
 
-Result<Report> issue_for_operator(const IssueFlags& flags) {
-  RETURN_IF_ERROR(
-      check_distinct(flags.directory, {Principal::Role::kOperator, flags.operator_name}));
-  RETURN_IF_ERROR(issue_operator_certificate(flags.directory, flags.operator_name));
-  const std::string folder = folder_of_operator(flags.directory, flags.operator_name);
-  return Report{Json{{"certs", folder}, {"files", {"ca.crt", "operator.crt", "operator.key"}}},
-                fmt::format("Made the folder {}, which is all that {} needs for --certs.\n{}",
-                            folder, flags.operator_name, kNextStep)};
+Result<Issued> issue_one(const CertsFlags& flags) {
+  const std::set<Principal> holders = flags.holders();
+  if (holders.size() + (flags.etcd_addresses.empty() ? 0 : 1) != 1) {
+    return invalid(
+        "say whom it is for, with one of --host NAME, --operator NAME, --viewer NAME and "
+        "--etcd-address ADDRESS");
+  }
+  if (holders.empty())
+    return issue_etcd_certificate(flags.directory, flags.etcd_addresses, flags.life);
+  RETURN_IF_ERROR(check_distinct(flags.directory, *holders.begin()));
+  return issue_certificate(flags.directory, *holders.begin(), flags.life);
 }
 
-Result<Report> issue(const IssueFlags& flags) {
-  if (!flags.operator_name.empty()) return issue_for_operator(flags);
-  const bool for_host = !flags.host.empty();
-  if (!for_host && flags.etcd_addresses.empty()) {
-    return invalid(
-        "say whom it is for, with --host NAME, --operator NAME or --etcd-address ADDRESS");
+Result<Report> issue(const CertsFlags& flags) {
+  ASSIGN_OR_RETURN(const Issued issued, issue_one(flags));
+  const std::string stem = issued.file.stem();
+  const std::string folder =
+      issued.holder.is_person() ? issued.file.parent_path().string() : flags.directory;
+  Report report{Json{{"certs", folder},
+                     {"files", {stem + ".crt", stem + ".key"}},
+                     {"expires_unix_ms", issued.expires_unix_ms}}};
+  if (issued.holder.is_person()) {
+    report.text = fmt::format("Made the folder {}, which is all that {} needs for --certs.\n",
+                              folder, issued.holder.name);
+  } else {
+    report.text = fmt::format("Made {0}.crt and {0}.key in {1}. Their holder also needs ca.crt.\n",
+                              stem, folder);
   }
-  if (for_host)
-    RETURN_IF_ERROR(check_distinct(flags.directory, {Principal::Role::kHost, flags.host}));
-  RETURN_IF_ERROR(for_host ? issue_host_certificate(flags.directory, flags.host)
-                           : issue_etcd_certificate(flags.directory, flags.etcd_addresses));
-  const std::string stem = for_host ? "host-" + flags.host : "etcd";
-  return Report{Json{{"certs", flags.directory}, {"files", {stem + ".crt", stem + ".key"}}},
-                fmt::format("Made {0}.crt and {0}.key in {1}. Their holder also needs ca.crt.\n{2}",
-                            stem, flags.directory, for_host ? kNextStep : "")};
+  report.text +=
+      fmt::format("The certificate expires at {}.\n", format_utc(issued.expires_unix_ms));
+  if (issued.holder.role != Role::kEtcd)
+    report.text += "Once etcd runs, `caravan etcd secure` admits it there.\n";
+  return report;
+}
+
+Result<Report> list(const CertsFlags& flags, const Program& program) {
+  ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
+  ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(directory));
+  return report_of(certificates);
+}
+
+Result<std::vector<Issued>> choose_for_renewal(const CertsFlags& flags, const fs::path& directory) {
+  ASSIGN_OR_RETURN(std::vector<Issued> chosen, certificates_in(directory));
+  const std::set<Principal> named = flags.holders();
+  const bool all = named.empty() && !flags.etcd && !flags.authority;
+  std::erase_if(chosen, [&](const Issued& issued) {
+    if (issued.holder.role == Role::kAuthority) return !flags.authority;
+    if (issued.holder.role == Role::kEtcd) return !all && !flags.etcd;
+    return issued.revoked || (!all && !named.contains(issued.holder));
+  });
+  for (const Principal& holder : named) {
+    if (std::ranges::count(chosen, holder, &Issued::holder) > 0) continue;
+    return error(Code::kNotFound,
+                 "{} has no certificate of {}, or only a revoked one; see `caravan certs list`",
+                 directory.string(), describe(holder));
+  }
+  return chosen;
+}
+
+Result<Report> renew(const CertsFlags& flags, const Program& program) {
+  ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
+  ASSIGN_OR_RETURN(std::vector<Issued> renewed, choose_for_renewal(flags, directory));
+  std::set<Principal> holders;
+  std::vector<Issued> of_hosts;
+  for (Issued& issued : renewed) {
+    ASSIGN_OR_RETURN(issued, renew_certificate(directory, issued, flags.life));
+    holders.insert(issued.holder);
+    if (issued.holder.role == Role::kHost) of_hosts.push_back(issued);
+  }
+  Report report = report_of(renewed);
+  report.json = Json{{"renewed", *report.json}};
+  if (of_hosts.size() < renewed.size())
+    report.text += "Give each file that is not a host's to its holder. The keys are unchanged.\n";
+  if (of_hosts.empty()) return report;
+
+  const auto deliver = [&]() -> Result<Delivery> {
+    ASSIGN_OR_RETURN(const Settings settings, settings_for(directory, program));
+    ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings));
+    ASSIGN_OR_RETURN(const Delivery delivery, deliver_renewals(client, of_hosts));
+    record(client, {"renew-certificates", describe(holders), "", hosts_among(holders)});
+    return delivery;
+  };
+  add_delivery(report, deliver(), "copy each host's two files to its folder of certificates");
+  return report;
+}
+
+Result<Report> revoke(const CertsFlags& flags, const Program& program) {
+  ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
+  const std::set<Principal> holders = flags.holders();
+  if (holders.empty())
+    return invalid("say whose, with --host NAME, --operator NAME or --viewer NAME");
+  const Result<Settings> settings = settings_for(directory, program);
+  const Result<Client> client =
+      settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
+  if (client.ok() && holders.contains(client->security()->holder())) {
+    return invalid(
+        "{} would be shut out before the fleet was told; give another operator's --certs",
+        describe(client->security()->holder()));
+  }
+  RETURN_IF_ERROR(revoke_certificates(directory, holders));
+
+  const std::string list = revocations_file(directory);
+  Report report{Json{{"revocations", list}},
+                fmt::format("Revoked every certificate of {}. Copy {} to etcd's members.\n",
+                            describe(holders), list)};
+  const Result<Delivery> delivery =
+      client.ok() ? deliver_revocations(*client, settings->etcd_urls, directory) : client.status();
+  if (delivery.ok())
+    record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
+  add_delivery(report, delivery, "copy that file to each host's folder of certificates");
+  return report;
+}
+
+void add_holders(CLI::App& command, CertsFlags& flags) {
+  for (const auto& [role, help] :
+       {std::pair{Role::kHost, "This host's agent"},
+        {Role::kOperator, "This operator, by the name that logs and events show"},
+        {Role::kViewer, "This viewer, who can look at the fleet and change nothing"}}) {
+    const std::string kind(name_of(role));
+    add_name(command, "--" + kind, kind, flags.names[role], help)->allow_extra_args(false);
+  }
+}
+
+Result<Duration> parse_life(const std::string& text) {
+  ASSIGN_OR_RETURN(const Duration life, parse_duration(text));
+  if (life >= 1s && life <= usual_life(Role::kAuthority)) return life;
+  return invalid("'{}' is not from 1s to {}d", text, usual_life(Role::kAuthority) / 24h);
 }
 
 }  // namespace
 
 void add_certs_commands(Program& program) {
-  CLI::App& group = add_group(program.root(), "certs", "Make the certificates of a cluster");
+  CLI::App& group = add_group(program.root(), "certs", "Make, renew and revoke certificates");
+  constexpr const char* kFolder = "The folder that `certs init` made";
+  const auto flags_of = [&](CLI::App& command, auto action) -> CertsFlags& {
+    auto& flags = program.on<CertsFlags>(
+        command, [&program, action](const CertsFlags& given) { return action(given, program); });
+    command.add_option("dir", flags.directory, fmt::format("{} (default: --certs)", kFolder));
+    return flags;
+  };
 
   CLI::App& first = add_command(group, "init", "Make an authority and an operator's identity",
                                 "caravan certs init ./certs");
   first.add_option("dir", program.on<std::string>(first, init), "The folder for them")->required();
 
-  CLI::App& more =
-      add_command(group, "issue", "Make or renew the identity of a host, an operator or etcd",
-                  "caravan certs issue ./certs --host h1\n"
-                  "caravan certs issue ./certs --operator ada\n"
-                  "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
-  IssueFlags& flags = program.on<IssueFlags>(more, issue);
-  more.add_option("dir", flags.directory, "The folder that `certs init` made")->required();
-  CLI::Option* const host = add_name(more, "--host", "host", flags.host, "For this host's agent");
-  CLI::Option* const person = add_name(more, "--operator", "operator", flags.operator_name,
-                                       "For this operator, by the name that logs will show")
-                                  ->excludes(host);
-  more.add_option("--etcd-address", flags.etcd_addresses, "For etcd, reached at these addresses")
+  CLI::App& issuing = add_command(group, "issue", "Make a new key and its certificate",
+                                  "caravan certs issue ./certs --host h1\n"
+                                  "caravan certs issue ./certs --operator ada --valid-for 30d\n"
+                                  "caravan certs issue ./certs --viewer noc\n"
+                                  "caravan certs issue ./certs --etcd-address 192.0.2.1,192.0.2.2");
+  CertsFlags& issued = program.on<CertsFlags>(issuing, issue);
+  issuing.add_option("dir", issued.directory, kFolder)->required();
+  add_holders(issuing, issued);
+  issuing.add_option("--etcd-address", issued.etcd_addresses, "etcd, reached at these addresses")
       ->delimiter(',')
-      ->allow_extra_args(false)
-      ->excludes(host, person);
+      ->allow_extra_args(false);
+  add_parsed(issuing, "--valid-for", "TIME", issued.life, parse_life,
+             "Default: 90d for a person, and 365d for a host or etcd");
+
+  flags_of(add_command(group, "list", "List the certificates, and when each expires",
+                       "caravan certs list ./certs"),
+           list);
+
+  CLI::App& renewing = add_command(
+      group, "renew", "Renew all but the authority's, or those named, and give agents theirs",
+      "caravan certs renew ./certs\n"
+      "caravan certs renew ./certs --host h1 --operator ada");
+  CertsFlags& renewed = flags_of(renewing, renew);
+  add_holders(renewing, renewed);
+  renewing.add_flag("--etcd-members", renewed.etcd, "etcd's members");
+  renewing.add_flag("--authority", renewed.authority, "The authority itself");
+  add_parsed(renewing, "--valid-for", "TIME", renewed.life, parse_life,
+             "Default: as for `certs issue`, or as before if that was shorter");
+
+  CLI::App& revoking =
+      add_command(group, "revoke", "Have the fleet refuse all of somebody's certificates",
+                  "caravan certs revoke ./certs --operator ada");
+  add_holders(revoking, flags_of(revoking, revoke));
 }
 
 }  // namespace caravan

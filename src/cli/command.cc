@@ -19,7 +19,7 @@ namespace {
 constexpr const char* kExamples = "Examples:";
 
 // Looked for by hand, because the answer is needed for errors in parsing too.
-bool wants_json(int argc, const char* const* argv) {
+bool asks_for_json(int argc, const char* const* argv) {
   bool json = false;
   for (int i = 1; i < argc; ++i) {
     std::string word = argv[i];
@@ -153,10 +153,8 @@ Result<Settings> Program::settings() const {
 }
 
 Result<Client> Program::connect() const {
-  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
-  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   ASSIGN_OR_RETURN(const Settings complete, settings());
-  return Client::connect(complete);
+  return connect_with(complete);
 }
 
 void Program::choose_with(CLI::App& command, Action action) {
@@ -179,13 +177,13 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
 }
 
 int Program::run(int argc, const char* const* argv) {
+  wants_json_ = asks_for_json(argc, argv);
   Result<Report> report = parse_and_act(argc, argv);
   if (!report.ok()) {
     complain(report.status());
     report = Report{Json{{"error", message_of(report.status())}}, "", exit_for(report.status())};
   }
-  const std::string output =
-      report->json && wants_json(argc, argv) ? to_text(*report->json) : report->text;
+  const std::string output = report->json && wants_json_ ? to_text(*report->json) : report->text;
   if (std::fputs(output.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
     if (report->exit == Exit::kDone) report->exit = Exit::kFailed;
     complain(os_error("cannot write to standard output"));
@@ -220,6 +218,19 @@ void add_help_command(Program& program) {
   command.add_option("command", words, "The command's words");
 }
 
+Result<Client> connect_with(const Settings& settings) {
+  // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  ASSIGN_OR_RETURN(Client client, Client::connect(settings));
+  if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
+  return client;
+}
+
+void record(const Client& client, const Deed& deed) {
+  if (const Status recorded = client.record(deed); !recorded.ok())
+    warn("`caravan events` may not show this: " + message_of(recorded));
+}
+
 void on_interrupt(void (*handler)(int)) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
     if (std::signal(signal, handler) == SIG_IGN) std::signal(signal, SIG_IGN);  // As under nohup.
@@ -227,5 +238,7 @@ void on_interrupt(void (*handler)(int)) {
 }
 
 void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
+void warn(const std::string& warning) { tell(fmt::format("caravan: warning: {}\n", warning)); }
 
 }  // namespace caravan

@@ -47,6 +47,8 @@ class Program {
   const Settings& given_settings() const { return settings_; }
   Result<Settings> settings() const;
   Result<Client> connect() const;
+  // For a command that prints as it goes.
+  bool wants_json() const { return wants_json_; }
 
   // Gives `command` an action that takes a client, its flags, or both in that order. Returns the
   // flags, for the command's options to fill. They live as long as the program.
@@ -80,6 +82,7 @@ class Program {
   CLI::App root_;
   Settings settings_;
   Action chosen_;
+  bool wants_json_ = false;
 };
 
 // A command that only holds others, such as `host`. Its help has the first example of each.
@@ -88,11 +91,17 @@ CLI::App& add_group(CLI::App& parent, const std::string& name, const std::string
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       const std::string& examples = "");
 
+// It warns of a certificate that is near its end.
+Result<Client> connect_with(const Settings& settings);
+// For what a command has done straight in etcd. What an agent is asked to do, it records itself.
+void record(const Client& client, const Deed& deed);
+
 // For the signals by which a terminal or a supervisor ends a command, unless they are ignored.
 void on_interrupt(void (*handler)(int));
 
 // Progress and remarks, which go to standard error.
 void tell(const std::string& text);
+void warn(const std::string& warning);
 
 void add_help_command(Program& program);
 
@@ -103,6 +112,7 @@ void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
 void add_complete_command(Program& program);
 void add_etcd_commands(Program& program);
+void add_events_command(Program& program);
 void add_fleet_commands(Program& program);
 void add_host_commands(Program& program);
 void add_migration_commands(Program& program);

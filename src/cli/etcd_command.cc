@@ -1,27 +1,45 @@
 // caravan etcd.
 
 #include "cli/command.h"
+#include "control/client/certificates.h"
 #include "registry/permissions.h"
-#include "security/authority.h"
 
 namespace caravan {
 namespace {
 
-Result<Report> secure(const Program& program) {
-  ASSIGN_OR_RETURN(const Settings settings, program.settings());
-  ASSIGN_OR_RETURN(const Client client, program.connect());
-  Holders holders = holders_in(settings.certs);
+Result<std::set<Principal>> users_for(const Client& client, const Settings& settings) {
+  std::set<Principal> users;
+  if (settings.insecure) return users;
+  // The folder may not know of all that has been revoked, and etcd may have lost its list.
+  RETURN_IF_ERROR(publish_revocations(client, settings.etcd_urls, settings.certs).status());
   // A host that runs already must not be shut out because its certificate is kept elsewhere.
   ASSIGN_OR_RETURN(const std::vector<HostEntry> registered, client.registry().hosts());
   for (const HostEntry& host : registered) {
-    if (host.alive) holders.hosts.insert(host.record.name());
+    if (host.alive) users.insert({Principal::Role::kHost, host.record.name()});
   }
-  ASSIGN_OR_RETURN(
-      const std::vector<std::string> added,
-      secure_etcd(settings.etcd_urls, client.security(), holders.operators, holders.hosts));
-  return Report{Json{{"hosts", holders.hosts}, {"new_hosts", added}},
+  ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(settings.certs));
+  for (const Issued& issued : certificates) {
+    if (issued.revoked) {
+      users.erase(issued.holder);
+    } else if (issued.holder.is_person() || issued.holder.role == Principal::Role::kHost) {
+      users.insert(issued.holder);
+    }
+  }
+  return users;
+}
+
+Result<Report> secure(const Program& program) {
+  ASSIGN_OR_RETURN(const Settings settings, program.settings());
+  ASSIGN_OR_RETURN(const Client client, program.connect());
+  ASSIGN_OR_RETURN(const std::set<Principal> users, users_for(client, settings));
+  ASSIGN_OR_RETURN(const std::set<Principal> added,
+                   secure_etcd(settings.etcd_urls, client.security(), users));
+  const std::vector<std::string> hosts = hosts_among(users);
+  const std::vector<std::string> new_hosts = hosts_among(added);
+  if (!added.empty()) record(client, {"admit-to-etcd", describe(added), "", new_hosts});
+  return Report{Json{{"hosts", hosts}, {"new_hosts", new_hosts}},
                 fmt::format("etcd's access control is on. Hosts admitted: {}, of which new: {}.\n",
-                            holders.hosts.size(), added.size())};
+                            hosts.size(), new_hosts.size())};
 }
 
 }  // namespace

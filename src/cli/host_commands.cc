@@ -14,6 +14,10 @@ namespace {
 
 Result<Report> list(const Client& client, const HostFilter& filter) {
   ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, list_hosts(client, filter));
+  std::set<std::string> warnings;  // Every host has the same one of the authority, or of etcd.
+  for (const api::Host& host : hosts)
+    warnings.insert(host.certificate_warnings().begin(), host.certificate_warnings().end());
+  std::ranges::for_each(warnings, warn);
   return Report{as_json(hosts), format_list(hosts)};
 }
 
@@ -44,13 +48,18 @@ Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   Registry& registry = client.registry();
   for (const std::string& name : flags.names) RETURN_IF_ERROR(registry.host(name).status());
   Report report;
+  Deed deed{kCordoned ? "cordon" : "uncordon", flags.reason};
+  Status set;
   for (const std::string& name : flags.names) {
-    const Status set = kCordoned ? registry.cordon(name, client.operator_name(), flags.reason)
-                                 : registry.uncordon(name);
-    if (!set.ok()) tell(report.text);
-    RETURN_IF_ERROR(set);
+    set = kCordoned ? registry.cordon(name, client.operator_name(), flags.reason)
+                    : registry.uncordon(name);
+    if (!set.ok()) break;
+    deed.hosts.push_back(name);
     report.text += fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "un");
   }
+  if (!deed.hosts.empty()) record(client, deed);
+  if (!set.ok()) tell(report.text);
+  RETURN_IF_ERROR(set);
   std::vector<api::Host> hosts;
   for (const Result<api::Host>& host :
        map_in_parallel(flags.names, [&](const auto& name) { return show_host(client, name); })) {
@@ -71,6 +80,7 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   if (!lost.vms.empty()) text += fmt::format("VMs given up: {}\n", absl::StrJoin(lost.vms, ", "));
   if (!lost.templates.empty())
     text += fmt::format("Last copies given up: {}\n", absl::StrJoin(lost.templates, ", "));
+  record(client, {"delete-host", text.substr(0, text.size() - 1), "", {flags.name}});
   return Report{
       Json{{"deleted", flags.name}, {"lost_vms", lost.vms}, {"lost_templates", lost.templates}},
       text};

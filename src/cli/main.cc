@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   add_migration_commands(program);
   add_rule_commands(program);
   add_fleet_commands(program);
+  add_events_command(program);
   add_web_command(program);
   add_bench_command(program);
   add_help_command(program);

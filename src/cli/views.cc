@@ -93,6 +93,9 @@ std::string format_details(const api::Host& host) {
                            {"in doubt", to_string(host.vms_in_doubt())},
                            {"store", host.store_path()},
                            {"agent's pid", to_string(host.pid())}});
+  if (const int64_t expiry = host.certificate_expires_unix_ms(); expiry > 0)
+    rows.push_back({"certificate expires", format_utc(expiry)});
+  for (const std::string& text : host.certificate_warnings()) rows.push_back({"warning", text});
   for (const std::string& vm : host.vms_set_aside()) rows.push_back({"quarantined", vm});
   return format_table(rows);
 }

@@ -39,6 +39,8 @@ class FleetOutlook final : public Outlook {
     return show_migration(client_, id);
   }
 
+  Result<std::vector<api::Event>> events() override { return events_.get(); }
+
  private:
   Result<Overview> read_overview() const {
     Overview overview;
@@ -52,6 +54,8 @@ class FleetOutlook final : public Outlook {
   const Client client_;
   // Many browsers cost the fleet no more than one.
   Cached<Result<Overview>> overview_{400ms, 1, [this] { return read_overview(); }};
+  Cached<Result<std::vector<api::Event>>> events_{
+      1s, 10, [this] { return EventReader(client_.store(), {.limit = kMostEvents}).next(); }};
 };
 
 Result<HttpReply> metrics(const Client& client) {

@@ -34,27 +34,6 @@ gpr_timespec to_deadline(Instant instant) {
                       gpr_time_from_nanos((instant - Clock::now()).count(), GPR_TIMESPAN));
 }
 
-Result<std::shared_ptr<grpc::Channel>> channel_to(const std::string& url,
-                                                  const Security& security) {
-  absl::string_view address = absl::StripSuffix(url, "/");
-  const bool tls = absl::ConsumePrefix(&address, "https://");
-  const bool has_scheme = tls || absl::ConsumePrefix(&address, "http://");
-  const size_t colon = address.rfind(':');
-  uint32_t port = 0;
-  if (!has_scheme || colon == 0 || colon == absl::string_view::npos ||
-      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
-    return invalid("'{}' is not an etcd URL: write http://HOST:PORT or https://HOST:PORT", url);
-  }
-
-  grpc::SslCredentialsOptions identity;
-  if (security) identity = {security->authority, security->key, security->certificate};
-  const std::string target(address);
-  return grpc::CreateCustomChannel(
-      (Endpoint::parse(target).ok() ? "ipv4:" : "dns:///") + target,
-      tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
-      direct_channel_arguments(kPingInterval));
-}
-
 // The attempts at one request. Those still under way at the end are cancelled.
 class Race {
  public:
@@ -125,24 +104,55 @@ bool is_answer(const std::string& method, const grpc::Status& status) {
 
 Result<std::unique_ptr<EtcdMembers>> EtcdMembers::parse(std::string_view urls,
                                                         const Security& security) {
-  std::unique_ptr<EtcdMembers> members(new EtcdMembers(urls));
+  std::unique_ptr<EtcdMembers> members(new EtcdMembers(urls, security));
   for (const absl::string_view url : absl::StrSplit(members->urls_, ',')) {
-    ASSIGN_OR_RETURN(members->channels_.emplace_back(), channel_to(std::string(url), security));
+    ASSIGN_OR_RETURN(members->targets_.emplace_back(), target_of(std::string(url)));
   }
   return members;
+}
+
+Result<EtcdMembers::Target> EtcdMembers::target_of(const std::string& url) {
+  absl::string_view address = absl::StripSuffix(url, "/");
+  const bool tls = absl::ConsumePrefix(&address, "https://");
+  const bool has_scheme = tls || absl::ConsumePrefix(&address, "http://");
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (!has_scheme || colon == 0 || colon == absl::string_view::npos ||
+      !absl::SimpleAtoi(address.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+    return invalid("'{}' is not an etcd URL: write http://HOST:PORT or https://HOST:PORT", url);
+  }
+  const std::string target(address);
+  return Target{(Endpoint::parse(target).ok() ? "ipv4:" : "dns:///") + target, tls};
+}
+
+EtcdMembers::Channels EtcdMembers::channels() {
+  const MutexLock lock(mutex_);
+  const auto latest = security_ ? security_->credentials() : nullptr;
+  if (std::exchange(credentials_, latest) == latest && !channels_.empty()) return channels_;
+  grpc::SslCredentialsOptions identity;
+  if (latest) identity = {latest->authority, latest->key, latest->certificate};
+  channels_.clear();
+  for (const Target& target : targets_) {
+    channels_.push_back(grpc::CreateCustomChannel(
+        target.address,
+        target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
+        direct_channel_arguments(kPingInterval)));
+  }
+  return channels_;
 }
 
 Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
                          bool urgent) {
   const Instant deadline = Clock::now() + kPatience;
   const size_t first = preferred_;
-  const size_t count = channels_.size();
+  const Channels to_members = channels();
+  const size_t count = to_members.size();
   Race race(method, request, response);
   grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
   for (Instant next_start = Clock::now(); Clock::now() < deadline;) {
     if (Clock::now() >= next_start) {
       const size_t member = (first + race.started()) % count;
-      race.start(member, channels_[member]);
+      race.start(member, to_members[member]);
       const Duration silence = urgent && race.started() < count ? kUrgentSilence : kSilence;
       next_start = count > 1 ? Clock::now() + silence : kNever;
     }
@@ -150,6 +160,7 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
     if (ended == nullptr) continue;
     if (is_answer(method, ended->status)) {
       preferred_ = ended->member;
+      if (security_) security_->note_etcd(peer_certificate(ended->context.auth_context().get()));
       response.GetReflection()->Swap(&response, ended->response.get());
       return from_grpc(ended->status);
     }
@@ -158,7 +169,8 @@ Status EtcdMembers::call(const std::string& method, const Message& request, Mess
   }
   if (trouble.error_code() == grpc::PERMISSION_DENIED) {
     return error(Code::kUnavailable,
-                 "etcd at {} has not admitted this certificate; run `caravan etcd secure` with the "
+                 "etcd at {} has not admitted this certificate; unless it was revoked, run "
+                 "`caravan etcd secure` with the "
                  "folder in which it was issued",
                  urls_);
   }

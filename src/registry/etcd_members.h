@@ -24,7 +24,7 @@ class EtcdMembers {
   static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
                                                     const Security& security);
 
-  void prefer(uint64_t member) { preferred_ = member % channels_.size(); }
+  void prefer(uint64_t member) { preferred_ = member % targets_.size(); }
 
   // Starts with the member that answered last. Silence cannot tell a slow member from a frozen one,
   // so after a while the next is asked as well, and the first answer counts: a request may run more
@@ -35,10 +35,25 @@ class EtcdMembers {
               google::protobuf::Message& response, bool urgent = false);
 
  private:
-  explicit EtcdMembers(std::string_view urls) : urls_(urls) {}
+  struct Target {
+    std::string address;  // In gRPC's notation.
+    bool tls = false;
+  };
+  using Channels = std::vector<std::shared_ptr<grpc::Channel>>;
+
+  EtcdMembers(std::string_view urls, Security security)
+      : urls_(urls), security_(std::move(security)) {}
+
+  static Result<Target> target_of(const std::string& url);
+  // They are made afresh when the credentials change.
+  Channels channels();
 
   std::string urls_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  Security security_;
+  std::vector<Target> targets_;
+  Mutex mutex_;
+  std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
+  Channels channels_ GUARDED_BY(mutex_);
   std::atomic<size_t> preferred_ = 0;
 };
 

@@ -10,7 +10,7 @@ Status put(Store& store) { return store.transact({.writes = {{"k", "v"}}}).statu
 TEST(EtcdStoreTest, RefusesWhatIsNotAUrl) {
   for (const char* urls : {"", "127.0.0.1:2379", "ftp://a:1", "http://a", "http://:1", "http://a:x",
                            "http://a:65536", "http://a:1,"}) {
-    EXPECT_THAT(connect_to_etcd(urls, std::nullopt),
+    EXPECT_THAT(connect_to_etcd(urls, nullptr),
                 FailsWith(Code::kInvalidArgument, "is not an etcd URL"))
         << urls;
   }
@@ -19,7 +19,7 @@ TEST(EtcdStoreTest, RefusesWhatIsNotAUrl) {
 TEST(EtcdStoreTest, FindsAMemberByName) {
   const TestEtcd etcd;
   const std::string port = etcd.urls().substr(etcd.urls().rfind(':'));
-  must(put(*must(connect_to_etcd("http://localhost" + port + "/", std::nullopt))));
+  must(put(*must(connect_to_etcd("http://localhost" + port + "/", nullptr))));
 }
 
 TEST(EtcdStoreTest, WorksOverMutualTls) {
@@ -28,10 +28,9 @@ TEST(EtcdStoreTest, WorksOverMutualTls) {
   Registry registry(must(connect_to_etcd(etcd.urls(), authority.of_host("a"))));
   must(registry.keep_alive(must(registry.register_host(host_at("a", "192.0.2.1:1")))));
 
-  Credentials untrusted = TestAuthority().of_operator();
-  Credentials distrustful = authority.of_operator();
-  std::swap(untrusted.authority, distrustful.authority);
-  for (const Credentials& credentials : {untrusted, distrustful}) {
+  const TestAuthority other;
+  for (const Security& credentials :
+       {authority.trusted_by(other.of_operator()), other.trusted_by(authority.of_operator())}) {
     EXPECT_THAT(put(*must(connect_to_etcd(etcd.urls(), credentials))),
                 FailsWith(Code::kUnavailable, etcd.urls()));
   }

@@ -262,4 +262,13 @@ Status Registry::remove_host(const Incarnation& seized) {
   });
 }
 
+Result<Notices> Registry::notices_for(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::host(host)),
+                                                            KeyRange::only(keys::renewal(host)),
+                                                            KeyRange::only(keys::revocations())}));
+  return Notices{.cordoned = host_in(snapshot, host).value_or(HostEntry()).cordoned,
+                 .renewal = snapshot.value_of(keys::renewal(host)),
+                 .revocations = snapshot.value_of(keys::revocations())};
+}
+
 }  // namespace caravan

@@ -36,6 +36,11 @@
 //   rules/NAME                api::Rule
 //   placing/HOST              there while a command sends it VMs that a rule keeps apart
 //
+//   events/REVISION-...       api::Event; see events.h
+//
+//   certs/revoked             the authority's list of revoked certificates, in PEM
+//   certs/hosts/HOST          the latest renewal of the host's certificate, in PEM
+//
 //   unused                    never written: erasing it makes a transaction count as a write
 //
 // permissions.h says who may write which. A new family of keys must be added there.
@@ -48,6 +53,8 @@
 namespace caravan::keys {
 
 using Name = const std::string&;
+
+inline std::string all() { return "/caravan/"; }
 
 inline std::string hosts() { return "/caravan/hosts/"; }
 inline std::string host(Name host) { return hosts() + host + "/"; }
@@ -94,6 +101,12 @@ inline std::string claim(Name host, Name id = "") { return claims() + host + "/"
 inline std::string labels(Name vm = "") { return "/caravan/labels/" + vm; }
 inline std::string rule(Name name = "") { return "/caravan/rules/" + name; }
 inline std::string placing(Name host) { return "/caravan/placing/" + host; }
+
+inline std::string events() { return "/caravan/events/"; }
+
+inline std::string certs() { return "/caravan/certs/"; }
+inline std::string revocations() { return certs() + "revoked"; }
+inline std::string renewal(Name host) { return certs() + "hosts/" + host; }
 
 inline std::string unused() { return "/caravan/unused"; }
 

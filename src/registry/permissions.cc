@@ -1,6 +1,8 @@
 #include "registry/permissions.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "proto/etcd.pb.h"
 #include "registry/etcd_members.h"
@@ -10,9 +12,17 @@ namespace caravan {
 namespace {
 
 using google::protobuf::Message;
+using Role = Principal::Role;
 
 constexpr const char* kRoot = "root";  // etcd's name for its administrators' role, and for a user.
 constexpr const char* kEveryHost = "hosts";
+constexpr const char* kViewers = "viewers";
+
+// The role in etcd that marks a user as one of these.
+std::string group_of(Role role) {
+  if (role == Role::kHost) return kEveryHost;
+  return role == Role::kOperator ? kRoot : kViewers;
+}
 
 std::string role_of_host(const std::string& host) { return "host-" + host; }
 
@@ -21,19 +31,23 @@ class Auth {
  public:
   explicit Auth(EtcdMembers& members) : members_(members) {}
 
-  Result<bool> has_role(const std::string& user, const std::string& role) {
+  // The role that a user has been admitted in, if any.
+  Result<std::optional<Role>> role_of(const std::string& user) {
     etcd::AuthName request;
     request.set_name(user);
     etcd::Roles found;
     const Status status = call("UserGet", request, found);
     if (!status.ok() && !absl::IsFailedPrecondition(status)) return status;  // No such user.
-    return std::ranges::count(found.roles(), role) > 0;
+    for (const Role role : {Role::kOperator, Role::kViewer, Role::kHost}) {
+      if (std::ranges::count(found.roles(), group_of(role)) > 0) return role;
+    }
+    return std::nullopt;
   }
 
   Status add_role(const std::string& role, const std::vector<Permission>& permissions) {
     etcd::AuthName name;
     name.set_name(role);
-    RETURN_IF_ERROR(add("RoleAdd", name));
+    RETURN_IF_ERROR(ensure("RoleAdd", name));
     for (const Permission& permission : permissions) {
       using Grant = etcd::RoleGrantPermissionRequest::Permission;
       etcd::RoleGrantPermissionRequest request;
@@ -52,7 +66,13 @@ class Auth {
     etcd::UserAddRequest request;
     request.set_name(user);
     request.mutable_options()->set_no_password(true);
-    return add("UserAdd", request);
+    return ensure("UserAdd", request);
+  }
+
+  Status delete_user(const std::string& user) {
+    etcd::AuthName request;
+    request.set_name(user);
+    return ensure("UserDelete", request);
   }
 
   Status grant(const std::string& user, const std::string& role) {
@@ -74,50 +94,58 @@ class Auth {
     return call(method, request, response);
   }
 
-  Status add(const std::string& method, const Message& request) {
+  Status ensure(const std::string& method, const Message& request) {
     const Status status = call(method, request);
-    return absl::IsFailedPrecondition(status) ? ok() : status;  // It is there already.
+    return absl::IsFailedPrecondition(status) ? ok() : status;  // It is so already.
   }
 
   EtcdMembers& members_;
 };
 
-Status add_operators(Auth& auth, const std::set<std::string>& operators) {
-  RETURN_IF_ERROR(auth.add_role(kRoot, {}));
-  for (const std::string& name : operators) {
-    RETURN_IF_ERROR(auth.add_user(name));
-    RETURN_IF_ERROR(auth.grant(name, kRoot));
-  }
-  return ok();
-}
-
 // At each change etcd works out every user's permissions afresh. So the steps go from the cheapest
-// to the dearest, each for all hosts, and the last is the one that marks a host as done.
-Status add_hosts(Auth& auth, const std::vector<std::string>& hosts) {
+// to the dearest, each for all users, and the last is the one that marks a user as done.
+Status add_users(Auth& auth, const std::set<Principal>& users) {
+  RETURN_IF_ERROR(auth.add_role(kRoot, {}));
+  RETURN_IF_ERROR(auth.add_role(kViewers, {{KeyRange::under(keys::all())},
+                                           {KeyRange::under(keys::unused()), /*writable=*/true}}));
   RETURN_IF_ERROR(auth.add_role(kEveryHost, permissions_of_every_host()));
-  for (const std::string& host : hosts) {
-    RETURN_IF_ERROR(auth.add_role(role_of_host(host), {permission_of_host(host)}));
-  }
-  for (const std::string& host : hosts) RETURN_IF_ERROR(auth.add_user(host));
-  for (const std::string& host : hosts) RETURN_IF_ERROR(auth.grant(host, role_of_host(host)));
-  for (const std::string& host : hosts) RETURN_IF_ERROR(auth.grant(host, kEveryHost));
+  auto hosts = users | std::views::filter([](const auto& user) { return !user.is_person(); });
+  for (const Principal& host : hosts)
+    RETURN_IF_ERROR(auth.add_role(role_of_host(host.name), {permission_of_host(host.name)}));
+  for (const Principal& user : users) RETURN_IF_ERROR(auth.add_user(user.name));
+  for (const Principal& host : hosts)
+    RETURN_IF_ERROR(auth.grant(host.name, role_of_host(host.name)));
+  for (const Principal& user : users) RETURN_IF_ERROR(auth.grant(user.name, group_of(user.role)));
   return ok();
 }
 
-Status name_clash(const std::string& name) {
-  return invalid(
-      "'{}' names both a host and an operator, and etcd cannot tell their certificates apart; "
-      "rename one of them",
-      name);
+Result<std::set<Principal>> newcomers_among(const std::set<Principal>& users, Auth& auth) {
+  std::map<std::string, Role> roles;
+  std::set<Principal> newcomers;
+  for (const Principal& user : users) {
+    ASSIGN_OR_RETURN(const std::optional<Role> admitted, auth.role_of(user.name));
+    const Role first = roles.emplace(user.name, admitted.value_or(user.role)).first->second;
+    if (first != user.role) {
+      return invalid("etcd cannot tell {} from {}; rename one of them",
+                     describe({first, user.name}), describe(user));
+    }
+    if (!admitted) newcomers.insert(user);
+  }
+  return newcomers;
+}
+
+bool knows_users(std::string_view urls, const Security& security) {
+  return security && urls.find("http://") == std::string_view::npos;
 }
 
 }  // namespace
 
 std::vector<Permission> permissions_of_every_host() {
-  std::vector<Permission> all = {{KeyRange::under(keys::hosts())}};
+  std::vector<Permission> all = {{KeyRange::under(keys::hosts())},
+                                 {KeyRange::under(keys::certs())}};
   for (const std::string& prefix :
        {keys::ports(), keys::templates(), keys::vm(), keys::vms_on(), keys::migrations(),
-        keys::open(), keys::moving(), keys::claims(), keys::unused()}) {
+        keys::open(), keys::moving(), keys::claims(), keys::events(), keys::unused()}) {
     all.push_back({KeyRange::under(prefix), /*writable=*/true});
   }
   return all;
@@ -127,43 +155,41 @@ Permission permission_of_host(const std::string& host) {
   return {KeyRange::under(keys::host(host)), /*writable=*/true};
 }
 
-Result<std::vector<std::string>> secure_etcd(std::string_view comma_separated_urls,
-                                             const Security& security,
-                                             std::set<std::string> operators,
-                                             const std::set<std::string>& hosts) {
-  if (!security || comma_separated_urls.find("http://") != std::string_view::npos) {
+Result<std::set<Principal>> secure_etcd(std::string_view comma_separated_urls,
+                                        const Security& security, std::set<Principal> users) {
+  if (!knows_users(comma_separated_urls, security)) {
     return invalid(
         "etcd knows its users by their certificates, so it must speak TLS: start it as "
         "docs/etcd.md says, and give https URLs");
   }
-  ASSIGN_OR_RETURN(const Principal self, principal_of(security->certificate));
-  operators.insert({kRoot, self.name});
+  const Principal& self = security->holder();
+  if (self.role != Role::kOperator) return needs_an_operator(self);
+  users.insert({{Role::kOperator, kRoot}, self});
   ASSIGN_OR_RETURN(const auto members, EtcdMembers::parse(comma_separated_urls, security));
   Auth auth(*members);
-
-  for (const std::string& name : operators) {
-    ASSIGN_OR_RETURN(const bool is_host, auth.has_role(name, kEveryHost));
-    if (is_host || hosts.contains(name)) return name_clash(name);
-  }
-  std::vector<std::string> added;
-  for (const std::string& name : hosts) {
-    ASSIGN_OR_RETURN(const bool known, auth.has_role(name, kEveryHost));
-    if (known) continue;
-    ASSIGN_OR_RETURN(const bool is_operator, auth.has_role(name, kRoot));
-    if (is_operator) return name_clash(name);
-    added.push_back(name);
-  }
-  RETURN_IF_ERROR(add_operators(auth, operators));
-  RETURN_IF_ERROR(add_hosts(auth, added));
+  ASSIGN_OR_RETURN(const std::set<Principal> added, newcomers_among(users, auth));
+  RETURN_IF_ERROR(add_users(auth, added));
   RETURN_IF_ERROR(auth.enable());
 
-  const Status recognized = auth.has_role(self.name, kRoot).status();
+  const Status recognized = auth.role_of(self.name).status();
   if (recognized.ok()) return added;
   if (!absl::IsInvalidArgument(recognized)) return recognized;
   return error(Code::kFailedPrecondition,
                "etcd now refuses everybody, because it does not take names from certificates ({}); "
                "restart its members with --client-cert-auth",
                message_of(recognized));
+}
+
+Status expel_from_etcd(std::string_view comma_separated_urls, const Security& security,
+                       const std::set<Principal>& users) {
+  if (!knows_users(comma_separated_urls, security)) return ok();
+  ASSIGN_OR_RETURN(const auto members, EtcdMembers::parse(comma_separated_urls, security));
+  Auth auth(*members);
+  for (const Principal& user : users) {
+    ASSIGN_OR_RETURN(const std::optional<Role> admitted, auth.role_of(user.name));
+    if (admitted == user.role) RETURN_IF_ERROR(auth.delete_user(user.name));
+  }
+  return ok();
 }
 
 }  // namespace caravan

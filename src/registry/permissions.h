@@ -2,9 +2,10 @@
 
 // etcd's own access control, which takes the name in a certificate for its user.
 //
-// Operators are etcd's administrators. A host may write the keys under its own name, and those that
-// either end of a migration must be able to write. etcd grants only fixed ranges of keys, and any
-// two hosts may be the ends of the next migration, so the latter are open to every host.
+// Operators are etcd's administrators, and viewers may read everything. A host may write the keys
+// under its own name, and those that either end of a migration must be able to write. etcd grants
+// only fixed ranges of keys, and any two hosts may be the ends of the next migration, so the latter
+// are open to every host.
 
 #include <set>
 #include <string>
@@ -27,11 +28,13 @@ std::vector<Permission> permissions_of_every_host();
 Permission permission_of_host(const std::string& host);
 
 // Gives each of these who lacks one a user in etcd, and turns access control on. It takes nothing
-// from anybody, and can be run again at any time, also after a failure. Returns the hosts that are
-// new. `security` must be an operator's, who is always given a user.
-Result<std::vector<std::string>> secure_etcd(std::string_view comma_separated_urls,
-                                             const Security& security,
-                                             std::set<std::string> operators,
-                                             const std::set<std::string>& hosts);
+// from anybody, and can be run again at any time, also after a failure. Returns those who are new.
+// `security` must be an operator's, who is always given a user.
+Result<std::set<Principal>> secure_etcd(std::string_view comma_separated_urls,
+                                        const Security& security, std::set<Principal> users);
+
+// Takes away their users, if they have any. That shuts out their open connections too.
+Status expel_from_etcd(std::string_view comma_separated_urls, const Security& security,
+                       const std::set<Principal>& users);
 
 }  // namespace caravan

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "registry/events.h"
 #include "registry/keys.h"
 #include "registry/registry_testing.h"
 
@@ -10,6 +11,7 @@ namespace caravan {
 namespace {
 
 using testing::ElementsAre;
+using Role = Principal::Role;
 
 // Holds a host to its permissions in nested transactions too, as etcd 3.4.23 does not.
 class StrictStore final : public Store {
@@ -81,18 +83,27 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   must(as_a.tombstone_vms(back));
   must(as_a.clear_tombstones("a", must(as_a.tombstones_of("a"))));
 
+  must(as_a.notices_for("a"));
+  StrictStore store_of_a(store, "a");
+  must(record_events(store_of_a, std::array{event_of("a", {"agent-started"})}));
+  must(expire_events(store_of_a, unix_ms() + 1));
+
   const auto denied = FailsWith(Code::kPermissionDenied, "denied");
   EXPECT_THAT(as_a.tombstone_vms(must(as_b.vms_on(b.host))), denied);
   EXPECT_THAT(as_a.cordon(b.host, "a"), denied);
   EXPECT_THAT(as_a.drop_template(b, "web"), denied);
   EXPECT_THAT(as_a.publish_figures(b, {}), denied);
+  EXPECT_THAT(store_of_a.transact({.writes = {Write::erase(keys::revocations())}}), denied);
 }
 
 class SecuredEtcd : public testing::Test {
  protected:
+  // Gives the hosts that are new.
   Result<std::vector<std::string>> secure(const std::set<std::string>& hosts,
-                                          const std::set<std::string>& operators = {}) {
-    return secure_etcd(etcd_.urls(), authority_.of_operator(), operators, hosts);
+                                          std::set<Principal> others = {}) {
+    for (const std::string& host : hosts) others.insert({Role::kHost, host});
+    ASSIGN_OR_RETURN(const auto added, secure_etcd(etcd_.urls(), authority_.of_operator(), others));
+    return hosts_among(added);
   }
 
   TestAuthority authority_;
@@ -101,16 +112,17 @@ class SecuredEtcd : public testing::Test {
 };
 
 TEST_F(SecuredEtcd, AdmitsEachHostOnceAndNoneUnderAnOperatorsName) {
-  must(secure({}, {"ada"}));
+  must(secure({}, {{Role::kOperator, "ada"}}));
   EXPECT_THAT(Registry(as_a_).hosts(), FailsWith(Code::kUnavailable, "caravan etcd secure"));
   EXPECT_THAT(must(secure({"a"})), ElementsAre("a"));
   EXPECT_THAT(must(secure({"a", "b"})), ElementsAre("b"));
   must(Registry(as_a_).register_host(host_at("a", "192.0.2.1:7400")));
 
   for (const char* name : {"ada", "operator", "root"}) {
-    EXPECT_THAT(secure({name}), FailsWith(Code::kInvalidArgument, "both a host and an operator"));
+    EXPECT_THAT(secure({name}), FailsWith(Code::kInvalidArgument, "etcd cannot tell"));
   }
-  EXPECT_THAT(secure({}, {"a"}), FailsWith(Code::kInvalidArgument, "both a host and an operator"));
+  EXPECT_THAT(secure({}, {{Role::kViewer, "a"}}),
+              FailsWith(Code::kInvalidArgument, "etcd cannot tell"));
 }
 
 TEST_F(SecuredEtcd, AdmittingHostsFailsNoRequestOfThoseThatRun) {

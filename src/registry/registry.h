@@ -27,6 +27,14 @@ struct HostEntry {
   api::Host figures;  // As its agent last published them.
 };
 
+// What operators have left in the registry for an agent to find.
+struct Notices {
+  bool cordoned = false;
+  // PEM text, or empty. Whoever can write to etcd may have forged it.
+  std::string renewal;
+  std::string revocations;
+};
+
 // An agent's standing in the registry. Its writes fail with ABORTED once a later one has its name.
 struct Incarnation {
   std::string host;
@@ -80,6 +88,7 @@ class Registry {
   // reason.
   Status cordon(const std::string& host, const std::string& by, const std::string& reason = "");
   Status uncordon(const std::string& host);
+  Result<Notices> notices_for(const std::string& host);
   // Takes the next incarnation of a host that shows no sign of life, so that an agent which is only
   // cut off can write no more. FAILED_PRECONDITION if the host is alive.
   Result<Incarnation> seize_host(const std::string& host);

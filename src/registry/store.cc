@@ -23,6 +23,11 @@ const Snapshot::Entry* Snapshot::find(const std::string& key) const {
   return found == entries.end() ? nullptr : &found->second;
 }
 
+std::string Snapshot::value_of(const std::string& key) const {
+  const Entry* const entry = find(key);
+  return entry != nullptr ? entry->value : "";
+}
+
 bool Snapshot::has(const std::string& key, const std::string& value) const {
   const Entry* const entry = find(key);
   return entry != nullptr && entry->value == value;

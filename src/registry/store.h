@@ -39,6 +39,7 @@ struct Snapshot {
   };
 
   const Entry* find(const std::string& key) const;
+  std::string value_of(const std::string& key) const;  // Empty if it is absent.
   bool has(const std::string& key) const { return entries.contains(key); }
   bool has(const std::string& key, const std::string& value) const;
   auto within(const KeyRange& range) const {

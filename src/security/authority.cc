@@ -2,21 +2,40 @@
 
 #include <fmt/format.h>
 
-#include <optional>
-#include <vector>
+#include <algorithm>
 
 #include "base/file.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/socket.h"
-#include "security/x509.h"
 
 namespace caravan {
 namespace {
 
 namespace fs = std::filesystem;
+using Role = Principal::Role;
 
 constexpr const char* kFirstOperator = "operator";
+
+bool is_there(const fs::path& path) {
+  std::error_code unknown;
+  return fs::exists(path, unknown);
+}
+
+std::string stem_of(const Principal& holder) {
+  return fmt::format("{}-{}", name_of(holder.role), holder.name);
+}
+
+IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
+  if (holder.role == Role::kHost) return IdentityFiles::of_host(directory, holder.name);
+  if (holder.role == Role::kEtcd) return IdentityFiles::of_etcd(directory);
+  const bool first = holder == Principal{Role::kOperator, kFirstOperator};
+  return IdentityFiles::of_operator(first ? directory : directory / stem_of(holder));
+}
+
+fs::path ledger_of(const fs::path& directory, const Principal& holder) {
+  return directory / "issued" / stem_of(holder);
+}
 
 Result<Identity> read_authority(const fs::path& directory) {
   Result<Identity> authority = read_identity(IdentityFiles::of_authority(directory));
@@ -25,17 +44,59 @@ Result<Identity> read_authority(const fs::path& directory) {
                  message_of(authority.status()));
 }
 
-Status issue(const fs::path& directory, const Profile& profile, const IdentityFiles& files) {
-  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  return write_identity(make_identity(profile, &authority), files);
+Result<Revocations> read_revocations(const fs::path& directory, const X509& authority) {
+  const fs::path file = revocations_file(directory);
+  if (!is_there(file)) return Revocations();
+  ASSIGN_OR_RETURN(const std::string pem, read_file(file, Revocations::kMaxBytes));
+  Result<Revocations> list = Revocations::parse(pem, authority);
+  return list.ok() ? list : invalid("{}: {}", file.string(), message_of(list.status()));
 }
 
-// The name in a certificate, if there is one of that unit at `path`.
-std::optional<std::string> holder_of(const fs::path& path, std::string_view unit) {
-  const Result<OpenSsl<X509>> certificate = read_certificate(path);
-  if (!certificate.ok() || subject_field(**certificate, NID_organizationalUnitName) != unit)
-    return std::nullopt;
-  return subject_field(**certificate, NID_commonName);
+Result<Revocations> add_revocations(const fs::path& directory, std::set<std::string> serials) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  // Or of two revocations at once, one would be lost.
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
+  ASSIGN_OR_RETURN(Revocations before, read_revocations(directory, *authority.certificate));
+  serials.merge(before.serials);
+  const Revocations after = Revocations::sign(std::move(serials), authority);
+  RETURN_IF_ERROR(replace_file(revocations_file(directory), after.pem, 0644));
+  return after;
+}
+
+Result<Issued> to_issued(const X509& certificate, const fs::path& file) {
+  std::string pem = to_pem(certificate);
+  ASSIGN_OR_RETURN(const Certificate parsed, Certificate::parse(pem));
+  return Issued{parsed, file, std::move(pem)};
+}
+
+Status enter_in_ledger(const fs::path& directory, const Certificate& certificate) {
+  const fs::path ledger = ledger_of(directory, certificate.holder);
+  RETURN_IF_ERROR(make_folder(ledger));
+  return replace_file(ledger / certificate.serial, "", 0644);
+}
+
+// The ledger comes first, so that there is never a certificate that cannot be revoked.
+Result<Issued> file_away(const fs::path& directory, const Identity& authority,
+                         const X509& certificate, const fs::path& file) {
+  ASSIGN_OR_RETURN(Issued issued, to_issued(certificate, file));
+  RETURN_IF_ERROR(enter_in_ledger(directory, issued));
+  RETURN_IF_ERROR(replace_file(file, issued.pem, 0644));
+  if (issued.holder.is_person()) {
+    const fs::path beside = IdentityFiles::of_authority(file.parent_path()).certificate;
+    RETURN_IF_ERROR(replace_file(beside, to_pem(*authority.certificate), 0644));
+  }
+  return issued;
+}
+
+Result<Issued> issue(const fs::path& directory, const Principal& holder,
+                     const std::string& alternative_names, Life life) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  const Identity made = make_identity(
+      {holder, alternative_names, life.value_or(usual_life(holder.role))}, &authority);
+  const IdentityFiles files = files_of(directory, holder);
+  RETURN_IF_ERROR(make_folder(files.key.parent_path()));
+  RETURN_IF_ERROR(replace_file(files.key, to_pem(*made.key), 0600));
+  return file_away(directory, authority, *made.certificate, files.certificate);
 }
 
 }  // namespace
@@ -43,10 +104,9 @@ std::optional<std::string> holder_of(const fs::path& path, std::string_view unit
 Status init_authority(const fs::path& directory) {
   const auto authority_files = IdentityFiles::of_authority(directory);
   const auto operator_files = IdentityFiles::of_operator(directory);
-  std::error_code unknown;
   for (const fs::path& path : {authority_files.certificate, authority_files.key,
                                operator_files.certificate, operator_files.key}) {
-    if (fs::exists(path, unknown)) {
+    if (is_there(path)) {
       return error(Code::kAlreadyExists,
                    "{} exists, and a new authority would disown every certificate of the old one; "
                    "choose another folder",
@@ -56,71 +116,107 @@ Status init_authority(const fs::path& directory) {
   RETURN_IF_ERROR(make_folder(directory));
 
   // A name of its own, so that one cluster's authority is never mistaken for another's.
-  const std::string name = fmt::format("Caravan {:016x}", fresh_seed());
-  RETURN_IF_ERROR(write_identity(make_identity({kAuthorityUnit, name}, nullptr), authority_files));
-  return issue(directory, {kOperatorUnit, kFirstOperator}, operator_files);
+  const Principal self{Role::kAuthority, fmt::format("Caravan {:016x}", fresh_seed())};
+  const Identity authority = make_identity({self, "", usual_life(self.role)}, nullptr);
+  RETURN_IF_ERROR(replace_file(authority_files.key, to_pem(*authority.key), 0600));
+  RETURN_IF_ERROR(replace_file(authority_files.certificate, to_pem(*authority.certificate), 0644));
+  RETURN_IF_ERROR(
+      replace_file(revocations_file(directory), Revocations::sign({}, authority).pem, 0644));
+  return issue_certificate(directory, {Role::kOperator, kFirstOperator}).status();
 }
 
-Status issue_host_certificate(const fs::path& directory, std::string_view host) {
-  RETURN_IF_ERROR(check_name("host", host));
-  return issue(directory, {kHostUnit, std::string(host), fmt::format("DNS:{}", host)},
-               IdentityFiles::of_host(directory, host));
-}
-
-fs::path folder_of_operator(const fs::path& directory, std::string_view name) {
-  return directory / fmt::format("operator-{}", name);
-}
-
-Holders holders_in(const fs::path& directory) {
-  Holders holders;
+Result<std::vector<Issued>> certificates_in(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
+                   read_certificate(IdentityFiles::of_authority(directory).certificate));
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority));
+  std::vector<Issued> all;
   std::error_code missing;
   for (const fs::path& entry : fs::directory_iterator(directory, missing)) {
     const bool is_folder = fs::is_directory(entry, missing);
     const fs::path file = is_folder ? IdentityFiles::of_operator(entry).certificate : entry;
     if (file.extension() != ".crt") continue;
-    if (const auto name = holder_of(file, kHostUnit)) {
-      holders.hosts.insert(*name);
-    } else if (const auto person = holder_of(file, kOperatorUnit)) {
-      holders.operators.insert(*person);
-    }
+    const Result<OpenSsl<X509>> found = read_certificate(file);
+    // A stray file must not be renewed into a certificate of ours.
+    if (!found.ok() || !signed_by(authority.get(), found->get())) continue;
+    ASSIGN_OR_RETURN(all.emplace_back(), to_issued(**found, file));
+    all.back().revoked = revoked.serials.contains(all.back().serial);
   }
-  return holders;
+  std::ranges::sort(all, {}, &Issued::holder);
+  return all;
 }
 
 Status check_distinct(const fs::path& directory, const Principal& holder) {
-  const std::string& name = holder.name;
-  const fs::path folder = name == kFirstOperator ? directory : folder_of_operator(directory, name);
-  const IdentityFiles namesake = holder.role == Principal::Role::kHost
-                                     ? IdentityFiles::of_operator(folder)
-                                     : IdentityFiles::of_host(directory, name);
-  std::error_code unknown;
-  if (name != "root" && name != "etcd" && !fs::exists(namesake.certificate, unknown)) return ok();
+  const auto has_the_name = [&](Role role) {
+    return role != holder.role && is_there(files_of(directory, {role, holder.name}).certificate);
+  };
+  if (holder.name != "root" && holder.name != "etcd" &&
+      std::ranges::none_of(std::array{Role::kOperator, Role::kViewer, Role::kHost}, has_the_name)) {
+    return ok();
+  }
   return invalid("etcd would take {} for somebody else of that name; choose another",
                  describe(holder));
 }
 
-Status issue_operator_certificate(const fs::path& directory, std::string_view name) {
-  RETURN_IF_ERROR(check_name("operator", name));
-  RETURN_IF_ERROR(read_authority(directory).status());
-  const fs::path folder = folder_of_operator(directory, name);
-  RETURN_IF_ERROR(make_folder(folder));
-  std::error_code failure;
-  fs::copy_file(IdentityFiles::of_authority(directory).certificate,
-                IdentityFiles::of_authority(folder).certificate,
-                fs::copy_options::overwrite_existing, failure);
-  if (failure) return invalid("cannot write in {}: {}", folder.string(), failure.message());
-  return issue(directory, {kOperatorUnit, std::string(name)}, IdentityFiles::of_operator(folder));
+Result<Issued> issue_certificate(const fs::path& directory, const Principal& holder, Life life) {
+  RETURN_IF_ERROR(check_name(name_of(holder.role), holder.name));
+  return issue(directory, holder, holder.role == Role::kHost ? "DNS:" + holder.name : "", life);
 }
 
-Status issue_etcd_certificate(const fs::path& directory, std::span<const std::string> addresses) {
+Result<Issued> issue_etcd_certificate(const fs::path& directory,
+                                      std::span<const std::string> addresses, Life life) {
   if (addresses.empty()) return invalid("etcd's certificate needs at least one address");
   std::vector<std::string> names;
   for (const std::string& address : addresses) {
     RETURN_IF_ERROR(check_name("etcd host", address));
     names.push_back((Endpoint::parse(address + ":1").ok() ? "IP:" : "DNS:") + address);
   }
-  return issue(directory, {kEtcdUnit, "etcd", fmt::to_string(fmt::join(names, ","))},
-               IdentityFiles::of_etcd(directory));
+  return issue(directory, {Role::kEtcd, "etcd"}, fmt::to_string(fmt::join(names, ",")), life);
+}
+
+Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {
+  if (old.revoked) {
+    return invalid("the certificate of {} has been revoked; `caravan certs issue` makes a new key",
+                   describe(old.holder));
+  }
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  RETURN_IF_ERROR(enter_in_ledger(directory, old));  // It may have been issued in another copy.
+  const OpenSsl<X509> certificate = parse_certificate(old.pem);
+  sign_for(life.value_or(std::min(old.life(), usual_life(old.holder.role))), *certificate,
+           *authority.key);
+  return file_away(directory, authority, *certificate, old.file);
+}
+
+Status revoke_certificates(const fs::path& directory, const std::set<Principal>& holders) {
+  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
+  std::set<std::string> all;
+  for (const Principal& holder : holders) {
+    std::set<std::string> serials;
+    for (const Issued& issued : latest) {
+      if (issued.holder == holder) serials.insert(issued.serial);
+    }
+    std::error_code missing;
+    for (const fs::path& entry : fs::directory_iterator(ledger_of(directory, holder), missing)) {
+      if (from_hex(entry.filename())) serials.insert(entry.filename());
+    }
+    if (serials.empty()) {
+      return error(Code::kNotFound, "{} has issued no certificate to {}; see `caravan certs list`",
+                   directory.string(), describe(holder));
+    }
+    all.merge(serials);
+  }
+  return add_revocations(directory, std::move(all)).status();
+}
+
+Result<Revocations> merge_revocations(const fs::path& directory, std::string_view other_pem) {
+  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
+                   read_certificate(IdentityFiles::of_authority(directory).certificate));
+  ASSIGN_OR_RETURN(const Revocations ours, read_revocations(directory, *authority));
+  const Revocations theirs = Revocations::parse(other_pem, *authority).value_or(Revocations());
+  if (std::ranges::includes(ours.serials, theirs.serials)) return ours;
+  if (!std::ranges::includes(theirs.serials, ours.serials))
+    return add_revocations(directory, theirs.serials);
+  RETURN_IF_ERROR(replace_file(revocations_file(directory), theirs.pem, 0644));
+  return theirs;
 }
 
 }  // namespace caravan

@@ -3,18 +3,22 @@
 // A cluster's own certificate authority, kept in a folder:
 //
 //   ca.crt  ca.key                 the authority
+//   ca.crl                         the list of what it has revoked
 //   operator.crt  operator.key     for the command line
-//   operator-NAME/                 a folder for one operator, with ca.crt and a pair like that
+//   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for etcd's members, if they are to speak TLS
+//   issued/ROLE-NAME/SERIAL        an empty file for each certificate, since any may still be in
+//   use
 //
-// Each holder needs only ca.crt and its own pair. Only issuing needs ca.key.
+// Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
 
 #include <filesystem>
-#include <set>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "security/credentials.h"
@@ -25,25 +29,41 @@ namespace caravan {
 // overwrite any of them.
 Status init_authority(const std::filesystem::path& directory);
 
-std::filesystem::path folder_of_operator(const std::filesystem::path& directory,
-                                         std::string_view name);
-
-// Those whose certificates are in the folder.
-struct Holders {
-  std::set<std::string> operators;
-  std::set<std::string> hosts;
+// A holder's latest certificate.
+struct Issued : Certificate {
+  std::filesystem::path file;
+  std::string pem;
+  bool revoked = false;
 };
-Holders holders_in(const std::filesystem::path& directory);
+
+// By role, and then by name.
+Result<std::vector<Issued>> certificates_in(const std::filesystem::path& directory);
 
 // etcd tells certificates apart by name alone. So a name must be neither one of etcd's own, nor one
-// that the folder has given to the other role.
+// that the folder has given to another role.
 Status check_distinct(const std::filesystem::path& directory, const Principal& holder);
 
-// These replace an earlier pair, which is how one is renewed. `addresses` are the IP addresses and
-// DNS names that appear in etcd's URLs.
-Status issue_host_certificate(const std::filesystem::path& directory, std::string_view host);
-Status issue_operator_certificate(const std::filesystem::path& directory, std::string_view name);
-Status issue_etcd_certificate(const std::filesystem::path& directory,
-                              std::span<const std::string> addresses);
+// How long a new certificate lasts. Empty is what is usual for its role.
+using Life = std::optional<Duration>;
+
+// These make a new key, and replace an earlier pair, which stays valid. `addresses` are the IP
+// addresses and DNS names that appear in etcd's URLs.
+Result<Issued> issue_certificate(const std::filesystem::path& directory, const Principal& holder,
+                                 Life life = {});
+Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
+                                      std::span<const std::string> addresses, Life life = {});
+
+// The same key, for another term. A life that was shorter than usual stays so. Nothing secret is
+// made, so the result can travel by any way.
+Result<Issued> renew_certificate(const std::filesystem::path& directory, const Issued& old,
+                                 Life life = {});
+
+// Revokes every certificate that these have been given so far. NOT_FOUND if one has had none.
+Status revoke_certificates(const std::filesystem::path& directory,
+                           const std::set<Principal>& holders);
+// Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.
+// Text that the authority did not sign adds nothing.
+Result<Revocations> merge_revocations(const std::filesystem::path& directory,
+                                      std::string_view other_pem);
 
 }  // namespace caravan

@@ -1,43 +1,87 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/mutex.h"
 #include "base/status.h"
+#include "security/certificate.h"
+#include "security/revocations.h"
 
 namespace caravan {
-
-// Who a certificate says that its holder is.
-struct Principal {
-  enum class Role { kOperator, kHost };
-  Role role;
-  std::string name;
-
-  bool operator==(const Principal&) const = default;
-};
-
-std::string describe(const Principal& principal);  // "host 'a'"
 
 // An identity, and the authority that peers' identities must come from. All three are PEM text.
 struct Credentials {
   std::string authority;
   std::string certificate;
   std::string key;
+
+  bool operator==(const Credentials&) const = default;
 };
 
-// Plain text, asked for with --insecure, is the absence of credentials.
-using Security = std::optional<Credentials>;
-inline constexpr const char* kAnonymous = "anonymous";  // Every operator's name, without them.
+// A process's credentials and what it knows to be revoked, both of which change while it runs.
+// Whoever makes a connection asks for them afresh. Thread-safe.
+class Keyring {
+ public:
+  // How often a process that runs for long looks for new files, and for news in etcd.
+  static constexpr Duration kLookInterval = 5s;
 
-// These fail, saying what to do, unless the files in `directory` are a current identity of the
-// right role and name, signed by the authority beside them and matching their key.
-Result<Credentials> load_operator_credentials(const std::filesystem::path& directory);
-Result<Credentials> load_host_credentials(const std::filesystem::path& directory,
-                                          std::string_view host);
+  // These fail, saying what to do, unless the files in `directory` are an identity of the right
+  // role and name, signed by the authority beside them and matching their key. A person's must also
+  // be valid now. A host's need not be, because its VMs need their agent regardless.
+  static Result<std::shared_ptr<Keyring>> of_person(const std::filesystem::path& directory);
+  static Result<std::shared_ptr<Keyring>> of_host(const std::filesystem::path& directory,
+                                                  std::string_view host);
 
-// Reads a peer's certificate, which TLS has already verified.
-Result<Principal> principal_of(std::string_view certificate_pem);
+  explicit Keyring(const Credentials& credentials);
+
+  const Principal& holder() const { return holder_; }
+  // The same pointer for as long as they are the same.
+  std::shared_ptr<const Credentials> credentials() const;
+  Revocations revocations() const;
+
+  // Who shows this certificate, whose signature TLS has checked. PERMISSION_DENIED if it has been
+  // revoked, or has expired, as it may have since the handshake.
+  Result<Principal> vet(std::string_view certificate_pem) const;
+  // Those that this process depends on: its own, the authority's, and etcd's once that is known.
+  std::vector<Certificate> certificates() const;
+  // What is wrong with those, or soon will be, and what to do.
+  std::vector<std::string> warnings() const;
+  void note_etcd(std::string_view certificate_pem);
+
+  // Takes up files that have changed. After a failure it goes on with what it had.
+  Status reload();
+  // These believe only the authority's signature, so the text may come from anywhere. They say
+  // whether it was news: a longer list, or a certificate for the same key that lasts longer.
+  bool offer_revocations(std::string_view pem);
+  bool offer_certificate(std::string_view pem);
+
+ private:
+  static Result<std::shared_ptr<Keyring>> open(const std::filesystem::path& directory,
+                                               const IdentityFiles& files);
+  void take(Credentials credentials) REQUIRES(mutex_);
+  bool take_if_later(std::string_view certificate_pem) REQUIRES(mutex_);
+
+  const Principal holder_;
+  std::filesystem::path directory_;
+  IdentityFiles files_;
+
+  mutable Mutex mutex_;
+  std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
+  std::vector<Certificate> own_and_authority_ GUARDED_BY(mutex_);
+  Revocations revocations_ GUARDED_BY(mutex_);
+  std::string etcd_pem_ GUARDED_BY(mutex_);
+  std::optional<Certificate> etcd_ GUARDED_BY(mutex_);
+  std::string files_taken_
+      GUARDED_BY(mutex_);  // Their text, which is cheaper to read than to check.
+};
+
+// Plain text, asked for with --insecure, is the absence of a keyring.
+using Security = std::shared_ptr<Keyring>;
+inline constexpr const char* kAnonymous = "anonymous";  // Every operator's name, without one.
 
 }  // namespace caravan

@@ -11,15 +11,22 @@ namespace {
 namespace fs = std::filesystem;
 using Role = Principal::Role;
 
+const Principal kA{Role::kHost, "a"};
+
 class CredentialsTest : public testing::Test {
  protected:
-  CredentialsTest() { must(issue_host_certificate(folder_, "a")); }
+  CredentialsTest() { must(issue_certificate(folder_, kA)); }
 
   void replace(const fs::path& from, const std::string& to) {
     fs::copy_file(folder_ / from, folder_ / to, fs::copy_options::overwrite_existing);
   }
   void expect_host_refused(const std::string& why) {
-    EXPECT_THAT(load_host_credentials(folder_, "a"), FailsWith(Code::kInvalidArgument, why));
+    EXPECT_THAT(Keyring::of_host(folder_, "a"), FailsWith(Code::kInvalidArgument, why));
+  }
+
+  Issued latest(const Principal& holder) const {
+    const std::vector<Issued> all = must(certificates_in(folder_));
+    return *std::ranges::find(all, holder, &Issued::holder);
   }
 
   TestAuthority authority_;
@@ -27,14 +34,11 @@ class CredentialsTest : public testing::Test {
 };
 
 TEST_F(CredentialsTest, CertificatesNameTheirHolders) {
-  EXPECT_EQ(must(principal_of(authority_.of_operator().certificate)),
-            (Principal{Role::kOperator, "operator"}));
+  EXPECT_EQ(authority_.of_operator()->holder(), (Principal{Role::kOperator, "operator"}));
   for (const std::string name : {"operator", "ca", "Edge_7.b", "192.0.2.1"}) {
-    EXPECT_EQ(must(principal_of(authority_.of_host(name).certificate)),
-              (Principal{Role::kHost, name}));
+    EXPECT_EQ(authority_.of_host(name)->holder(), (Principal{Role::kHost, name}));
   }
-  EXPECT_FALSE(principal_of(authority_.of_operator().authority).ok());
-  EXPECT_FALSE(principal_of("").ok());
+  EXPECT_FALSE(Certificate::parse("").ok());
 }
 
 TEST_F(CredentialsTest, OnlyTheUserCanReadKeys) {
@@ -44,21 +48,22 @@ TEST_F(CredentialsTest, OnlyTheUserCanReadKeys) {
 }
 
 TEST_F(CredentialsTest, AnAuthorityIsNeverOverwritten) {
-  const std::string before = authority_.of_operator().authority;
+  const std::string before = authority_.of_operator()->credentials()->authority;
   EXPECT_THAT(init_authority(folder_), FailsWith(Code::kAlreadyExists, "ca.crt exists"));
-  EXPECT_EQ(authority_.of_operator().authority, before);
+  EXPECT_EQ(authority_.of_operator()->credentials()->authority, before);
 }
 
 TEST_F(CredentialsTest, AHostRunsWithoutOtherKeysButCannotIssue) {
   fs::remove(folder_ / "ca.key");
   fs::remove(folder_ / "operator.key");
-  must(load_host_credentials(folder_, "a"));
-  EXPECT_THAT(issue_host_certificate(folder_, "b"), FailsWith(Code::kInvalidArgument, "ca.key"));
+  must(Keyring::of_host(folder_, "a"));
+  EXPECT_THAT(issue_certificate(folder_, {Role::kHost, "b"}),
+              FailsWith(Code::kInvalidArgument, "ca.key"));
 }
 
 TEST_F(CredentialsTest, RefusesNamesThatAreNotPlain) {
   for (const char* name : {"../a", "a,DNS:b", ""}) {
-    EXPECT_THAT(issue_host_certificate(folder_, name),
+    EXPECT_THAT(issue_certificate(folder_, {Role::kHost, name}),
                 FailsWith(Code::kInvalidArgument, "not a valid host name"));
   }
 }
@@ -83,13 +88,13 @@ TEST_F(CredentialsTest, RefusesAnotherHoldersKeyOrIdentity) {
 TEST_F(CredentialsTest, RolesDoNotPassForEachOther) {
   replace("operator.crt", "host-operator.crt");
   replace("operator.key", "host-operator.key");
-  EXPECT_THAT(load_host_credentials(folder_, "operator"),
+  EXPECT_THAT(Keyring::of_host(folder_, "operator"),
               FailsWith(Code::kInvalidArgument, "belongs to operator 'operator'"));
 
   authority_.of_host("operator");
   replace("host-operator.crt", "operator.crt");
   replace("host-operator.key", "operator.key");
-  EXPECT_THAT(load_operator_credentials(folder_),
+  EXPECT_THAT(Keyring::of_person(folder_),
               FailsWith(Code::kInvalidArgument, "belongs to host 'operator'"));
 }
 
@@ -99,12 +104,95 @@ TEST_F(CredentialsTest, RefusesAForeignAuthority) {
   expect_host_refused("was not signed by the authority in");
 }
 
-TEST_F(CredentialsTest, RefusesAnExpiredCertificateUntilItIsRenewed) {
-  const Identity issuer = must(read_identity(IdentityFiles::of_authority(folder_)));
-  must(write_identity(make_identity({kHostUnit, "a", "DNS:a", -1h}, &issuer),
-                      IdentityFiles::of_host(folder_, "a")));
-  expect_host_refused("host-a.crt expired at 2");
-  authority_.of_host("a");
+TEST_F(CredentialsTest, LivesDependOnTheRoleAndAShortOneStaysShort) {
+  EXPECT_EQ(latest(kA).life(), 365 * 24h);
+  EXPECT_EQ(latest({Role::kOperator, "operator"}).life(), 90 * 24h);
+  for (const auto& [first, renewed] : {std::pair{8h, 8h}, {3650 * 24h, 365 * 24h}}) {
+    const Issued issued = must(issue_certificate(folder_, kA, first));
+    EXPECT_EQ(must(renew_certificate(folder_, issued)).life(), renewed);
+  }
+}
+
+TEST(CertificateTest, IsDueInItsLastThirtyDaysOrItsLastThird) {
+  const auto due = [](Duration past, Duration left) {
+    return Certificate{kA, "1", unix_ms() - past / 1ms, unix_ms() + left / 1ms}.due();
+  };
+  EXPECT_FALSE(due(334 * 24h, 31 * 24h));
+  EXPECT_TRUE(due(336 * 24h, 29 * 24h));
+  EXPECT_FALSE(due(5h, 4h));
+  EXPECT_TRUE(due(7h, 2h));
+}
+
+TEST_F(CredentialsTest, AnExpiredCertificateStopsAPersonButOnlyWarnsAHost) {
+  must(issue_certificate(folder_, kA, -1h));
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  EXPECT_THAT(a->warnings(), testing::ElementsAre(testing::HasSubstr("host 'a' expired at 2")));
+  EXPECT_THAT(a->vet(a->credentials()->certificate), FailsWith(Code::kPermissionDenied, "expired"));
+  must(issue_certificate(folder_, {Role::kOperator, "operator"}, -1h));
+  EXPECT_THAT(Keyring::of_person(folder_), FailsWith(Code::kInvalidArgument, "certs renew"));
+}
+
+TEST_F(CredentialsTest, TakesOnlyALaterCertificateOfItsOwnKey) {
+  const Issued old = must(issue_certificate(folder_, kA, 1h));
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  const TestAuthority forger;
+  EXPECT_FALSE(a->offer_certificate(must(renew_certificate(forger.path(), old, 9h)).pem));
+  const Issued renewed = must(renew_certificate(folder_, old, 2h));
+  EXPECT_FALSE(a->offer_certificate(must(issue_certificate(folder_, kA)).pem));
+  EXPECT_FALSE(a->offer_certificate("rubbish"));
+  EXPECT_TRUE(a->offer_certificate(renewed.pem));
+  EXPECT_FALSE(a->offer_certificate(old.pem));
+  EXPECT_EQ(a->credentials()->certificate, renewed.pem);
+}
+
+TEST_F(CredentialsTest, AReloadKeepsARenewalAndPassesOverHalfReplacedFiles) {
+  const Issued old = must(issue_certificate(folder_, kA, 1h));
+  const Security a = must(Keyring::of_host(folder_, "a"));
+  ASSERT_TRUE(a->offer_certificate(must(renew_certificate(folder_, old, 2h)).pem));
+  const auto renewed = a->credentials();
+  std::ofstream(old.file) << old.pem;
+  must(a->reload());
+  EXPECT_EQ(a->credentials(), renewed);
+
+  const Issued fresh = must(issue_certificate(folder_, kA));
+  std::ofstream(old.file) << old.pem;
+  EXPECT_THAT(a->reload(), FailsWith(Code::kInvalidArgument, "is not the key of"));
+  EXPECT_EQ(a->credentials(), renewed);
+  std::ofstream(old.file) << fresh.pem;
+  must(a->reload());
+  EXPECT_EQ(a->credentials()->certificate, fresh.pem);
+}
+
+TEST_F(CredentialsTest, ARevocationCoversEarlierCertificatesAndCannotBeUndoneOrForged) {
+  const Security judge = authority_.of_operator();
+  const Issued first = latest(kA);
+  const std::string shorter = authority_.revoke(authority_.of_host("b"));
+  ASSERT_TRUE(judge->offer_revocations(authority_.revoke(authority_.of_host("a"))));
+  EXPECT_FALSE(judge->offer_revocations(shorter));
+  for (const Issued& issued : {first, latest(kA)})
+    EXPECT_THAT(judge->vet(issued.pem), FailsWith(Code::kPermissionDenied, "revoked"));
+  EXPECT_THAT(renew_certificate(folder_, latest(kA)), FailsWith(Code::kInvalidArgument, "revoked"));
+
+  const TestAuthority forger;
+  const Identity forgers_key = must(read_identity(IdentityFiles::of_authority(forger.path())));
+  EXPECT_FALSE(judge->offer_revocations(Revocations::sign({"1", "2", "3", "4"}, forgers_key).pem));
+}
+
+TEST_F(CredentialsTest, TwoCopiesOfTheFolderLoseNoRevocation) {
+  const Security b = authority_.of_host("b");
+  const ScratchFolder copy;
+  fs::copy(folder_, copy.path(), fs::copy_options::recursive);
+  must(revoke_certificates(copy.path(), {kA}));
+  EXPECT_EQ(must(merge_revocations(copy.path(), authority_.revoke(b))).serials.size(), 2);
+}
+
+TEST_F(CredentialsTest, ARenewedAuthorityAndTheOldOneVouchForEachOthersCertificates) {
+  const Security before = authority_.of_operator();
+  must(renew_certificate(folder_, must(certificates_in(folder_)).front()));
+  must(Keyring::of_host(folder_, "a"));
+  EXPECT_TRUE(
+      signed_by(parse_certificate(before->credentials()->authority).get(),
+                parse_certificate(authority_.of_host("b")->credentials()->certificate).get()));
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 #include "security/grpc_security.h"
 
 #include <absl/base/internal/sysinfo.h>
+#include <grpc/grpc_security.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
 #include <cstdlib>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -50,12 +53,13 @@ void refuse_clients_below_tls_1_3() {
 // case and knows nothing of roles.
 class HostVerifier final : public tls::ExternalCertificateVerifier {
  public:
-  explicit HostVerifier(std::string host) : expected_{Principal::Role::kHost, std::move(host)} {}
+  HostVerifier(Security keyring, std::string host)
+      : keyring_(std::move(keyring)), expected_{Principal::Role::kHost, std::move(host)} {}
 
   bool Verify(tls::TlsCustomVerificationCheckRequest* request, std::function<void(grpc::Status)>,
               grpc::Status* verdict) override {
     const grpc::string_ref pem = request->peer_cert();
-    const Result<Principal> peer = principal_of({pem.data(), pem.size()});
+    const Result<Principal> peer = keyring_->vet({pem.data(), pem.size()});
     *verdict = to_grpc(peer.status());
     if (peer.ok() && *peer != expected_) {
       *verdict = to_grpc(error(Code::kPermissionDenied, "expected {}, but {} answered",
@@ -67,57 +71,104 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
   void Cancel(tls::TlsCustomVerificationCheckRequest*) override {}
 
  private:
+  Security keyring_;
   Principal expected_;
 };
 
-Result<std::string> operator_of(const grpc::AuthContext& peer) {
-  const auto pems = peer.FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  if (pems.size() != 1) return error(Code::kPermissionDenied, "the caller has no certificate");
-  ASSIGN_OR_RETURN(const Principal caller, principal_of({pems[0].data(), pems[0].size()}));
-  if (caller.role != Principal::Role::kOperator) {
-    return error(Code::kPermissionDenied,
-                 "this needs an operator's certificate, and the one shown belongs to {}",
-                 describe(caller));
-  }
-  return caller.name;
+std::string_view view_of(const grpc_slice& slice) {
+  return {reinterpret_cast<const char*>(GRPC_SLICE_START_PTR(slice)), GRPC_SLICE_LENGTH(slice)};
 }
 
-// Runs before every call, so it also covers services that are not ours, such as reflection.
-class OperatorsOnly final : public grpc::AuthMetadataProcessor {
+// Only gRPC's C interface lets a server take a new certificate from memory while it runs.
+class Gatekeeper final : public grpc::ServerCredentials {
  public:
-  bool IsBlocking() const override { return false; }
-  grpc::Status Process(const InputMetadata&, grpc::AuthContext* peer, OutputMetadata*,
-                       OutputMetadata*) override {
-    return to_grpc(operator_of(*peer).status());
+  Gatekeeper(Security keyring, std::set<std::string> for_viewers)
+      : keyring_(std::move(keyring)), for_viewers_(std::move(for_viewers)) {}
+
+  void SetAuthMetadataProcessor(const std::shared_ptr<grpc::AuthMetadataProcessor>&) override {}
+
+ private:
+  // What gRPC's callbacks are given. gRPC owns it, since they may outlast this object.
+  struct Port {
+    Security keyring;
+    std::set<std::string> for_viewers;
+    Mutex mutex;
+    std::shared_ptr<const Credentials> in_use GUARDED_BY(mutex);
+  };
+
+  int AddPortToServer(const std::string& address, grpc_server* server) override {
+    Port* const port = new Port{keyring_, for_viewers_};
+    grpc_server_credentials* const credentials = grpc_ssl_server_credentials_create_with_options(
+        grpc_ssl_server_credentials_create_options_using_config_fetcher(
+            GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY, before_handshake, port));
+    grpc_server_credentials_set_auth_metadata_processor(
+        credentials, {before_call, [](void* state) { delete static_cast<Port*>(state); }, port});
+    const int number = grpc_server_add_http2_port(server, address.c_str(), credentials);
+    grpc_server_credentials_release(credentials);
+    return number;
   }
+
+  static grpc_ssl_certificate_config_reload_status before_handshake(
+      void* state, grpc_ssl_server_certificate_config** config) {
+    Port& port = *static_cast<Port*>(state);
+    const MutexLock lock(port.mutex);
+    const std::shared_ptr<const Credentials> latest = port.keyring->credentials();
+    if (std::exchange(port.in_use, latest) == latest)
+      return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_UNCHANGED;
+    const grpc_ssl_pem_key_cert_pair pair{latest->key.c_str(), latest->certificate.c_str()};
+    *config = grpc_ssl_server_certificate_config_create(latest->authority.c_str(), &pair, 1);
+    return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_NEW;
+  }
+
+  // It runs before every call, so it also covers services that are not ours, such as reflection.
+  static void before_call(void* state, grpc_auth_context* peer, const grpc_metadata* headers,
+                          size_t count, grpc_process_auth_metadata_done_cb done, void* call) {
+    auto found = grpc_auth_context_find_properties_by_name(peer, GRPC_X509_PEM_CERT_PROPERTY_NAME);
+    const grpc_auth_property* const pem = grpc_auth_property_iterator_next(&found);
+    std::string method;
+    for (const grpc_metadata& header : std::span(headers, count)) {
+      if (view_of(header.key) == ":path") method += view_of(header.value);
+    }
+    const Status verdict =
+        admit(*static_cast<Port*>(state),
+              pem != nullptr ? std::string_view(pem->value, pem->value_length) : "", method);
+    done(call, nullptr, 0, nullptr, 0, static_cast<grpc_status_code>(verdict.code()),
+         message_of(verdict).c_str());
+  }
+
+  static Status admit(const Port& port, std::string_view certificate, const std::string& method) {
+    ASSIGN_OR_RETURN(const Principal caller, port.keyring->vet(certificate));
+    if (caller.role == Principal::Role::kOperator) return ok();
+    if (caller.role == Principal::Role::kViewer && port.for_viewers.contains(method)) return ok();
+    return needs_an_operator(caller);
+  }
+
+  const Security keyring_;
+  const std::set<std::string> for_viewers_;
 };
 
 std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& security,
                                                                const std::string& host) {
   if (!security) return grpc::InsecureChannelCredentials();
+  const std::shared_ptr<const Credentials> own = security->credentials();
   tls::TlsChannelCredentialsOptions options;
   options.set_certificate_provider(std::make_shared<tls::StaticDataCertificateProvider>(
-      security->authority,
-      std::vector<tls::IdentityKeyCertPair>{{security->key, security->certificate}}));
+      own->authority, std::vector<tls::IdentityKeyCertPair>{{own->key, own->certificate}}));
   options.watch_root_certs();
   options.watch_identity_key_cert_pairs();
-  options.set_certificate_verifier(tls::ExternalCertificateVerifier::Create<HostVerifier>(host));
+  options.set_certificate_verifier(
+      tls::ExternalCertificateVerifier::Create<HostVerifier>(security, host));
   options.set_check_call_host(false);
   return tls::TlsCredentials(options);
 }
 
 }  // namespace
 
-std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security) {
+std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(
+    const Security& security, std::set<std::string> for_viewers) {
   if (!security) return grpc::InsecureServerCredentials();
   refuse_clients_below_tls_1_3();
-  grpc::SslServerCredentialsOptions options(
-      GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = security->authority;
-  options.pem_key_cert_pairs.push_back({security->key, security->certificate});
-  auto credentials = grpc::SslServerCredentials(options);
-  credentials->SetAuthMetadataProcessor(std::make_shared<OperatorsOnly>());
-  return credentials;
+  return std::make_shared<Gatekeeper>(security, std::move(for_viewers));
 }
 
 void configure_agent_server(grpc::ServerBuilder& builder) {
@@ -162,9 +213,16 @@ std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const 
 
 std::string calling_operator(const Security& security, const grpc::ServerContext& context) {
   if (!security) return kAnonymous;
-  const Result<std::string> name = operator_of(*context.auth_context());
-  CHECK(name.ok());
-  return *name;
+  const Result<Certificate> shown =
+      Certificate::parse(peer_certificate(context.auth_context().get()));
+  CHECK(shown.ok());
+  return shown->holder.name;
+}
+
+std::string_view peer_certificate(const grpc::AuthContext* peer) {
+  if (peer == nullptr) return "";
+  const auto pems = peer->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  return pems.empty() ? "" : std::string_view(pems[0].data(), pems[0].size());
 }
 
 // Abseil and gRPC number their codes alike.

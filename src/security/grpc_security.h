@@ -1,7 +1,7 @@
 #pragma once
 
-// gRPC as Caravan uses it: mutual TLS 1.3, for operators only, on channels that notice a silent
-// peer.
+// gRPC as Caravan uses it: mutual TLS 1.3, for operators and viewers only, on channels that notice
+// a silent peer.
 
 #include <grpcpp/channel.h>
 #include <grpcpp/security/server_credentials.h>
@@ -9,6 +9,7 @@
 #include <grpcpp/server_context.h>
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -19,8 +20,11 @@ namespace caravan {
 
 inline constexpr int kMaxApiMessageBytes = 256 << 20;
 
-// With these, any call that is not an operator's fails with PERMISSION_DENIED.
-std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security);
+// With these, a call fails with PERMISSION_DENIED unless it is an operator's, or a viewer's to one
+// of `for_viewers`, such as "/caravan.api.Agent/GetHost". Each connection gets the latest
+// credentials, and each call is checked against the latest revocations.
+std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(
+    const Security& security, std::set<std::string> for_viewers = {});
 
 // Every agent's server needs this: it permits the pings and the message sizes of channel_to_agent,
 // and refuses to share its port with another process.
@@ -35,8 +39,11 @@ grpc::ChannelArguments direct_channel_arguments(Duration ping_interval);
 std::shared_ptr<grpc::Channel> channel_to_agent(const Security& security, const std::string& host,
                                                 const std::string& address);
 
-// The name of the operator who made a call to a server with those credentials.
+// The name of whoever made a call to a server with those credentials.
 std::string calling_operator(const Security& security, const grpc::ServerContext& context);
+
+// The certificate that the other end has shown. Empty if there is none.
+std::string_view peer_certificate(const grpc::AuthContext* peer);
 
 grpc::Status to_grpc(const Status& status);
 Status from_grpc(const grpc::Status& status);

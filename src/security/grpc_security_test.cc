@@ -25,7 +25,8 @@ class TestAgent final : public api::Agent::Service {
     grpc::ServerBuilder builder;
     int port = 0;
     configure_agent_server(builder);
-    builder.AddListeningPort("127.0.0.1:0", agent_server_credentials(security_), &port);
+    builder.AddListeningPort(
+        "127.0.0.1:0", agent_server_credentials(security_, {"/caravan.api.Agent/GetHost"}), &port);
     server_ = builder.RegisterService(this).BuildAndStart();
     address_ = fmt::format("127.0.0.1:{}", port);
   }
@@ -60,7 +61,8 @@ Result<std::string> who_am_i(const Security& security, const std::string& host,
   return reply.name();
 }
 
-bool shakes_hands(const Credentials& credentials, const std::string& address, int version) {
+bool shakes_hands(const Security& keyring, const std::string& address, int version) {
+  const Credentials credentials = *keyring->credentials();
   const Fd socket = must(connect_to(must(Endpoint::parse(address)), 10s));
   ::fcntl(socket.get(), F_SETFL, 0);
   const OpenSsl<SSL_CTX> context(SSL_CTX_new(TLS_client_method()));
@@ -75,8 +77,9 @@ bool shakes_hands(const Credentials& credentials, const std::string& address, in
 class GrpcSecurityTest : public testing::Test {
  protected:
   TestAuthority authority_;
-  Credentials operator_ = authority_.of_operator();
-  TestAgent agent_{authority_.of_host("a")};
+  Security operator_ = authority_.of_operator();
+  Security a_ = authority_.of_host("a");
+  TestAgent agent_{a_};
 };
 
 TEST_F(GrpcSecurityTest, ServesOperatorsAtOnce) {
@@ -95,11 +98,40 @@ TEST_F(GrpcSecurityTest, AHostCannotGiveAnOperatorsCommand) {
               FailsWith(Code::kPermissionDenied, "belongs to host 'operator'"));
 }
 
+TEST_F(GrpcSecurityTest, AViewerMakesOnlyTheCallsThatAreListed) {
+  const Security viewer = authority_.of_viewer("noc");
+  EXPECT_EQ(must(who_am_i(viewer, "a", agent_.address())), "noc");
+  grpc::ClientContext context;
+  api::Agent::Stub stub(channel_to_agent(viewer, "a", agent_.address()));
+  EXPECT_THAT(from_grpc(stub.DumpVm(&context, {})->Finish()),
+              FailsWith(Code::kPermissionDenied, "belongs to viewer 'noc'"));
+}
+
+TEST_F(GrpcSecurityTest, ARevocationHoldsOnAConnectionThatIsOpen) {
+  api::Agent::Stub stub(channel_to_agent(operator_, "a", agent_.address()));
+  const auto call = [&] {
+    grpc::ClientContext context;
+    api::Host reply;
+    return from_grpc(stub.GetHost(&context, {}, &reply));
+  };
+  EXPECT_EQ(call(), ok());
+  a_->offer_revocations(authority_.revoke(operator_));
+  EXPECT_THAT(call(), FailsWith(Code::kPermissionDenied, "has been revoked"));
+}
+
+TEST_F(GrpcSecurityTest, ARevokedHostIsShunnedUntilItServesItsNewCertificate) {
+  operator_->offer_revocations(authority_.revoke(a_));
+  EXPECT_THAT(who_am_i(operator_, "a", agent_.address()),
+              FailsWith(Code::kUnavailable, "host 'a' has been revoked"));
+  authority_.of_host("a");
+  must(a_->reload());
+  must(who_am_i(operator_, "a", agent_.address()));
+}
+
 TEST_F(GrpcSecurityTest, RefusesClientsWithoutOurCertificate) {
-  Credentials foreign = TestAuthority().of_operator();
-  foreign.authority = operator_.authority;
+  const Security foreign = authority_.trusted_by(TestAuthority().of_operator());
   EXPECT_THAT(who_am_i(foreign, "a", agent_.address()), FailsWith(Code::kUnavailable, ""));
-  EXPECT_THAT(who_am_i(std::nullopt, "a", agent_.address()), FailsWith(Code::kUnavailable, ""));
+  EXPECT_THAT(who_am_i(nullptr, "a", agent_.address()), FailsWith(Code::kUnavailable, ""));
 }
 
 TEST_F(GrpcSecurityTest, AChannelAcceptsOnlyItsHost) {
@@ -108,8 +140,7 @@ TEST_F(GrpcSecurityTest, AChannelAcceptsOnlyItsHost) {
   EXPECT_THAT(who_am_i(operator_, "operator", TestAgent(operator_).address()),
               FailsWith(Code::kUnavailable, ""));
 
-  Credentials foreign = TestAuthority().of_host("a");
-  foreign.authority = operator_.authority;
+  const Security foreign = authority_.trusted_by(TestAuthority().of_host("a"));
   EXPECT_THAT(who_am_i(operator_, "a", TestAgent(foreign).address()),
               FailsWith(Code::kUnavailable, ""));
 }
@@ -120,7 +151,7 @@ TEST_F(GrpcSecurityTest, SpeaksOnlyTls13) {
 }
 
 TEST_F(GrpcSecurityTest, PlainTextWorksWhenBothAskForIt) {
-  EXPECT_EQ(must(who_am_i(std::nullopt, "a", TestAgent(std::nullopt).address())), "anonymous");
+  EXPECT_EQ(must(who_am_i(nullptr, "a", TestAgent(nullptr).address())), "anonymous");
 }
 
 TEST_F(GrpcSecurityTest, GivesUpOnAPortThatNeverAnswers) {
@@ -132,7 +163,7 @@ TEST_F(GrpcSecurityTest, GivesUpOnAPortThatNeverAnswers) {
 // An agent in a process of its own, which dies with this object.
 class RemoteAgent {
  public:
-  explicit RemoteAgent(const Credentials& credentials) {
+  explicit RemoteAgent(const Security& credentials) {
     std::array<int, 2> ends{};
     CHECK(::pipe(ends.data()) == 0);
     const Fd reader(ends[0]);

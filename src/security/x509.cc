@@ -1,10 +1,9 @@
 #include "security/x509.h"
 
-#include <fcntl.h>
+#include <absl/strings/ascii.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
-#include <unistd.h>
 
 #include "base/check.h"
 #include "base/file.h"
@@ -15,8 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A host whose clock is behind must still accept a certificate that was made a moment ago.
-constexpr std::chrono::seconds kClockSkew = 24h;
 constexpr size_t kMaxPemBytes = 64 << 10;
 
 // Without this, OpenSSL would ask for one on the terminal.
@@ -39,24 +36,8 @@ std::string printed(Print print) {
   return {start, size};
 }
 
-std::string format_time(const ASN1_TIME* time) {
-  return printed([&](BIO* out) { return ASN1_TIME_print_ex(out, time, ASN1_DTFLGS_ISO8601); });
-}
-
 IdentityFiles files_named(const fs::path& directory, const std::string& stem) {
   return {directory / (stem + ".crt"), directory / (stem + ".key")};
-}
-
-Status write_pem(const fs::path& path, const std::string& text, int mode) {
-  const std::string draft = fmt::format("{}.{:x}", path.string(), fresh_seed());
-  ASSIGN_OR_RETURN(const Fd file, open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
-  if (::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
-      ::fsync(file.get()) == 0 && ::rename(draft.c_str(), path.c_str()) == 0) {
-    return ok();
-  }
-  Status failure = os_error("cannot write {}", path.string());
-  ::unlink(draft.c_str());
-  return failure;
 }
 
 void add_to_subject(X509* certificate, int nid, std::string_view value) {
@@ -94,6 +75,10 @@ OpenSsl<EVP_PKEY> parse_key(std::string_view pem) {
   return parse_pem(pem, PEM_read_bio_PrivateKey);
 }
 
+OpenSsl<X509_CRL> parse_revocation_list(std::string_view pem) {
+  return parse_pem(pem, PEM_read_bio_X509_CRL);
+}
+
 std::string to_pem(const X509& certificate) {
   return printed([&](BIO* out) { return PEM_write_bio_X509(out, &certificate); });
 }
@@ -104,13 +89,38 @@ std::string to_pem(const EVP_PKEY& key) {
   });
 }
 
-std::string subject_field(const X509& certificate, int nid) {
-  const X509_NAME* const subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, nid, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, nid, index) >= 0) return "";
-  const ASN1_STRING* const value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<size_t>(ASN1_STRING_length(value))};
+std::string to_pem(const X509_CRL& list) {
+  return printed([&](BIO* out) { return PEM_write_bio_X509_CRL(out, &list); });
+}
+
+std::string to_hex(const ASN1_INTEGER& number) {
+  const OpenSsl<BIGNUM> big(ASN1_INTEGER_to_BN(&number, nullptr));
+  return absl::AsciiStrToLower(printed([&](BIO* out) { return BN_print(out, big.get()); }));
+}
+
+OpenSsl<ASN1_INTEGER> from_hex(const std::string& text) {
+  BIGNUM* parsed = nullptr;
+  const int digits = BN_hex2bn(&parsed, text.c_str());
+  const OpenSsl<BIGNUM> big(parsed);
+  if (!big || digits != std::ssize(text)) return nullptr;
+  return OpenSsl<ASN1_INTEGER>(BN_to_ASN1_INTEGER(big.get(), nullptr));
+}
+
+bool signed_by(X509* authority, X509* certificate) {
+  const OpenSsl<X509_STORE> trusted(X509_STORE_new());
+  const OpenSsl<X509_STORE_CTX> chain(X509_STORE_CTX_new());
+  CHECK(X509_STORE_add_cert(trusted.get(), authority) == 1);
+  CHECK(X509_STORE_CTX_init(chain.get(), trusted.get(), certificate, nullptr) == 1);
+  X509_STORE_CTX_set_flags(chain.get(), X509_V_FLAG_NO_CHECK_TIME);
+  const bool verified = X509_verify_cert(chain.get()) == 1;
+  ERR_clear_error();
+  return verified;
+}
+
+bool is_key_of(const EVP_PKEY& key, const X509& certificate) {
+  const bool matches = X509_check_private_key(&certificate, &key) == 1;
+  ERR_clear_error();
+  return matches;
 }
 
 IdentityFiles IdentityFiles::of_authority(const fs::path& directory) {
@@ -129,23 +139,14 @@ IdentityFiles IdentityFiles::of_etcd(const fs::path& directory) {
   return files_named(directory, "etcd");
 }
 
+fs::path revocations_file(const fs::path& directory) { return directory / "ca.crl"; }
+
 Result<OpenSsl<X509>> read_certificate(const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
   OpenSsl<X509> certificate = parse_certificate(pem);
   if (!certificate) return invalid("{} is not a PEM certificate", path.string());
-
-  const ASN1_TIME* const start = X509_get0_notBefore(certificate.get());
-  const ASN1_TIME* const end = X509_get0_notAfter(certificate.get());
-  if (X509_cmp_current_time(start) == 0 || X509_cmp_current_time(end) == 0) {
-    return invalid("{} has dates that cannot be read", path.string());
-  }
-  if (X509_cmp_current_time(end) < 0) {
-    return invalid("{} expired at {}", path.string(), format_time(end));
-  }
-  if (X509_cmp_current_time(start) > 0) {
-    return invalid("{} is not valid until {}, so this machine's clock may be wrong", path.string(),
-                   format_time(start));
-  }
+  if (const Status sound = Certificate::parse(pem).status(); !sound.ok())
+    return invalid("{} is not one of Caravan's: {}", path.string(), message_of(sound));
   return certificate;
 }
 
@@ -154,16 +155,10 @@ Result<Identity> read_identity(const IdentityFiles& files) {
   ASSIGN_OR_RETURN(const std::string pem, read_file(files.key, kMaxPemBytes));
   OpenSsl<EVP_PKEY> key = parse_key(pem);
   if (!key) return invalid("{} is not a PEM private key without a passphrase", files.key.string());
-  if (X509_check_private_key(certificate.get(), key.get()) != 1) {
-    ERR_clear_error();
+  if (!is_key_of(*key, *certificate)) {
     return invalid("{} is not the key of {}", files.key.string(), files.certificate.string());
   }
   return Identity{std::move(certificate), std::move(key)};
-}
-
-Status write_identity(const Identity& identity, const IdentityFiles& files) {
-  RETURN_IF_ERROR(write_pem(files.key, to_pem(*identity.key), 0600));
-  return write_pem(files.certificate, to_pem(*identity.certificate), 0644);
 }
 
 Identity make_identity(const Profile& profile, const Identity* issuer) {
@@ -173,17 +168,22 @@ Identity make_identity(const Profile& profile, const Identity* issuer) {
   X509* const certificate = made.certificate.get();
 
   X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), fresh_seed() | 1);
-  X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSkew.count());
-  X509_gmtime_adj(X509_getm_notAfter(certificate), profile.lifetime / 1s);
   add_to_subject(certificate, NID_organizationName, "Caravan");
-  add_to_subject(certificate, NID_organizationalUnitName, profile.unit);
-  add_to_subject(certificate, NID_commonName, profile.name);
+  add_to_subject(certificate, NID_organizationalUnitName, name_of(profile.holder.role));
+  add_to_subject(certificate, NID_commonName, profile.holder.name);
   X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));
   X509_set_pubkey(certificate, made.key.get());
   add_extensions(certificate, signer.certificate.get(), profile);
-  CHECK(X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0);
+  sign_for(profile.life, *certificate, *signer.key);
   return made;
+}
+
+void sign_for(Duration life, X509& certificate, EVP_PKEY& issuers_key) {
+  std::time_t now = std::time(nullptr);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), fresh_seed() | 1);
+  X509_time_adj(X509_getm_notBefore(&certificate), -Certificate::kClockSkew / 1s, &now);
+  X509_time_adj(X509_getm_notAfter(&certificate), life / 1s, &now);
+  CHECK(X509_sign(&certificate, &issuers_key, EVP_sha256()) > 0);
 }
 
 }  // namespace caravan

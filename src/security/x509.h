@@ -12,15 +12,21 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "security/certificate.h"
 
 namespace caravan {
 
 struct OpenSslFree {
+  void operator()(ASN1_STRING* value) const {
+    ASN1_STRING_free(value);
+  }  // Also a time or a number.
+  void operator()(BIGNUM* number) const { BN_free(number); }
   void operator()(BIO* bio) const { BIO_free(bio); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
   void operator()(SSL* connection) const { SSL_free(connection); }
   void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
   void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_CRL* list) const { X509_CRL_free(list); }
   void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
   void operator()(X509_STORE* store) const { X509_STORE_free(store); }
   void operator()(X509_STORE_CTX* context) const { X509_STORE_CTX_free(context); }
@@ -32,18 +38,19 @@ using OpenSsl = std::unique_ptr<T, OpenSslFree>;
 // Null unless `pem` holds one. A key behind a passphrase counts as none.
 OpenSsl<X509> parse_certificate(std::string_view pem);
 OpenSsl<EVP_PKEY> parse_key(std::string_view pem);
+OpenSsl<X509_CRL> parse_revocation_list(std::string_view pem);
 
 std::string to_pem(const X509& certificate);
 std::string to_pem(const EVP_PKEY& key);
+std::string to_pem(const X509_CRL& list);
 
-// A certificate's subject says what its holder is (OU) and which one (CN).
-inline constexpr std::string_view kAuthorityUnit = "authority";
-inline constexpr std::string_view kOperatorUnit = "operator";
-inline constexpr std::string_view kHostUnit = "host";
-inline constexpr std::string_view kEtcdUnit = "etcd";
+// Serial numbers. Null unless the text is one.
+std::string to_hex(const ASN1_INTEGER& number);
+OpenSsl<ASN1_INTEGER> from_hex(const std::string& text);
 
-// Empty unless the subject has exactly one such field.
-std::string subject_field(const X509& certificate, int nid);
+// Whatever their dates.
+bool signed_by(X509* authority, X509* certificate);
+bool is_key_of(const EVP_PKEY& key, const X509& certificate);
 
 // Where an identity is kept in a folder of certificates.
 struct IdentityFiles {
@@ -56,26 +63,26 @@ struct IdentityFiles {
   std::filesystem::path key;
 };
 
+std::filesystem::path revocations_file(const std::filesystem::path& directory);
+
 struct Identity {
   OpenSsl<X509> certificate;
   OpenSsl<EVP_PKEY> key;
 };
 
-// These fail unless the certificate is valid now, and the key is its own.
+// These fail unless the certificate is one that Certificate::parse takes, and the key is its own.
 Result<OpenSsl<X509>> read_certificate(const std::filesystem::path& path);
 Result<Identity> read_identity(const IdentityFiles& files);
 
-// Replaces each file whole. Only the user can read the key.
-Status write_identity(const Identity& identity, const IdentityFiles& files);
-
 struct Profile {
-  std::string_view unit;
-  std::string name;
+  Principal holder;               // The subject gives its role as the unit (OU), and its name (CN).
   std::string alternative_names;  // In OpenSSL's notation: "DNS:a,IP:192.0.2.1".
-  Duration lifetime = 10 * 365 * 24h;
+  Duration life;
 };
 
 // A fresh P-256 key and its certificate. With no issuer, it is an authority that signs itself.
 Identity make_identity(const Profile& profile, const Identity* issuer);
+// Gives a certificate a new serial number, and a life that begins now.
+void sign_for(Duration life, X509& certificate, EVP_PKEY& issuers_key);
 
 }  // namespace caravan

@@ -11,6 +11,7 @@ from harness import BAD_INPUT, FAILED, MIB, PAGE, REFUSED, ROOT, Daemon, fetch
 from harness import apply_herd, free_address, metrics, wait_until
 
 RULES = ROOT / "packaging/prometheus"
+DASHBOARD = ROOT / "packaging/grafana/caravan.json"
 FIRING = 'ALERTS{alertstate="firing"}'
 
 
@@ -65,6 +66,36 @@ def test_prometheus_follows_a_drain(cluster, http, tmp_path):
         prometheus.wait_for(f'caravan_vms{{state="running",instance="{http["b"]}"}} == 8')
         assert not prometheus.query(remaining) and not prometheus.query(FIRING)
         assert not prometheus.query("resets(caravan_wire_bytes_total[1h]) > 0")
+
+
+def test_each_query_of_the_dashboard_finds_something(cluster, http, web, tmp_path):
+    dashboard = json.loads(DASHBOARD.read_text())
+    variables = {"$instance": "|".join(http.values()), "$__rate_interval": "1m"}
+    queries = [
+        re.sub(r"\$\w+", lambda name: variables[name[0]], target["expr"])
+        for panel in dashboard["panels"]
+        for target in panel.get("targets", [])
+    ]
+    assert len(queries) > 20
+    cluster.add_host("c", flags=("--label", "site=lima"))
+    with Prometheus(tmp_path / "prometheus", [*http.values(), web.address]) as prometheus:
+        prometheus.wait_for("count(caravan_agent_info) == 2")
+        cluster.cli("fleet", "roll", "--selector", "site=lima")
+        cluster.cli("migrate", "web-0", "--to", "b")
+        cluster.begin_slow_drain(bandwidth="1mbit")
+        for query in queries:
+            prometheus.wait_for(f"({query}) >= 0")  # That leaves out NaN.
+        prometheus.wait_for("sum(caravan_cordoned) == 1")
+        _, agents = (variable["query"] for variable in dashboard["templating"]["list"])
+        metric, label = re.fullmatch(r"label_values\((\w+), (\w+)\)", agents).groups()
+        assert {each["metric"][label] for each in prometheus.query(metric)} == {*http.values()}
+
+
+def test_a_cordon_is_a_metric(cluster, http):
+    for order, value in {"cordon": 1, "uncordon": 0}.items():
+        cluster.cli("host", order, "b")
+        wait_until(lambda: metrics(http["b"])["cordoned"] == value, f"b to see the {order}")
+        assert metrics(http["a"])["cordoned"] == 0
 
 
 def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):

@@ -4,9 +4,10 @@ import json
 import socket
 
 import pytest
-from harness import REFUSED, SCENARIOS, fetch, wait_until
+from harness import BAD_INPUT, REFUSED, SCENARIOS, fetch, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.support.select import Select
 
 MARKUP = "<img/src=x/onerror=alert(1)>"
 
@@ -75,6 +76,43 @@ def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, herd, web, brow
     browser.find("nav a[href='#/migrations']").click()
     assert browser.wait_for(".reason", "b is cordoned")[1:] == ["cancelled by operator"]
 
+    Select(browser.find("#state")).select_by_visible_text("aborted")
+    assert browser.texts(".reason") == ["cancelled by operator"]
+    browser.find("#search").send_keys("cordoned")
+    browser.wait_for(".card", "No migration matches")
+    Select(browser.find("#state")).select_by_visible_text("any outcome")
+    assert browser.texts("tbody .pill") == ["refused"]
+
+
+def test_hosts_are_grouped_by_site(cluster, web, browser):
+    for name, site in {"a": "oslo", "b": None, "c": "bergen", "d": "oslo"}.items():
+        cluster.add_host(name, "4MiB", flags=("--label", f"site={site}") if site else ())
+    browser.open(web.address)
+    browser.wait_for(".site h3", "oslo2 hosts")
+    assert browser.texts(".site:nth-of-type(n+2) .host b") == ["c", "a", "d", "b"]
+    assert [text[:4] for text in browser.texts(".site h3")] == ["berg", "oslo", "No s"]
+
+
+def test_events_are_shown_live_and_can_be_filtered(cluster, web, browser):
+    cluster.add_hosts("a", "b")
+    browser.open(web.address, "events")
+    browser.wait_for("tbody tr", "agent-started")
+    cluster.cli("host", "cordon", "a")
+    cluster.cli("template", "delete", "absent", "--host", "b", expect=BAD_INPUT)
+    browser.wait_for("tbody tr", "delete-template")
+    assert browser.texts("tbody .pill")[:2] == ["delete-template", "cordon"]
+    browser.find("#search").send_keys("Operator")
+    assert browser.texts("tbody .pill") == ["delete-template", "cordon"]
+    Select(browser.find("#state")).select_by_visible_text("failed")
+    assert browser.texts("tbody .pill") == ["delete-template"]
+
+
+def test_a_certificate_near_its_end_is_pointed_out(cluster, web, browser):
+    cluster.cli("certs", "issue", cluster.certs, "--host", "a", "--valid-for", "15s")
+    cluster.add_host("a", issue=False)
+    browser.open(web.address)
+    browser.wait_for(".notice.due", "the certificate of host 'a' expires at")
+
 
 def test_a_host_shows_who_shares_what(cluster, web, browser):
     cluster.add_host("a", flags=("--label", f"note={MARKUP}"))
@@ -131,6 +169,8 @@ def test_an_agent_shows_its_own_host_alone(cluster, http, browser):
         assert browser.wait_for(".host b") == [name]
         browser.open(http[name], f"migrations/{id}")
         browser.wait_for("main", says)
+        browser.open(http[name], "events")
+        assert set(browser.wait_for("td:nth-child(4) a:first-child")) == {name}
     assert fetch(http["a"], "/api/hosts/b")[0] == 404
 
 

@@ -157,7 +157,7 @@ Cached<api::Census> census_of(Host& host) {
 }
 
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
-                       const sigset_t& endings) {
+                       EventLog& events, const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
@@ -168,6 +168,8 @@ Cached<api::Census> census_of(Host& host) {
   }
   spdlog::info("stopping; the VMs run on");
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
+  events.note({"agent-stopped", "its VMs run on"});
+  events.flush();
   host.registry.sign_off(host.self).IgnoreError();
   host.lock.lock();
   quit(ok());
@@ -175,10 +177,12 @@ Cached<api::Census> census_of(Host& host) {
 
 // Settles what the last agent left, and only then takes commands and migrations.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
-                        GuestPorts& guest_ports, Orphans& orphans, const sigset_t& endings) {
+                        GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
+                        NoticeReader& notices, const sigset_t& endings) {
+  events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
-  Migrations migrations(host);
+  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
   Reconciler reconciler(host);
 
   const auto catch_up = [&](const std::function<Status()>& step) {
@@ -190,6 +194,7 @@ Cached<api::Census> census_of(Host& host) {
   guest_ports.open([&](const PortBlocks::Choice& choose) {
     return host.registry.hold_ports(host.self, options.listen.ip(), GuestPorts::kCooldown, choose);
   });
+  catch_up([&] { return notices.look(); });       // Or a revoked caller would have a few seconds.
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
   host.platform.spawn("templates", [&] {
@@ -202,7 +207,7 @@ Cached<api::Census> census_of(Host& host) {
   ports.open(host, templates, migrations, census);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().capacity()));
-  live(host, migrations, reconciler, ports.monitor(), endings);
+  live(host, migrations, reconciler, ports.monitor(), events, endings);
 }
 
 }  // namespace
@@ -215,7 +220,9 @@ Status run_agent(const AgentOptions& options) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
                    connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
   Registry registry(etcd);
-  Ports ports(options, tls);
+  EventLog events(*etcd, options.name);
+  NoticeReader notices(options, registry, events);
+  Ports ports(options, tls, events, notices);
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
@@ -244,8 +251,9 @@ Status run_agent(const AgentOptions& options) {
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok()) self = join_fleet(registry, options, record, endings);
   if (!self.ok()) quit(self.status());
-  Host host{platform, lock, hypervisor, registry, *self, options.labels, guest_log(options)};
-  serve(options, host, ports, guest_ports, orphans, endings);
+  Host host{platform, lock,           hypervisor,         registry,
+            *self,    options.labels, guest_log(options), options.security};
+  serve(options, host, ports, guest_ports, orphans, events, notices, endings);
 }
 
 }  // namespace caravan

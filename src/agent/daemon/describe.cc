@@ -33,9 +33,14 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
 }  // namespace
 
 api::Host describe_host(const Host& host) {
+  api::Host description;
+  if (const Security& keyring = host.security) {
+    description.set_certificate_expires_unix_ms(keyring->certificates().front().expires_unix_ms);
+    for (const std::string& text : keyring->warnings()) description.add_certificate_warnings(text);
+    description.set_revoked_certificates(keyring->revocations().serials.size());
+  }
   const Locked locked(host.lock);
   const FrameStore& store = host.store();
-  api::Host description;
   description.set_name(host.name());
   description.mutable_labels()->insert(host.labels.begin(), host.labels.end());
   description.set_memory_cap_bytes(store.capacity() * kPageBytes);

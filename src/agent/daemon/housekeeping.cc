@@ -15,7 +15,7 @@ constexpr Duration kLookInterval = 500ms;
 // under one request a second.
 constexpr Duration kDriftInterval = 10s;
 
-// Whether the change could alter where a drain goes.
+// Whether the change could alter where a drain goes, or a command may be waiting for it.
 bool is_news(const api::Host& before, const api::Host& now) {
   const auto taken = [](const api::Host& host) {
     return static_cast<int64_t>((host.frames_used() + host.frames_reserved()) * kPageBytes);
@@ -24,6 +24,8 @@ bool is_news(const api::Host& before, const api::Host& now) {
   return before.vms() != now.vms() || before.vms_arriving() != now.vms_arriving() ||
          before.templates_size() != now.templates_size() ||
          (before.frames_reserved() == 0) != (now.frames_reserved() == 0) ||
+         before.certificate_expires_unix_ms() != now.certificate_expires_unix_ms() ||
+         before.revoked_certificates() != now.revoked_certificates() ||
          std::abs(taken(now) - taken(before)) > step;
 }
 

@@ -113,6 +113,16 @@ void add_migrations(Scrape& scrape, const std::string& host, const Migrations::H
   scrape.gauge("kept_copies", "Stopped copies of VMs whose arrival is not confirmed.", kept);
 }
 
+void add_certificates(Scrape& scrape, const Readings& readings) {
+  for (const Certificate& certificate : readings.certificates) {
+    scrape.gauge("certificate_expiry_timestamp_seconds", "When a certificate that is needed ends.",
+                 to_seconds(certificate.expires_unix_ms * 1ms),
+                 {{"certificate", std::string(name_of(certificate.holder.role))}});
+  }
+  scrape.gauge("revoked_certificates", "Certificates that the agent knows to refuse.",
+               readings.host.revoked_certificates());
+}
+
 }  // namespace
 
 std::string to_metrics(const Readings& readings) {
@@ -121,6 +131,8 @@ std::string to_metrics(const Readings& readings) {
                {{"host", readings.host.name()}, {"version", CARAVAN_VERSION}});
   scrape.gauge("etcd_up", "Whether etcd took the agent's last sign of life.",
                readings.registry_answers ? 1 : 0);
+  scrape.gauge("cordoned", "Whether the host is cordoned.", readings.cordoned ? 1 : 0);
+  add_certificates(scrape, readings);
   add_memory(scrape, readings.host, readings.census);
   add_vms(scrape, readings.host, readings.vms);
   add_migrations(scrape, readings.host.name(), readings.migrations);

@@ -13,6 +13,8 @@ struct Readings {
   api::VmList vms;
   api::Census census;
   Migrations::History migrations;
+  std::vector<Certificate> certificates;
+  bool cordoned = false;
   bool registry_answers = false;
 };
 

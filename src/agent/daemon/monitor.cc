@@ -37,6 +37,10 @@ Result<HttpReply> Monitor::health() const {
 
 Result<HttpReply> Monitor::readiness() const {
   RETURN_IF_ERROR(check_open());
+  if (const Security& keyring = host_->security) {
+    const Status accepted = keyring->vet(keyring->credentials()->certificate).status();
+    if (!accepted.ok()) return error(Code::kUnavailable, "{}", message_of(accepted));
+  }
   if (registry_answers_) return health();
   return error(Code::kUnavailable, "etcd does not answer: VMs run on, but none can move");
 }
@@ -47,6 +51,9 @@ Result<HttpReply> Monitor::metrics() const {
                                .vms = describe_vms(*host_, *migrations_),
                                .census = census_->get(),
                                .migrations = migrations_->history(),
+                               .certificates = host_->security ? host_->security->certificates()
+                                                               : std::vector<Certificate>(),
+                               .cordoned = notices_.cordoned(),
                                .registry_answers = registry_answers_}),
                    Scrape::kContentType};
 }

@@ -26,8 +26,9 @@ Status Ports::listen_for_api() {
   grpc::ServerBuilder builder;
   configure_agent_server(builder);
   int port = 0;
-  builder.AddListeningPort(options_.listen.to_string(), agent_server_credentials(options_.security),
-                           &port);
+  builder.AddListeningPort(
+      options_.listen.to_string(),
+      agent_server_credentials(options_.security, Service::calls_for_viewers()), &port);
   api_ = builder.RegisterService(&service_).BuildAndStart();
   if (!api_) {
     return error(Code::kInternal,

@@ -17,9 +17,13 @@ namespace caravan {
 // return. Until `open`, callers are told that the agent is starting, or are left to wait.
 class Ports {
  public:
-  // Both must outlive it.
-  Ports(const AgentOptions& options, const TlsContext& tls)
-      : options_(options), tls_(tls), service_(options.security) {}
+  // All must outlive it.
+  Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events,
+        const NoticeReader& notices)
+      : options_(options),
+        tls_(tls),
+        service_(options.security, events),
+        monitor_(events, notices) {}
   ~Ports();
 
   Status listen();

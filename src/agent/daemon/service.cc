@@ -25,6 +25,15 @@ std::string summary(const api::StartMigrationRequest& request, const api::Migrat
 
 }  // namespace
 
+std::set<std::string> Service::calls_for_viewers() {
+  std::set<std::string> calls = {"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"};
+  for (const char* const name :
+       {"GetHost", "GetCensus", "CheckHost", "ListVms", "GetPageMap", "Survey", "WatchMigration"}) {
+    calls.insert(fmt::format("/{}/{}", api::Agent::service_full_name(), name));
+  }
+  return calls;
+}
+
 void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
                    Migrations& migrations, Cached<api::Census>& census) {
   host_ = &host;
@@ -55,11 +64,15 @@ std::string Service::caller(const Context* context) const {
   return calling_operator(security_, *context);
 }
 
-grpc::Status Service::record(const Context* context, const Deed& deed, grpc::Status outcome) const {
+grpc::Status Service::record(const Context* context, Deed deed, grpc::Status outcome) const {
   const bool named = check_name("migration", deed.migration).ok();
   spdlog::info("operator={} action={} result={} {}{}{}{}", caller(context), deed.action,
                outcome.ok() ? "ok" : "failed", named ? "migration=" + deed.migration + " " : "",
-               deed.object, outcome.ok() ? "" : ": ", outcome.error_message());
+               deed.what, outcome.ok() ? "" : ": ", outcome.error_message());
+  if (!outcome.ok())
+    deed.error = outcome.error_message().empty() ? "cancelled" : outcome.error_message();
+  events_.note(std::move(deed), caller(context));
+  events_.flush();
   return outcome;
 }
 
@@ -208,7 +221,10 @@ grpc::Status Service::StartMigration(Context* context, const api::StartMigration
   const grpc::Status outcome =
       serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
   return record(context,
-                {request->drain() ? "drain" : "migrate", summary(*request, *reply), reply->id()},
+                {request->drain() ? "drain" : "migrate",
+                 summary(*request, *reply),
+                 reply->id(),
+                 {request->destination()}},
                 outcome);
 }
 

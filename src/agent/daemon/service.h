@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <functional>
+#include <set>
 
+#include "agent/daemon/event_log.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
@@ -12,10 +14,13 @@
 
 namespace caravan {
 
-// The gRPC face of an agent: it passes calls on, and logs who changed what.
+// The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  explicit Service(Security security) : security_(std::move(security)) {}
+  Service(Security security, EventLog& events) : security_(std::move(security)), events_(events) {}
+
+  // Those that change nothing, and show nothing of a VM's memory.
+  static std::set<std::string> calls_for_viewers();
 
   // The port is bound early, to learn its number. Calls wait until the agent has caught up.
   void open(Host& host, Templates& templates, TemplateExchange& exchange, Migrations& migrations,
@@ -25,14 +30,6 @@ class Service final : public api::Agent::Service {
   using Context = grpc::ServerContext;
   template <typename T>
   using Writer = grpc::ServerWriter<T>;
-
-  // What an operator asked for.
-  struct Deed {
-    const char* action;
-    std::string
-        object;  // Begins with words of ours, so that a caller cannot add fields to the log.
-    std::string migration;
-  };
 
   grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
@@ -64,9 +61,11 @@ class Service final : public api::Agent::Service {
   template <typename Reply, typename Call>
   grpc::Status serve(const Context* context, Reply* reply, Call call) const;
   std::string caller(const Context* context) const;
-  grpc::Status record(const Context* context, const Deed& deed, grpc::Status outcome) const;
+  // The deed's `what` begins with words of ours, so that a caller cannot add fields to the log.
+  grpc::Status record(const Context* context, Deed deed, grpc::Status outcome) const;
 
   const Security security_;
+  EventLog& events_;
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   TemplateExchange* exchange_ = nullptr;

@@ -10,6 +10,7 @@
 #include "hypervisor/hypervisor.h"
 #include "proto/model.pb.h"
 #include "registry/registry.h"
+#include "security/credentials.h"
 
 namespace caravan {
 
@@ -22,6 +23,7 @@ struct Host {
   const Incarnation self;
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
+  const Security security;
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

@@ -145,6 +145,7 @@ void Migrations::History::add(const api::Migration& status, const std::string& h
 }
 
 void Migrations::remember(const api::Migration& status) {
+  if (on_ending_) on_ending_(status);
   past_.add(status, host_.name());
   if (past_.latest.size() > kRemembered) past_.latest.erase(past_.latest.begin());
 }

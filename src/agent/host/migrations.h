@@ -28,7 +28,11 @@ class Migrations {
     void add(const api::Migration& status, const std::string& host);
   };
 
-  explicit Migrations(Host& host) : host_(host) {}
+  // Is told of each that has ended, and must not block.
+  using Listener = std::function<void(const api::Migration&)>;
+
+  explicit Migrations(Host& host, Listener on_ending = {})
+      : host_(host), on_ending_(std::move(on_ending)) {}
 
   Result<api::Migration> start(const api::StartMigrationRequest& request,
                                const std::string& operator_name);
@@ -63,6 +67,7 @@ class Migrations {
   void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
 
   Host& host_;
+  const Listener on_ending_;
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.

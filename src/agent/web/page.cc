@@ -63,6 +63,10 @@ void add_page(HttpServer& server, Outlook& outlook) {
                        {"hosts", as_json(overview.hosts)},
                        {"migrations", summaries_of(std::move(overview.migrations))}});
   });
+  server.get("/api/events", [&](const std::string&) -> Result<HttpReply> {
+    ASSIGN_OR_RETURN(const std::vector<api::Event> events, outlook.events());
+    return json_reply(as_json(events));
+  });
   server.get("/api/hosts/*", [&](const std::string& name) -> Result<HttpReply> {
     RETURN_IF_ERROR(check_name("host", name));
     ASSIGN_OR_RETURN(const HostDetail detail, outlook.host(name));

@@ -34,6 +34,8 @@ class Outlook {
   virtual Result<Overview> overview() = 0;
   virtual Result<HostDetail> host(const std::string& name) = 0;
   virtual Result<api::Migration> migration(const std::string& id) = 0;
+  static constexpr size_t kMostEvents = 1000;
+  virtual Result<std::vector<api::Event>> events() = 0;  // The latest, oldest first.
 };
 
 // `outlook` must outlive the server.

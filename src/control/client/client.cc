@@ -3,8 +3,8 @@
 #include <map>
 #include <utility>
 
-#include "base/check.h"
 #include "base/mutex.h"
+#include "control/client/persons_store.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
 
@@ -15,6 +15,8 @@ class Client::Channels {
   std::shared_ptr<grpc::Channel> to(const Security& security, const std::string& host,
                                     const std::string& address) {
     const MutexLock lock(mutex_);
+    const auto latest = security ? security->credentials() : nullptr;
+    if (std::exchange(credentials_, latest) != latest) in_use_.clear();
     std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
     std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
     std::shared_ptr<grpc::Channel> channel = known.lock();
@@ -26,6 +28,7 @@ class Client::Channels {
 
  private:
   Mutex mutex_;
+  std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
   std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_
       GUARDED_BY(mutex_);
 };
@@ -39,17 +42,19 @@ Client::Client(std::shared_ptr<Store> store, Security security)
 Result<Client> Client::connect(const Settings& settings) {
   Security security;
   if (!settings.insecure) {
-    ASSIGN_OR_RETURN(security, load_operator_credentials(settings.certs));
+    ASSIGN_OR_RETURN(security, Keyring::of_person(settings.certs));
   }
   ASSIGN_OR_RETURN(auto store, connect_to_etcd(settings.etcd_urls, security));
+  if (security) store = store_for_person(std::move(store), security);
   return Client(std::move(store), std::move(security));
 }
 
 std::string Client::operator_name() const {
-  if (!security_) return kAnonymous;
-  const Result<Principal> self = principal_of(security_->certificate);
-  CHECK(self.ok());
-  return self->name;
+  return security_ ? security_->holder().name : kAnonymous;
+}
+
+Status Client::record(const Deed& deed) const {
+  return record_events(*store_, std::array{event_of(operator_name(), deed)});
 }
 
 Result<AgentClient> Client::agent(const std::string& host) const {

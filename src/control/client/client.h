@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "control/client/agent_client.h"
 #include "control/client/settings.h"
+#include "registry/events.h"
 #include "registry/registry.h"
 #include "security/credentials.h"
 
@@ -27,6 +28,8 @@ class Client {
   const Security& security() const { return security_; }
   // As agents would log it.
   std::string operator_name() const;
+  // Adds to the fleet's events, in that name.
+  Status record(const Deed& deed) const;
 
   // A connection costs milliseconds of processor time. For as long as one of these is kept, others
   // for the same agent share its connection.

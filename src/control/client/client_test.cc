@@ -135,7 +135,7 @@ class ClientTest : public testing::Test {
   }
 
   const std::shared_ptr<FallibleStore> store_ = std::make_shared<FallibleStore>();
-  Client client_{store_, std::nullopt};
+  Client client_{store_, nullptr};
   Registry& registry_ = client_.registry();
   ScriptedAgent a_{"a", registry_};
   ScriptedAgent b_{"b", registry_};

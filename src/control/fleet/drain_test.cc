@@ -26,7 +26,7 @@ class RemainsTest : public testing::Test {
     return must(look_for_remains(client_, host, must(client_.agent(host))));
   }
 
-  Client client_{std::make_shared<MemoryStore>(), std::nullopt};
+  Client client_{std::make_shared<MemoryStore>(), nullptr};
   Registry& registry_ = client_.registry();
   Incarnation a_ = must(registry_.register_host(host_at("a", "127.0.0.1:1")));
   Incarnation b_ = must(registry_.register_host(host_at("b", "127.0.0.1:1")));

@@ -91,7 +91,7 @@ std::string plan_of(const api::Roll& roll) {
 }
 
 std::string seal_of(const api::Roll& roll, const Security& security) {
-  const std::string key = security ? security->key : "";
+  const std::string key = security ? security->credentials()->key : "";
   const std::string text = plan_of(roll);
   std::array<unsigned char, 32> seal{};
   CHECK(::HMAC(::EVP_sha256(), key.data(), static_cast<int>(key.size()),

@@ -50,7 +50,7 @@ class RollStore : public RegistryFixture {
 
   bool cordoned(const std::string& host) { return must(registry_.host(host)).cordoned; }
 
-  Client client_{store_, std::nullopt};
+  Client client_{store_, nullptr};
   Fleet fleet_ = {{"a", {}}, {"b", {}}};
 
   std::atomic<int64_t> now_ms_ = 0;

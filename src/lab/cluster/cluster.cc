@@ -77,7 +77,8 @@ std::vector<std::string> etcd_command(const Settings& settings) {
   const std::string certs = settings.certs;
   command.insert(command.end(),
                  {"--client-cert-auth", "--trusted-ca-file=" + certs + "/ca.crt",
-                  "--cert-file=" + certs + "/etcd.crt", "--key-file=" + certs + "/etcd.key"});
+                  "--client-crl-file=" + certs + "/ca.crl", "--cert-file=" + certs + "/etcd.crt",
+                  "--key-file=" + certs + "/etcd.key"});
   return command;
 }
 
@@ -110,7 +111,7 @@ Result<std::unique_ptr<Cluster>> Cluster::start(const ClusterOptions& options) {
   if (!options.insecure) {
     const fs::path& certs = cluster->settings_.certs = directory / "certs";
     RETURN_IF_ERROR(init_authority(certs));
-    RETURN_IF_ERROR(issue_etcd_certificate(certs, {&options.etcd_ip, 1}));
+    RETURN_IF_ERROR(issue_etcd_certificate(certs, {&options.etcd_ip, 1}).status());
   }
   // Someone else may take the port between our finding it free and etcd's binding it.
   Status started = cluster->start_etcd(options.etcd_ip);
@@ -146,13 +147,12 @@ Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
 }
 
 Status Cluster::admit(const std::vector<HostSpec>& hosts) const {
-  std::set<std::string> names;
-  for (const HostSpec& host : hosts) {
-    RETURN_IF_ERROR(issue_host_certificate(settings_.certs, host.name));
-    names.insert(host.name);
-  }
+  std::set<Principal> holders;
+  for (const HostSpec& host : hosts) holders.insert({Principal::Role::kHost, host.name});
+  for (const Principal& holder : holders)
+    RETURN_IF_ERROR(issue_certificate(settings_.certs, holder).status());
   if (!other_build_.empty()) return ok();
-  return secure_etcd(settings_.etcd_urls, client_->security(), {}, names).status();
+  return secure_etcd(settings_.etcd_urls, client_->security(), holders).status();
 }
 
 Status Cluster::start_agent(const HostSpec& host) {

@@ -32,7 +32,8 @@ class Greeting : public testing::Test {
   }
 
   TestAuthority authority_;
-  TlsContext tls_of_b_ = must(make_tls_context(authority_.of_host("b")));
+  Security b_ = authority_.of_host("b");
+  TlsContext tls_of_b_ = must(make_tls_context(b_));
   LoopbackPort port_;
   wire::Hello hello_;
   wire::Welcome welcome_;
@@ -46,12 +47,19 @@ TEST_F(Greeting, AHostSpeaksForItselfAlone) {
 }
 
 TEST_F(Greeting, OnlyTheClustersHostsAreHeard) {
-  Credentials foreign = TestAuthority().of_host("a");
-  foreign.authority = authority_.of_operator().authority;
+  const Security foreign = authority_.trusted_by(TestAuthority().of_host("a"));
   EXPECT_THAT(call_as(foreign), FailsWith(Code::kUnavailable, "certificate verify failed"));
-  EXPECT_THAT(call_as(std::nullopt), FailsWith(Code::kUnavailable, "TLS failed"));
+  EXPECT_THAT(call_as(nullptr), FailsWith(Code::kUnavailable, "TLS failed"));
   EXPECT_THAT(call_as(authority_.of_operator()),
               FailsWith(Code::kPermissionDenied, "not a host's identity"));
+}
+
+TEST_F(Greeting, AHostIsRefusedFromTheMomentThatItsRevocationIsKnown) {
+  const Security a = authority_.of_host("a");
+  EXPECT_EQ(call_as(a), ok());
+  b_->offer_revocations(authority_.revoke(a));
+  EXPECT_THAT(call_as(a), FailsWith(Code::kPermissionDenied, "host 'a' has been revoked"));
+  EXPECT_EQ(call_as(authority_.of_host("a")), ok());
 }
 
 TEST_F(Greeting, AnotherVersionIsToldWhatToDo) {

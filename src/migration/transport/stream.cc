@@ -43,7 +43,8 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   BIO_set_write_buffer_size(buffer, kWriteBufferBytes);
   if (!tls) return stream;
 
-  BIO* const filter = BIO_new_ssl(tls.get(), role == Role::kDialled ? 1 : 0);
+  ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, tls->context());
+  BIO* const filter = BIO_new_ssl(context.get(), role == Role::kDialled ? 1 : 0);
   stream->chain_.reset(BIO_push(filter, stream->chain_.release()));
   BIO_get_ssl(filter, &stream->session_);
   SSL* const session = stream->session_;
@@ -51,7 +52,7 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   // Reads bypass the buffer, which would wait to be filled.
   SSL_set0_rbio(session, BIO_new_socket(stream->fd(), BIO_NOCLOSE));
   for (errno = 0; SSL_do_handshake(session) != 1; errno = 0) RETURN_IF_ERROR(stream->diagnose());
-  ASSIGN_OR_RETURN(stream->peer_host_, caravan::peer_host(session));
+  ASSIGN_OR_RETURN(stream->peer_host_, tls->peer_host(session));
   return stream;
 }
 

@@ -7,14 +7,14 @@
 #include "security/x509.h"
 
 namespace caravan {
+namespace {
 
-Result<TlsContext> make_tls_context(const Security& security) {
-  if (!security) return TlsContext();
-  const OpenSsl<X509> authority = parse_certificate(security->authority);
-  const OpenSsl<X509> certificate = parse_certificate(security->certificate);
-  const OpenSsl<EVP_PKEY> key = parse_key(security->key);
+Result<std::shared_ptr<SSL_CTX>> context_for(const Credentials& credentials) {
+  const OpenSsl<X509> authority = parse_certificate(credentials.authority);
+  const OpenSsl<X509> certificate = parse_certificate(credentials.certificate);
+  const OpenSsl<EVP_PKEY> key = parse_key(credentials.key);
 
-  const TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const raw = context.get();
   if (raw == nullptr || SSL_CTX_set_min_proto_version(raw, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(raw, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") != 1 ||
@@ -32,8 +32,27 @@ Result<TlsContext> make_tls_context(const Security& security) {
   return context;
 }
 
-Result<std::string> peer_host(const SSL* session) {
-  ASSIGN_OR_RETURN(const Principal peer, principal_of(to_pem(*SSL_get0_peer_certificate(session))));
+}  // namespace
+
+Result<TlsContext> make_tls_context(const Security& security) {
+  if (!security) return TlsContext();
+  const auto tls = std::make_shared<Tls>(security);
+  RETURN_IF_ERROR(tls->context().status());
+  return tls;
+}
+
+Result<std::shared_ptr<SSL_CTX>> Tls::context() {
+  const MutexLock lock(mutex_);
+  if (const auto latest = keyring_->credentials(); latest != credentials_) {
+    ASSIGN_OR_RETURN(context_, context_for(*latest));
+    credentials_ = latest;
+  }
+  return context_;
+}
+
+Result<std::string> Tls::peer_host(const SSL* session) const {
+  ASSIGN_OR_RETURN(const Principal peer,
+                   keyring_->vet(to_pem(*SSL_get0_peer_certificate(session))));
   if (peer.role != Principal::Role::kHost) {
     return error(Code::kPermissionDenied, "'{}' is not a host's identity", peer.name);
   }

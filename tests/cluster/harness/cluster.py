@@ -161,10 +161,11 @@ class Cluster:
     def __exit__(self, *_):
         self._closing.close()
 
-    def add_host(self, name, memory="256MiB", **options):
+    def add_host(self, name, memory="256MiB", issue=True, **options):
         """Takes Host's keywords."""
-        self.cli("certs", "issue", self.certs, "--host", name)
-        self.etcd.admit()
+        if issue:
+            self.cli("certs", "issue", self.certs, "--host", name)
+            self.etcd.admit()
         host = self.hosts[name] = Host(self, name, memory, **options)
         self._closing.callback(host.close)
         host.start()

@@ -118,6 +118,11 @@ class Daemon:
     def log(self):
         return self.log_path.read_text(errors="replace")
 
+    def interrupt(self):
+        """Asks the process to end, and waits until it has."""
+        os.kill(self.pid, signal.SIGTERM)
+        wait_until(lambda: not self.running(), "the process to end")
+
     def freeze(self):
         self._signal_groups(signal.SIGSTOP)
         self._wait_until_frozen()

@@ -1,0 +1,87 @@
+#include "agent/daemon/event_log.h"
+
+#include "base/json/json.h"
+#include "base/units.h"
+
+namespace caravan {
+namespace {
+
+constexpr size_t kMostKept = 1000;
+constexpr Duration kFlushPatience = 200ms;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kSweepInterval = 1h;
+
+}  // namespace
+
+EventLog::EventLog(Store& store, std::string host)
+    : store_(store), host_(std::move(host)), courier_([this] { deliver(); }) {}
+
+EventLog::~EventLog() {
+  const MutexLock lock(mutex_);
+  ending_ = true;
+  changed_.notify_all();
+}
+
+void EventLog::note(Deed deed, const std::string& who) {
+  deed.hosts.insert(deed.hosts.begin(), host_);
+  api::Event event = event_of(who.empty() ? host_ : who, deed);
+  const MutexLock lock(mutex_);
+  events_.push_back(std::move(event));
+  ++noted_;
+  if (events_.size() > kMostKept) events_.pop_front();
+  changed_.notify_all();
+}
+
+// The source has the full account. But one that has died tells nobody of an abort.
+void EventLog::note_ending(const api::Migration& status) {
+  const bool is_source = status.source() == host_;
+  if (!is_source && status.state() == api::Migration::COMMITTED) return;
+  note({.action = "migration-" + enum_name(status.state()),
+        .what = fmt::format("{} of {} VMs moved from {} to {}, in {}", status.committed_vms_size(),
+                            status.vms_size(), status.source(), status.destination(),
+                            format_duration(from_seconds(status.seconds()))),
+        .migration = status.id(),
+        .hosts = {is_source ? status.destination() : status.source()},
+        .error = status.reason()});
+}
+
+void EventLog::flush() {
+  MutexLock lock(mutex_);
+  changed_.wait_for(lock, kFlushPatience, [&]() REQUIRES(mutex_) { return delivered_ == noted_; });
+}
+
+std::vector<api::Event> EventLog::latest() const {
+  const MutexLock lock(mutex_);
+  return {events_.begin(), events_.end()};
+}
+
+void EventLog::deliver() {
+  ::pthread_setname_np(::pthread_self(), "events");
+  Instant next_sweep{};
+  MutexLock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [&]() REQUIRES(mutex_) { return ending_ || delivered_ < noted_; });
+    if (ending_) return;
+    const size_t waiting = std::min(noted_ - delivered_, events_.size());
+    const auto first = events_.end() - static_cast<ptrdiff_t>(waiting);
+    const std::vector<api::Event> batch(
+        first, first + static_cast<ptrdiff_t>(std::min(waiting, kMostEventsAtOnce)));
+    const uint64_t reached = noted_ - waiting + batch.size();
+
+    lock.unlock();
+    const Status recorded = record_events(store_, batch);
+    // Whoever adds to the record also clears it out.
+    if (recorded.ok() && Clock::now() >= next_sweep &&
+        expire_events(store_, unix_ms() - kEventsKeptFor / 1ms).ok()) {
+      next_sweep = Clock::now() + kSweepInterval;
+    }
+    lock.lock();
+
+    if (recorded.ok()) delivered_ = reached;
+    changed_.notify_all();
+    if (!recorded.ok())
+      changed_.wait_for(lock, kRetryInterval, [&]() REQUIRES(mutex_) { return ending_; });
+  }
+}
+
+}  // namespace caravan

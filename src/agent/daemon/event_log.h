@@ -1,0 +1,43 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "registry/events.h"
+
+namespace caravan {
+
+// An agent's share of the fleet's events. A thread of its own takes them to etcd, and keeps the
+// latest for as long as etcd is away, so that nothing waits or fails for their sake. Thread-safe.
+class EventLog {
+ public:
+  EventLog(Store& store, std::string host);
+  ~EventLog();
+
+  // This host comes first among the deed's. With no `who`, the agent did it by itself.
+  void note(Deed deed, const std::string& who = "");
+  void note_ending(const api::Migration& status);
+  // Waits a moment for etcd to have them all, for somebody who may be about to look.
+  void flush();
+  // Oldest first.
+  std::vector<api::Event> latest() const;
+
+ private:
+  void deliver();
+
+  Store& store_;
+  const std::string host_;
+  mutable Mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<api::Event> events_ GUARDED_BY(mutex_);
+  uint64_t noted_ GUARDED_BY(mutex_) = 0;
+  uint64_t delivered_ GUARDED_BY(mutex_) = 0;
+  bool ending_ GUARDED_BY(mutex_) = false;
+  std::jthread courier_;
+};
+
+}  // namespace caravan

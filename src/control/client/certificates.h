@@ -1,0 +1,33 @@
+#pragma once
+
+// How renewals and revocations get from the authority's folder to the agents: by way of etcd, where
+// each agent looks every few seconds. Both bear the authority's signature, and neither is secret.
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "control/client/client.h"
+#include "security/authority.h"
+
+namespace caravan {
+
+// Which agents have taken something up.
+struct Delivery {
+  std::vector<std::string> confirmed;
+  std::vector<std::string> unreachable;  // They will once they reach etcd.
+  std::vector<std::string> unconfirmed;  // They show signs of life, and have not in good time.
+};
+
+// Makes the list in etcd and the one in `directory` the same, each with all that either had, and
+// shuts out of etcd whoever is left with no valid certificate.
+Result<Revocations> publish_revocations(const Client& client, const std::string& etcd_urls,
+                                        const std::filesystem::path& directory);
+
+// These two wait for the agents, for some seconds at most.
+Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,
+                                     const std::filesystem::path& directory);
+Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);
+
+}  // namespace caravan

@@ -1,0 +1,164 @@
+#include "registry/events.h"
+
+#include <optional>
+#include <set>
+
+#include "base/random.h"
+#include "registry/access.h"
+#include "registry/keys.h"
+
+namespace caravan {
+namespace {
+
+std::string first_key_of(int64_t revision) {
+  return fmt::format("{}{:016x}", keys::events(), std::max<int64_t>(revision, 0));
+}
+
+KeyRange from(const std::string& key) { return {key, KeyRange::under(keys::events()).end}; }
+
+// No writer can have known the revision of such a key.
+bool is_forged(const std::string& key, const Snapshot& snapshot) {
+  return key >= first_key_of(raw(snapshot.revision));
+}
+
+Result<Revision> current_revision(Store& store) {
+  ASSIGN_OR_RETURN(const Snapshot nothing, store.glance({KeyRange::only(keys::events())}));
+  return nothing.revision;
+}
+
+Status validate_event(const api::Event& event, const std::string& /*key*/) {
+  for (const std::string& host : event.hosts()) RETURN_IF_ERROR(check_name("host", host));
+  return event.migration().empty() ? ok() : check_name("migration", event.migration());
+}
+
+Result<api::Event> event_in(const Snapshot& snapshot, const std::string& key) {
+  return decode<api::Event>(snapshot, key, validate_event);
+}
+
+std::string abridged(const std::string& text) {
+  constexpr size_t kMostBytes = 1000;
+  return printable(text.size() > kMostBytes ? text.substr(0, kMostBytes) + "..." : text);
+}
+
+bool matches(const api::Event& event, const EventFilter& filter) {
+  return (filter.who.empty() || filter.who == event.who()) &&
+         (filter.host.empty() || std::ranges::count(event.hosts(), filter.host) > 0) &&
+         (filter.migration.empty() || filter.migration == event.migration()) &&
+         event.time_unix_ms() >= filter.since_unix_ms;
+}
+
+}  // namespace
+
+api::Event event_of(const std::string& who, const Deed& deed) {
+  api::Event event;
+  event.set_id(fmt::format("e-{:016x}", fresh_seed()));
+  event.set_time_unix_ms(unix_ms());
+  event.set_who(who);
+  event.set_action(deed.action);
+  event.set_what(abridged(deed.what));
+  event.set_error(abridged(deed.error));
+  if (check_name("migration", deed.migration).ok()) event.set_migration(deed.migration);
+  for (const std::string& host : deed.hosts) {
+    if (check_name("host", host).ok()) event.add_hosts(host);
+  }
+  return event;
+}
+
+Status record_events(Store& store, std::span<const api::Event> events) {
+  ASSIGN_OR_RETURN(Revision known, current_revision(store));
+  return until_applied([&]() -> Result<bool> {
+    // The time only spares writers that saw the same revision from getting in each other's way.
+    const std::string stem =
+        fmt::format("{}-{:012x}-{}-", first_key_of(raw(known)), unix_ms(), events.front().id());
+    Transaction write{.conditions = {Condition::absent(from(stem))},
+                      .reads = {{from(stem), kMostEventsAtOnce}}};
+    for (const api::Event& event : events) {
+      write.writes.push_back(
+          {fmt::format("{}{:02}", stem, write.writes.size()), event.SerializeAsString()});
+    }
+    ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
+    known = reply.revision;
+
+    Transaction clearing;
+    for (const auto& [key, entry] : reply.entries) {
+      if (is_forged(key, reply)) clearing.writes.push_back(Write::erase(key));
+    }
+    if (!clearing.writes.empty()) RETURN_IF_ERROR(store.transact(clearing).status());
+    return reply.has(write.writes.front().key);
+  });
+}
+
+Status expire_events(Store& store, int64_t before_unix_ms) {
+  while (true) {
+    ASSIGN_OR_RETURN(const Store::Reply oldest,
+                     store.transact({.reads = {{from(keys::events()), kMostEventsAtOnce}}}));
+    Transaction erasure;
+    for (const auto& [key, entry] : oldest.entries) {
+      const Result<api::Event> event = event_in(oldest, key);
+      if (!event.ok() || event->time_unix_ms() < before_unix_ms)
+        erasure.writes.push_back(Write::erase(key));
+    }
+    if (erasure.writes.empty()) return ok();
+    RETURN_IF_ERROR(store.transact(erasure).status());
+  }
+}
+
+Result<std::vector<api::Event>> EventReader::next() {
+  std::vector<api::Event> events;
+  if (cursor_.empty()) {
+    ASSIGN_OR_RETURN(events, latest());
+  } else {
+    ASSIGN_OR_RETURN(const Snapshot news, store_.glance({from(cursor_ + '\0')}));
+    events = take(news);
+  }
+  // An agent that was cut off from etcd records its events late.
+  std::ranges::stable_sort(events, {}, &api::Event::time_unix_ms);
+  return events;
+}
+
+// etcd cannot read backwards without reading everything, so this reads ever longer stretches.
+Result<std::vector<api::Event>> EventReader::latest() {
+  ASSIGN_OR_RETURN(const Revision now, current_revision(store_));
+  Snapshot found{now};
+  std::set<std::string> wanted;
+  bool too_old = false;
+  for (int64_t end = raw(now), width = 256;
+       end > 0 && !too_old && (filter_.limit == 0 || wanted.size() < filter_.limit);
+       end -= width, width *= 4) {
+    ASSIGN_OR_RETURN(Snapshot stretch,
+                     store_.read_at(now, {{first_key_of(end - width), first_key_of(end)}}));
+    std::optional<int64_t> newest;
+    for (const auto& [key, entry] : stretch.entries) {
+      const Result<api::Event> event = event_in(stretch, key);
+      if (!event.ok()) continue;
+      newest = std::max(newest.value_or(0), event->time_unix_ms());
+      if (matches(*event, filter_)) wanted.insert(event->id());
+    }
+    too_old = newest && *newest < filter_.since_unix_ms;
+    found.entries.merge(stretch.entries);
+  }
+  cursor_ = keys::events();
+  std::vector<api::Event> events = take(found);
+  if (filter_.limit > 0 && events.size() > filter_.limit)
+    events.erase(events.begin(), events.end() - static_cast<ptrdiff_t>(filter_.limit));
+  return events;
+}
+
+std::vector<api::Event> EventReader::take(const Snapshot& snapshot) {
+  constexpr size_t kRemembered = 1000;
+  std::vector<api::Event> events;
+  for (const auto& [key, entry] : snapshot.entries) {
+    if (is_forged(key, snapshot)) break;
+    cursor_ = key;
+    Result<api::Event> event = event_in(snapshot, key);
+    if (!event.ok() || !matches(*event, filter_) ||
+        std::ranges::count(recent_ids_, event->id()) > 0)
+      continue;
+    recent_ids_.push_back(event->id());
+    if (recent_ids_.size() > kRemembered) recent_ids_.pop_front();
+    events.push_back(*std::move(event));
+  }
+  return events;
+}
+
+}  // namespace caravan

@@ -1,0 +1,65 @@
+#pragma once
+
+// Who did what, across the fleet: a record for people to read, on which nothing else depends.
+//
+// An event's key begins with etcd's revision just before it was written, and is written only if no
+// key comes after it. So keys appear in order whatever the hosts' clocks say, and a follower needs
+// to remember only the last one that it has read.
+
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/model.pb.h"
+#include "registry/store.h"
+
+namespace caravan {
+
+inline constexpr Duration kEventsKeptFor = 30 * 24h;
+inline constexpr size_t kMostEventsAtOnce = 64;
+
+// See api::Event.
+struct Deed {
+  std::string action;
+  std::string what;
+  std::string migration;
+  std::vector<std::string> hosts;
+  std::string error;
+};
+
+// It happens now. Long text is cut short, and what is not a name is left out.
+api::Event event_of(const std::string& who, const Deed& deed);
+
+// Safe to repeat: an event that is there twice is read once.
+Status record_events(Store& store, std::span<const api::Event> events);
+Status expire_events(Store& store, int64_t before_unix_ms);
+
+// What is empty or 0 matches all.
+struct EventFilter {
+  std::string who;
+  std::string host;
+  std::string migration;
+  int64_t since_unix_ms = 0;
+  size_t limit = 0;  // The newest so many.
+};
+
+class EventReader {
+ public:
+  EventReader(Store& store, EventFilter filter) : store_(store), filter_(std::move(filter)) {}
+
+  // At first the latest events, and from then on all that have been recorded since. Oldest first.
+  Result<std::vector<api::Event>> next();
+
+ private:
+  Result<std::vector<api::Event>> latest();
+  // Those that are wanted and have not been given yet. Moves the cursor past them all.
+  std::vector<api::Event> take(const Snapshot& snapshot);
+
+  Store& store_;
+  const EventFilter filter_;
+  std::string cursor_;  // The last key that has been read.
+  std::deque<std::string> recent_ids_;
+};
+
+}  // namespace caravan

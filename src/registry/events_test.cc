@@ -1,0 +1,101 @@
+#include "registry/events.h"
+
+#include <thread>
+
+#include "registry/keys.h"
+#include "registry/registry_testing.h"
+
+namespace caravan {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<std::string> read(EventReader& reader) {
+  std::vector<std::string> texts;
+  for (const api::Event& event : must(reader.next())) texts.push_back(event.what());
+  return texts;
+}
+
+class Events : public testing::Test {
+ protected:
+  api::Event add(const std::string& what, const std::string& host = "a", Duration ago = 0s) {
+    api::Event event = event_of("ada", {"pause", what, "", {host}});
+    event.set_time_unix_ms(event.time_unix_ms() - ago / 1ms);
+    must(record_events(store_, {&event, 1}));
+    return event;
+  }
+  void put(const std::string& key) { must(store_.transact({.writes = {{key, "\xff"}}})); }
+  std::vector<std::string> latest(const EventFilter& filter = {}) {
+    EventReader reader(store_, filter);
+    return read(reader);
+  }
+
+  MemoryStore store_;
+};
+
+TEST_F(Events, TheNewestAreFoundHoweverMuchElseHasBeenWritten) {
+  add("old", "b", 2h);
+  for (const char* what : {"1", "2", "3"}) {
+    for (int i = 0; i < 2000; ++i) put("/other");
+    add(what);
+  }
+  EXPECT_THAT(latest({.limit = 2}), ElementsAre("2", "3"));
+  EXPECT_THAT(latest({.host = "b", .limit = 1}), ElementsAre("old"));
+  EXPECT_THAT(latest({.since_unix_ms = unix_ms() - 1h / 1ms}), ElementsAre("1", "2", "3"));
+  EXPECT_THAT(latest({.who = "bob"}), IsEmpty());
+}
+
+TEST_F(Events, AFollowerGetsALateOneAndNoneTwice) {
+  EventReader reader(store_, {.limit = 1});
+  EXPECT_THAT(read(reader), IsEmpty());
+  const api::Event first = add("1");
+  add("2");
+  EXPECT_THAT(read(reader), ElementsAre("1", "2"));
+  must(record_events(store_, {&first, 1}));
+  add("late", "a", 1h);
+  EXPECT_THAT(read(reader), ElementsAre("late"));
+  EXPECT_THAT(latest(), ElementsAre("late", "1", "2"));
+}
+
+TEST_F(Events, AStrayKeyStopsNobody) {
+  EventReader reader(store_, {});
+  add("1");
+  for (const char* key : {"0", "00000000ffffffff", "z"}) put(keys::events() + key);
+  EXPECT_THAT(read(reader), ElementsAre("1"));
+  EXPECT_THAT(read(reader), IsEmpty());
+  add("2");
+  EXPECT_THAT(read(reader), ElementsAre("2"));
+}
+
+TEST_F(Events, OnlyOldOnesExpire) {
+  for (size_t i = 0; i < 3 * kMostEventsAtOnce; ++i) add("old", "a", 2h);
+  add("new");
+  must(expire_events(store_, unix_ms() - 1h / 1ms));
+  EXPECT_THAT(latest(), ElementsAre("new"));
+}
+
+TEST(EventsInEtcd, AFollowerMissesNoneOfACrowds) {
+  constexpr size_t kWriters = 32;
+  constexpr size_t kEach = 10;
+  const TestEtcd etcd;
+  const auto store = etcd.connect();
+  EventReader reader(*store, {});
+  size_t seen = read(reader).size();
+  std::atomic<size_t> done = 0;
+  std::vector<std::jthread> writers;
+  while (writers.size() < kWriters) {
+    writers.emplace_back([&] {
+      for (size_t i = 0; i < kEach; ++i) {
+        const std::array events = {event_of("a", {"pause"})};
+        while (!record_events(*store, events).ok()) continue;
+      }
+      ++done;
+    });
+  }
+  while (done < kWriters) seen += read(reader).size();
+  EXPECT_EQ(seen + read(reader).size(), kWriters * kEach);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,109 @@
+#include "security/certificate.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "security/x509.h"
+
+namespace caravan {
+namespace {
+
+using Role = Principal::Role;
+
+constexpr std::array<std::string_view, 5> kRoleNames = {"authority", "etcd", "operator", "viewer",
+                                                        "host"};
+
+// Empty unless the subject has exactly one such field.
+std::string subject_field(const X509& certificate, int nid) {
+  const X509_NAME* const subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, nid, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, nid, index) >= 0) return "";
+  const ASN1_STRING* const value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+Result<int64_t> to_unix_ms(const ASN1_TIME* time) {
+  std::tm parts{};
+  if (ASN1_TIME_to_tm(time, &parts) != 1) return invalid("it has dates that cannot be read");
+  return ::timegm(&parts) * 1000;
+}
+
+}  // namespace
+
+std::string_view name_of(Role role) { return kRoleNames.at(raw(role)); }
+
+std::string describe(const Principal& principal) {
+  if (principal.role == Role::kAuthority) return "the authority";
+  if (principal.role == Role::kEtcd) return "etcd";
+  return fmt::format("{} '{}'", name_of(principal.role), principal.name);
+}
+
+std::string describe(const std::set<Principal>& principals) {
+  std::string text;
+  for (const Principal& one : principals) text += (text.empty() ? "" : ", ") + describe(one);
+  return text;
+}
+
+std::vector<std::string> hosts_among(const std::set<Principal>& principals) {
+  std::vector<std::string> hosts;
+  for (const Principal& one : principals) {
+    if (one.role == Role::kHost) hosts.push_back(one.name);
+  }
+  return hosts;
+}
+
+Status needs_an_operator(const Principal& caller) {
+  return error(Code::kPermissionDenied,
+               "this needs an operator's certificate, and the one shown belongs to {}",
+               describe(caller));
+}
+
+Duration usual_life(Role role) {
+  if (role == Role::kAuthority) return 10 * 365 * 24h;
+  return role == Role::kHost || role == Role::kEtcd ? 365 * 24h : 90 * 24h;
+}
+
+Result<Certificate> Certificate::parse(std::string_view pem) {
+  const OpenSsl<X509> parsed = parse_certificate(pem);
+  if (!parsed) return invalid("it is not a PEM certificate");
+  const auto* const role =
+      std::ranges::find(kRoleNames, subject_field(*parsed, NID_organizationalUnitName));
+  const std::string name = subject_field(*parsed, NID_commonName);
+  if (role == kRoleNames.end() || name.empty())
+    return invalid("it does not give its holder's role and name");
+  ASSIGN_OR_RETURN(const int64_t start, to_unix_ms(X509_get0_notBefore(parsed.get())));
+  ASSIGN_OR_RETURN(const int64_t end, to_unix_ms(X509_get0_notAfter(parsed.get())));
+  return Certificate{.holder = {static_cast<Role>(role - kRoleNames.begin()), name},
+                     .serial = to_hex(*X509_get0_serialNumber(parsed.get())),
+                     .issued_unix_ms = start + kClockSkew / 1ms,
+                     .expires_unix_ms = end};
+}
+
+bool Certificate::due() const {
+  constexpr int64_t kNoticeMs = 30 * 24h / 1ms;
+  return expires_unix_ms - unix_ms() <= std::min(kNoticeMs, (expires_unix_ms - issued_unix_ms) / 3);
+}
+
+Status Certificate::check_dates() const {
+  if (expired()) {
+    return invalid("the certificate of {} expired at {}", describe(holder),
+                   format_utc(expires_unix_ms));
+  }
+  if (const int64_t start = issued_unix_ms - kClockSkew / 1ms; unix_ms() < start) {
+    return invalid(
+        "the certificate of {} is not valid until {}, so this machine's clock may be wrong",
+        describe(holder), format_utc(start));
+  }
+  return ok();
+}
+
+std::string Certificate::warning() const {
+  if (const Status valid = check_dates(); !valid.ok() || !due()) return message_of(valid);
+  return fmt::format("the certificate of {} expires at {}", describe(holder),
+                     format_utc(expires_unix_ms));
+}
+
+}  // namespace caravan

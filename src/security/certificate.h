@@ -1,0 +1,57 @@
+#pragma once
+
+// What a certificate says: whose it is, and for how long.
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace caravan {
+
+// Who a certificate says that its holder is.
+struct Principal {
+  enum class Role { kAuthority, kEtcd, kOperator, kViewer, kHost };
+  Role role;
+  std::string name;
+
+  bool is_person() const { return role == Role::kOperator || role == Role::kViewer; }
+  auto operator<=>(const Principal&) const = default;
+};
+
+std::string_view name_of(Principal::Role role);    // "host"
+std::string describe(const Principal& principal);  // "host 'a'"
+std::string describe(const std::set<Principal>& principals);
+std::vector<std::string> hosts_among(const std::set<Principal>& principals);
+Status needs_an_operator(const Principal& caller);  // PERMISSION_DENIED
+
+// A person's certificate travels, and is the soonest renewed.
+Duration usual_life(Principal::Role role);
+
+struct Certificate {
+  // It is valid from this long before it was issued, for the sake of hosts whose clocks are behind.
+  static constexpr Duration kClockSkew = 24h;
+
+  // Reads PEM text, and does not ask who signed it.
+  static Result<Certificate> parse(std::string_view pem);
+
+  Duration life() const { return std::chrono::milliseconds(expires_unix_ms - issued_unix_ms); }
+  bool expired() const { return unix_ms() >= expires_unix_ms; }
+  // In its last 30 days, or in the last third of a short life.
+  bool due() const;
+  // Fails, with the date, unless it is valid now.
+  Status check_dates() const;
+  // Empty unless it is due, or is not valid now.
+  std::string warning() const;
+
+  Principal holder;
+  std::string serial;  // In hexadecimal.
+  int64_t issued_unix_ms = 0;
+  int64_t expires_unix_ms = 0;
+};
+
+}  // namespace caravan

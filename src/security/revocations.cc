@@ -1,0 +1,41 @@
+#include "security/revocations.h"
+
+#include <openssl/err.h>
+
+#include "base/check.h"
+
+namespace caravan {
+
+Result<Revocations> Revocations::parse(std::string_view pem, const X509& authority) {
+  const OpenSsl<X509_CRL> list = parse_revocation_list(pem);
+  if (!list || X509_CRL_verify(list.get(), X509_get0_pubkey(&authority)) != 1) {
+    ERR_clear_error();
+    return invalid("it is not a list of revocations that the authority has signed");
+  }
+  Revocations revocations{to_pem(*list)};
+  const auto* const entries = X509_CRL_get_REVOKED(list.get());
+  for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
+    const X509_REVOKED* const entry = sk_X509_REVOKED_value(entries, i);
+    revocations.serials.insert(to_hex(*X509_REVOKED_get0_serialNumber(entry)));
+  }
+  return revocations;
+}
+
+Revocations Revocations::sign(std::set<std::string> serials, const Identity& authority) {
+  const OpenSsl<X509_CRL> list(X509_CRL_new());
+  const OpenSsl<ASN1_STRING> now(X509_gmtime_adj(nullptr, 0));
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
+  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority.certificate.get()));
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(authority.certificate.get()));
+  for (const std::string& serial : serials) {
+    X509_REVOKED* const entry = X509_REVOKED_new();  // The list takes it over.
+    X509_REVOKED_set_serialNumber(entry, from_hex(serial).get());
+    X509_REVOKED_set_revocationDate(entry, now.get());
+    CHECK(X509_CRL_add0_revoked(list.get(), entry) == 1);
+  }
+  CHECK(X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) > 0);
+  return {to_pem(*list), std::move(serials)};
+}
+
+}  // namespace caravan

@@ -1,0 +1,99 @@
+"""`caravan events`, with etcd's access control on."""
+
+import json
+import signal
+
+import pytest
+from harness import BAD_INPUT, DONE, wait_until
+from harness.etcd_guide import DocumentedEtcd
+from harness.intruder import put
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
+
+
+def as_operator(cluster, name):
+    folder = cluster.cli("certs", "issue", cluster.certs, "--operator", name)["certs"]
+    cluster.etcd.admit()
+    return "--certs", folder
+
+
+def deeds(cluster, *flags):
+    return [(e["who"], e["action"], *e["hosts"]) for e in cluster.cli("events", *flags)]
+
+
+def wait_for(cluster, *deed):
+    wait_until(lambda: deed in deeds(cluster), f"the event {deed}")
+
+
+@pytest.mark.sanitize
+def test_they_say_who_did_what_across_the_fleet(cluster, herd):
+    ada, bob = as_operator(cluster, "ada"), as_operator(cluster, "bob")
+    cluster.cli("vm", "pause", herd[0], *ada)
+    cluster.cli("template", "delete", "absent", "--host", "b", *bob, expect=BAD_INPUT)
+    id = cluster.cli("drain", "a", "--to", "b", *ada)["id"]
+    wait_for(cluster, "a", "migration-committed", "a", "b")
+    cluster.cli("host", "uncordon", "a", *bob)
+
+    assert deeds(cluster, "--limit", 5) == [
+        ("ada", "pause", "a"),
+        ("bob", "delete-template", "b"),
+        ("ada", "drain", "a", "b"),
+        ("a", "migration-committed", "a", "b"),
+        ("bob", "uncordon", "a"),
+    ]
+    assert deeds(cluster, "--who", "ada", "--host", "b") == [("ada", "drain", "a", "b")]
+    assert [bool(event["error"]) for event in cluster.cli("events", "--who", "bob")] == [
+        True,
+        False,
+    ]
+    _, ending = cluster.cli("events", "--migration", id)
+    assert ending["what"].startswith("8 of 8 VMs moved from a to b")
+    assert deeds(cluster, "--since", "1h") == deeds(cluster) and not deeds(
+        cluster, "--since", "1ms"
+    )
+    assert ("b", "agent-started", "b") in deeds(cluster)
+
+
+def test_a_destination_tells_of_a_migration_whose_source_died(cluster, herd):
+    id = cluster.begin_slow_drain("--resume-within", "1s")
+    cluster.hosts["a"].kill()
+    wait_for(cluster, "b", "migration-aborted", "b", "a")
+    assert cluster.cli("events", "--migration", id)[-1]["error"]
+
+
+def test_a_follower_outlasts_etcd_and_gets_what_happened_meanwhile(cluster, herd, tmp_path):
+    with (
+        cluster.cli.daemon(tmp_path / "text", "events", "--follow") as text,
+        cluster.cli.daemon(tmp_path / "json", "events", "--follow", "-o", "json") as as_json,
+    ):
+        id = cluster.begin_slow_drain("--timeout", "6s")
+        wait_until(lambda: id in text.log() and id in as_json.log(), "the drain's event")
+        cluster.etcd.members.pop("only").close()
+        wait_until(lambda: "still trying" in text.log(), "the follower to miss etcd")
+        wait_until(lambda: "state=aborted" in cluster.hosts["b"].log(), "the drain to time out")
+        cluster.etcd.start_member("only", "existing")
+        wait_for(cluster, "a", "migration-aborted", "a", "b")
+        wait_for(cluster, "b", "migration-aborted", "b", "a")
+        cluster.hosts["b"].kill_agent(signal.SIGTERM)
+        for follower in (text, as_json):
+            wait_until(lambda: "agent-stopped" in follower.log(), "the last event")
+            follower.interrupt()
+            assert follower.exit_code() == DONE
+
+    printed = [line for line in as_json.log().splitlines() if not line.startswith("caravan: ")]
+    followed = json.loads("\n".join(printed))
+    assert sorted(e["id"] for e in followed) == sorted(e["id"] for e in cluster.cli("events"))
+
+
+def test_a_forged_event_reaches_no_terminal_and_stops_no_other(cluster):
+    cluster.add_host("a")
+    for key, event in {"0": r'who: "\033[2J"', "01": 'hosts: "../x"', "z": 'who: "future"'}.items():
+        assert put(cluster, f"/caravan/events/{'0' * 16}{key}", event, "api.Event", "host-a")
+    assert put(cluster, "/caravan/events/z", b"\xff", identity="host-a")
+    cluster.cli("host", "cordon", "a")
+    shown = cluster.cli.run("events").stdout.decode()
+    assert "?[2J" in shown and "\033" not in shown and "../x" not in shown
+    assert deeds(cluster)[-1] == ("operator", "cordon", "a")

@@ -41,3 +41,13 @@
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
 - Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.
+
+## Certificates and events
+
+- A revocation does not cut a call or a migration that is under way. etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
+- On etcd 3.4.23 a viewer, like a host, can write any key through a nested transaction.
+- `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.
+- A host whose certificate has expired needs its files copied by hand.
+- An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable.
+- The page filters only what it has: the last 200 migrations and 1,000 events.
+- The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.

@@ -93,7 +93,7 @@ function cards(hosts, stateOf) {
   const totals = (all) =>
     [
       count(all.length, "host"),
-      count(sum(all, residents), "VM"),
+      count(sum(all, (host) => host.vms), "VM"),
       `${frames(sum(all, (host) => host.frames_used))} in use`,
     ].join(" · ");
   return sitesOf(hosts).map(([site, all]) =>

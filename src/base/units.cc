@@ -121,7 +121,7 @@ std::string format_utc(int64_t unix_ms) {
   const std::time_t seconds = unix_ms / 1000;
   std::tm parts{};
   ::gmtime_r(&seconds, &parts);
-  return fmt::format("{:%F %T}Z", parts);
+  return fmt::format("{:%FT%T}Z", parts);
 }
 
 }  // namespace caravan

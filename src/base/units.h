@@ -23,6 +23,6 @@ std::string format_bytes(uint64_t bytes);          // "71.7 GiB"
 std::string format_frames(uint64_t frames);        // The same, of their size.
 std::string format_bits_per_s(double bits_per_s);  // "954 Mbit/s"
 std::string format_duration(Duration duration);    // "12 ms", "41.3 s", "10 min 46 s"
-std::string format_utc(int64_t unix_ms);           // "2027-01-04 15:50:12Z"
+std::string format_utc(int64_t unix_ms);           // "2027-01-04T15:50:12Z"
 
 }  // namespace caravan

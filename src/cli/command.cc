@@ -227,7 +227,7 @@ Result<Client> connect_with(const Settings& settings) {
 }
 
 void record(const Client& client, const Deed& deed) {
-  if (const Status recorded = client.record(deed); !recorded.ok())
+  if (const Status recorded = client.record({deed}); !recorded.ok())
     warn("`caravan events` may not show this: " + message_of(recorded));
 }
 

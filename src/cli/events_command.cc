@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/flags.h"
 #include "cli/table.h"
+#include "control/client/short_ids.h"
 
 namespace caravan {
 namespace {
@@ -69,6 +70,7 @@ Result<Report> follow(EventReader& reader, std::vector<api::Event> events, const
 }
 
 Result<Report> show(const Client& client, EventsFlags flags, bool json) {
+  if (std::string& id = flags.filter.migration; !id.empty()) id = with_letter("migration", id);
   if (flags.since) flags.filter.since_unix_ms = unix_ms() - *flags.since / 1ms;
   if (!flags.since && flags.filter.limit == 0) flags.filter.limit = kUsualLimit;
   EventReader reader(client.store(), flags.filter);

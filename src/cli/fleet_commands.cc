@@ -14,6 +14,7 @@
 #include "cli/flags.h"
 #include "cli/fleet_views.h"
 #include "cli/roll_flags.h"
+#include "cli/table.h"
 #include "control/client/short_ids.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
@@ -70,8 +71,11 @@ Result<Report> take_over(const Client& client, const Roll& found, RollFlags& fla
   ASSIGN_OR_RETURN(const Roll roll, amend_roll(client, found.id(), [&](const auto& options) {
                      return flags.over(options);
                    }));
-  return run(client, roll, found.options().exec(), Roll::DONE,
-             format_changes(found.options(), roll.options()));
+  const Names changes = format_changes(found.options(), roll.options());
+  Names what = changes;
+  what.insert(what.begin(), "roll " + roll.id());
+  record(client, {"take-over-roll", absl::StrJoin(what, "; ")});
+  return run(client, roll, found.options().exec(), Roll::DONE, changes);
 }
 
 bool agrees_to(const std::string& question) {
@@ -103,6 +107,7 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   }
   ASSIGN_OR_RETURN(roll, start_roll(client, roll));
   if (roll.id() != id) return take_over(client, roll, flags.options);
+  record(client, {"roll", fmt::format("roll {}, of {}", id, count_of(roll.hosts_size(), "host"))});
   return run(client, roll, wanted.exec(), Roll::DONE);
 }
 
@@ -141,10 +146,12 @@ Result<std::string> choose(Store& store, const SteerFlags& flags) {
   return invalid("{} rolls have not ended, so name one: {}", ids.size(), absl::StrJoin(ids, ", "));
 }
 
-Result<Roll> change(const Client& client, const SteerFlags& flags,
+Result<Roll> change(const Client& client, const SteerFlags& flags, const std::string& verb,
                     const std::function<Status(Roll&)>& order) {
   ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
-  return change_roll(client.store(), id, order);
+  ASSIGN_OR_RETURN(Roll roll, change_roll(client.store(), id, order));
+  record(client, {verb + "-roll", "roll " + id, "", flags.hosts});
+  return roll;
 }
 
 Result<Report> list(const Client& client, const ListFlags& flags) {
@@ -177,7 +184,7 @@ Result<Report> status(const Client& client, const SteerFlags& flags) {
 }
 
 Result<Report> pause(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "pause", [&](Roll& stored) {
                      return pause_roll(stored, client.operator_name());
                    }));
   return report(roll);
@@ -185,7 +192,7 @@ Result<Report> pause(const Client& client, const SteerFlags& flags) {
 
 Result<Report> resume(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(
-      const Roll roll, change(client, flags, [&](Roll& stored) {
+      const Roll roll, change(client, flags, "resume", [&](Roll& stored) {
         if (flags.detach || stored.seal() == seal_of(stored, client.security()))
           return resume_roll(stored);
         return error(
@@ -200,16 +207,22 @@ Result<Report> resume(const Client& client, const SteerFlags& flags) {
 }
 
 Result<Report> cancel(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "cancel", [&](Roll& stored) {
                      return cancel_roll(stored, client.operator_name());
                    }));
   return run(client, roll, std::nullopt, Roll::CANCELLED);
 }
 
-template <Status (*kOrder)(Roll&, const Names&)>
-Result<Report> order(const Client& client, const SteerFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, [&](Roll& stored) {
-                     return kOrder(stored, flags.hosts);
+Result<Report> retry(const Client& client, const SteerFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "retry", [&](Roll& stored) {
+                     return retry_hosts(stored, flags.hosts);
+                   }));
+  return report(roll);
+}
+
+Result<Report> take_as_done(const Client& client, const SteerFlags& flags) {
+  ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "accept", [&](Roll& stored) {
+                     return accept_hosts(stored, flags.hosts);
                    }));
   return report(roll);
 }
@@ -257,11 +270,9 @@ void add_fleet_commands(Program& program) {
     add_name(command, "--roll", "roll", flags.id, "Default: the latest of these hosts");
     return add_name(command, "hosts", "host", flags.hosts, help);
   };
-  add_for_hosts("retry", order<retry_hosts>,
-                "Give failed, interrupted or skipped hosts another turn",
+  add_for_hosts("retry", retry, "Give failed, interrupted or skipped hosts another turn",
                 "Default: all that failed or were skipped");
-  add_for_hosts("accept", order<accept_hosts>, "Take such hosts as serviced, without their hook",
-                "")
+  add_for_hosts("accept", take_as_done, "Take such hosts as serviced, without their hook", "")
       ->required();
 }
 

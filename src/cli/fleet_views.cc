@@ -74,7 +74,7 @@ std::string format_length(const api::Roll& roll) {
 std::string format_window(const api::Roll& roll) {
   if (roll.opens_unix_ms() == 0) return roll.options().window();
   return fmt::format("{}; closed until {}", roll.options().window(),
-                     format_time(roll.opens_unix_ms()));
+                     format_utc(roll.opens_unix_ms()));
 }
 
 }  // namespace
@@ -109,7 +109,7 @@ std::string format_details(const api::Roll& roll) {
                            {"state", enum_name(roll.state())},
                            {"reason", roll.reason()},
                            {"sites", format_sites(roll)},
-                           {"started", format_time(roll.started_unix_ms())},
+                           {"started", format_utc(roll.started_unix_ms())},
                            {"started by", roll.started_by()},
                            {"window", format_window(roll)},
                            {"hosts", format_steps(roll)},
@@ -126,7 +126,7 @@ std::string format_list(const std::vector<api::Roll>& rolls) {
   std::vector<Row> rows = {{"ID", "STATE", "SITES", "STARTED", "BY", "TIME", "HOSTS"}};
   for (const api::Roll& roll : rolls) {
     rows.push_back({roll.id(), enum_name(roll.state()), format_sites(roll),
-                    format_time(roll.started_unix_ms()), roll.started_by(), format_length(roll),
+                    format_utc(roll.started_unix_ms()), roll.started_by(), format_length(roll),
                     format_steps(roll)});
   }
   return format_table(rows);

@@ -57,6 +57,8 @@ Result<Report> create(const Client& client, const RuleFlags& flags) {
   const Labels& selector = flags.stay.empty() ? flags.apart : flags.stay;
   rule.mutable_selector()->insert(selector.begin(), selector.end());
   RETURN_IF_ERROR(add_rule(client.store(), rule));
+  record(client, {"create-rule", fmt::format("rule {}: {} {}", rule.name(), format_labels(selector),
+                                             enum_name(rule.kind()))});
   ASSIGN_OR_RETURN(const RuleMap map, read_rule_map(client));
   rule = map.describe(rule);
   warn_if_broken(rule);
@@ -70,6 +72,7 @@ Result<Report> list(const Client& client) {
 
 Result<Report> remove(const Client& client, const std::string& name) {
   RETURN_IF_ERROR(delete_rule(client.store(), name));
+  record(client, {"delete-rule", "rule " + name});
   return Report{Json{{"deleted", name}}, fmt::format("Deleted rule {}.\n", name)};
 }
 
@@ -83,6 +86,10 @@ Result<Report> label(const Client& client, const LabelFlags& flags) {
   }
   for (const records::Vm& vm : vms)
     RETURN_IF_ERROR(change_labels(client.store(), vm, flags.change));
+  std::string what = fmt::format("VMs {}:", absl::StrJoin(flags.vms, ","));
+  if (!flags.change.set.empty()) what += " " + format_labels(flags.change.set);
+  if (!flags.change.removed.empty()) what += " without " + absl::StrJoin(flags.change.removed, ",");
+  record(client, {"label", what});
 
   ASSIGN_OR_RETURN(const Rules rules, describe_rules(client));
   for (const api::Rule& rule : rules) {

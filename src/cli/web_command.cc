@@ -1,7 +1,7 @@
 // caravan web.
 
+#include "agent/web/fleet_metrics.h"
 #include "agent/web/page.h"
-#include "agent/web/roll_metrics.h"
 #include "base/cached.h"
 #include "base/signals.h"
 #include "cli/command.h"
@@ -60,7 +60,9 @@ class FleetOutlook final : public Outlook {
 
 Result<HttpReply> metrics(const Client& client) {
   ASSIGN_OR_RETURN(const Rolls rolls, read_current_rolls(client.store()));
+  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
   Scrape scrape;
+  add_hosts(scrape, hosts);
   add_rolls(scrape, rolls);
   return HttpReply{scrape.text(), Scrape::kContentType};
 }

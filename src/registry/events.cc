@@ -43,7 +43,7 @@ std::string abridged(const std::string& text) {
 bool matches(const api::Event& event, const EventFilter& filter) {
   return (filter.who.empty() || filter.who == event.who()) &&
          (filter.host.empty() || std::ranges::count(event.hosts(), filter.host) > 0) &&
-         (filter.migration.empty() || filter.migration == event.migration()) &&
+         event.migration().starts_with(filter.migration) &&
          event.time_unix_ms() >= filter.since_unix_ms;
 }
 

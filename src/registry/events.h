@@ -39,7 +39,7 @@ Status expire_events(Store& store, int64_t before_unix_ms);
 struct EventFilter {
   std::string who;
   std::string host;
-  std::string migration;
+  std::string migration;  // Its id, or the beginning of that.
   int64_t since_unix_ms = 0;
   size_t limit = 0;  // The newest so many.
 };

@@ -263,10 +263,10 @@ Status Registry::remove_host(const Incarnation& seized) {
 }
 
 Result<Notices> Registry::notices_for(const std::string& host) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::under(keys::host(host)),
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance({KeyRange::only(keys::cordoned(host)),
                                                             KeyRange::only(keys::renewal(host)),
                                                             KeyRange::only(keys::revocations())}));
-  return Notices{.cordoned = host_in(snapshot, host).value_or(HostEntry()).cordoned,
+  return Notices{.cordoned = snapshot.value_of(keys::cordoned(host)).starts_with(keys::kBy),
                  .renewal = snapshot.value_of(keys::renewal(host)),
                  .revocations = snapshot.value_of(keys::revocations())};
 }

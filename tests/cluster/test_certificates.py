@@ -263,14 +263,15 @@ def test_a_viewer_sees_everything_but_memory_and_changes_nothing(cluster):
     cluster.cli("vm", "pause", *cluster.vms())
     id = cluster.cli("migrate", vm, "--to", "b")["id"]
     looks = f"""host list, host show a, host check a, template list, vm list, vm show {vm}, events,
-        migration list, migration show {id}, migration watch {id}, fleet status"""
+        migration list, migration show {id}, migration watch {id}, fleet status,
+        fleet list, rule list"""
     for command in looks.split(","):
         assert cluster.cli(*command.split(), *noc) == cluster.cli(*command.split()), command
 
     before = cluster.inventory()
     orders = f"""host cordon a, drain a --to b, drain a, migrate {vm} --to a, vm resume {vm},
         vm delete {vm}, vm dump {vm}, vm clone {vm} copy, template create t --host a --size 1MiB,
-        fleet roll --exec true, etcd secure"""
+        fleet roll --exec true, etcd secure, vm label {vm} a=b, rule create r --stay a=b"""
     for command in orders.split(","):
         assert "viewer 'noc'" in cluster.cli.error(*command.split(), *noc, expect=FAILED), command
     assert cluster.inventory() == before

@@ -4,7 +4,7 @@ import json
 import signal
 
 import pytest
-from harness import BAD_INPUT, DONE, wait_until
+from harness import BAD_INPUT, DONE, FAILED, REFUSED, wait_until
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import put
 
@@ -49,12 +49,60 @@ def test_they_say_who_did_what_across_the_fleet(cluster, herd):
         True,
         False,
     ]
-    _, ending = cluster.cli("events", "--migration", id)
+    _, ending = cluster.cli("events", "--migration", id[2:8])
     assert ending["what"].startswith("8 of 8 VMs moved from a to b")
     assert deeds(cluster, "--since", "1h") == deeds(cluster) and not deeds(
         cluster, "--since", "1ms"
     )
     assert ("b", "agent-started", "b") in deeds(cluster)
+
+
+def test_a_roll_and_its_rules_are_told_of(cluster, fleet):
+    fleet.add_site("oslo", full=1, spares=1)
+    ada = as_operator(cluster, "ada")
+    cluster.cli("vm", "label", "oslo0-0", "role=db", *ada)
+    cluster.cli("rule", "create", "pinned", "--stay", "role=db", *ada)
+    cluster.cli("migrate", "oslo0-0", "--to", "oslo1", *ada, expect=REFUSED)
+    cluster.cli("rule", "delete", "pinned", *ada)
+    hook = 'test "$1" = oslo1 # secret'
+    cluster.cli("fleet", "roll", "--exec", hook, *ada, expect=FAILED)
+    cluster.cli("fleet", "accept", "oslo0", *ada)
+    cluster.cli("fleet", "resume", *ada)
+
+    events = cluster.cli("events", "--who", "ada")
+    told = [(e["action"], *e["hosts"], bool(e["error"])) for e in events if e["action"] != "drain"]
+    assert told == [
+        ("label", False),
+        ("create-rule", False),
+        ("migrate", "oslo0", "oslo1", True),
+        ("delete-rule", False),
+        ("roll", False),
+        ("roll-host-done", "oslo1", False),
+        ("roll-host-failed", "oslo0", True),
+        ("roll-incomplete", True),
+        ("accept-roll", "oslo0", False),
+        ("resume-roll", False),
+        ("roll-host-done", "oslo0", False),
+        ("roll-done", False),
+    ]
+    assert "secret" not in json.dumps(events)
+
+
+def test_the_end_of_a_host_and_of_its_vms_is_told_of(cluster, herd):
+    cluster.cli("template", "copy", "web", "--to", "b")
+    cluster.cli("host", "cordon", "a", "b", "--reason", "fans")
+    cluster.hosts["a"].kill()
+    wait_until(lambda: cluster.cli("host", "list", expect=None)[0]["state"] == "unreachable", "a")
+    cluster.cli("vm", "delete", herd[0], "--force")
+    wait_until(
+        lambda: "deleted" in cluster.cli("host", "delete", "a", "--force", expect=None), "it"
+    )
+
+    copy, cordon, vm, host = cluster.cli("events", "--who", "operator", "--limit", 4)
+    assert (copy["action"], copy["hosts"]) == ("copy-template", ["b"])
+    assert (cordon["action"], cordon["hosts"], cordon["what"]) == ("cordon", ["a", "b"], "fans")
+    assert (vm["action"], vm["hosts"], vm["what"]) == ("delete", ["a"], f"VMs {herd[0]}")
+    assert host["action"] == "delete-host" and herd[1] in host["what"]
 
 
 def test_a_destination_tells_of_a_migration_whose_source_died(cluster, herd):

@@ -91,11 +91,17 @@ def test_each_query_of_the_dashboard_finds_something(cluster, http, web, tmp_pat
         assert {each["metric"][label] for each in prometheus.query(metric)} == {*http.values()}
 
 
-def test_a_cordon_is_a_metric(cluster, http):
+def test_a_cordon_is_a_metric(cluster, http, web):
     for order, value in {"cordon": 1, "uncordon": 0}.items():
         cluster.cli("host", order, "b")
         wait_until(lambda: metrics(http["b"])["cordoned"] == value, f"b to see the {order}")
         assert metrics(http["a"])["cordoned"] == 0
+
+    cluster.cli("host", "cordon", "b", "--reason", "fans")
+    cluster.hosts["b"].kill()
+    wait_until(lambda: metrics(web.address)['fleet_hosts{state="unreachable"}'], "b to be missed")
+    cordons = [name for name in metrics(web.address) if "cordon_info" in name]
+    assert cordons == ['fleet_cordon_info{host="b",by="operator",reason="fans"}']
 
 
 def test_prometheus_follows_a_roll(cluster, fleet, web, tmp_path):

@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "control/client/persons_store.h"
+#include "registry/access.h"
 #include "registry/etcd_store.h"
 #include "security/grpc_security.h"
 
@@ -53,8 +54,13 @@ std::string Client::operator_name() const {
   return security_ ? security_->holder().name : kAnonymous;
 }
 
-Status Client::record(const Deed& deed) const {
-  return record_events(*store_, std::array{event_of(operator_name(), deed)});
+Status Client::record(const std::vector<Deed>& deeds) const {
+  std::vector<api::Event> events(deeds.size());
+  std::ranges::transform(deeds, events.begin(),
+                         [&](const Deed& deed) { return event_of(operator_name(), deed); });
+  for (const auto batch : batches_of<api::Event>(events, kMostEventsAtOnce))
+    RETURN_IF_ERROR(record_events(*store_, batch));
+  return ok();
 }
 
 Result<AgentClient> Client::agent(const std::string& host) const {

@@ -29,7 +29,7 @@ class Client {
   // As agents would log it.
   std::string operator_name() const;
   // Adds to the fleet's events, in that name.
-  Status record(const Deed& deed) const;
+  Status record(const std::vector<Deed>& deeds) const;
 
   // A connection costs milliseconds of processor time. For as long as one of these is kept, others
   // for the same agent share its connection.

@@ -1,5 +1,7 @@
 #include "control/client/vms.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -268,6 +270,16 @@ Result<Names> still_recorded(const Client& client, const std::vector<records::Vm
   return names;
 }
 
+// As each host's agent would have recorded them, had it answered.
+std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
+  NamesByHost by_host;
+  for (const records::Vm& vm : vms) by_host[vm.host()].push_back(vm.name());
+  std::vector<Deed> deeds;
+  for (const auto& [host, names] : by_host)
+    deeds.push_back({"delete", "VMs " + absl::StrJoin(names, ","), "", {host}});
+  return deeds;
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -341,6 +353,7 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   for (const auto& [host, deleted] : answers) RETURN_IF_ERROR(deleted);
   if (!removed.empty()) {
     RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
+    client.record(deletions_of(removed)).IgnoreError();
     ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
     RETURN_IF_ERROR(delete_vms(client, moved, force));
   }

@@ -80,6 +80,12 @@ Result<Migration> refuse(const Client& client, const std::string& source,
   }
   if (request.options().dry_run()) return status;
   RETURN_IF_ERROR(client.registry().close_migration(status, /*overwrite=*/true));
+  const Deed deed{request.drain() ? "drain" : "migrate",
+                  fmt::format("{} VMs", status.vms_size()),
+                  status.id(),
+                  {source, request.destination()},
+                  "refused: " + reason};
+  client.record({deed}).IgnoreError();  // The migration's own record has it all.
   return status;
 }
 

@@ -1,6 +1,5 @@
 #include "control/fleet/roll_log.h"
 
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include "base/json/json.h"
@@ -25,10 +24,6 @@ std::string describe(const RollHost& host, RollHost::Step before) {
 
 }  // namespace
 
-std::string format_time(int64_t unix_ms) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(unix_ms), absl::UTCTimeZone());
-}
-
 void RollLog::count(const api::Roll& roll) {
   done_ = count_hosts(roll, RollHost::DONE) + count_hosts(roll, RollHost::REFILLING);
   hosts_ = roll.hosts_size();
@@ -48,7 +43,7 @@ void RollLog::say_changes(const api::Roll& before, const api::Roll& after) {
     }
   }
   if (after.opens_unix_ms() != 0 && after.opens_unix_ms() != before.opens_unix_ms())
-    say(after.id(), "waits for its window, until " + format_time(after.opens_unix_ms()));
+    say(after.id(), "waits for its window, until " + format_utc(after.opens_unix_ms()));
 }
 
 void RollLog::say(const std::string& subject, const std::string& text) const {
@@ -61,8 +56,32 @@ void RollLog::quote_hook(const std::string& host, const std::string& line) const
 
 void RollLog::write(const std::string& text) const {
   const std::string hosts = std::to_string(hosts_);
-  sink_(fmt::format("{} [{:>{}}/{}] {}", format_time(unix_ms()), done_.load(), hosts.size(), hosts,
+  sink_(fmt::format("{} [{:>{}}/{}] {}", format_utc(unix_ms()), done_.load(), hosts.size(), hosts,
                     text));
+}
+
+std::vector<Deed> endings_between(const api::Roll& before, const api::Roll& after) {
+  const std::string what = "roll " + after.id();
+  std::vector<Deed> endings;
+  for (int i = 0; i < after.hosts_size(); ++i) {
+    const RollHost& host = after.hosts(i);
+    if (host.step() == before.hosts(i).step() || host.step() == RollHost::PENDING ||
+        is_under_way(host)) {
+      continue;
+    }
+    endings.push_back({.action = "roll-host-" + enum_name(host.step()),
+                       .what = what,
+                       .hosts = {host.name()},
+                       .error = host.reason()});
+  }
+  if (is_over(after) && after.state() != before.state()) {
+    Deed& ending = endings.emplace_back(Deed{"roll-" + enum_name(after.state()), what});
+    ending.what += fmt::format(": {} of {} hosts done", count_hosts(after, RollHost::DONE),
+                               after.hosts_size());
+    if (after.state() == api::Roll::HALTED) ending.error = after.reason();
+    if (after.state() == api::Roll::INCOMPLETE) ending.error = "the others were not serviced";
+  }
+  return endings;
 }
 
 }  // namespace caravan

@@ -5,11 +5,9 @@
 #include <string>
 
 #include "proto/fleet.pb.h"
+#include "registry/events.h"
 
 namespace caravan {
-
-// Such as "2027-01-05T07:39:48Z".
-std::string format_time(int64_t unix_ms);
 
 // What a runner tells its operator. Every line has the time, how many hosts are done out of how
 // many, and the host or the roll that it is about.
@@ -32,5 +30,9 @@ class RollLog {
   std::atomic<int64_t> done_ = 0;
   std::atomic<int> hosts_ = 0;
 };
+
+// What of a runner's step belongs among the fleet's events: the end of a host's turn, or the
+// roll's.
+std::vector<Deed> endings_between(const api::Roll& before, const api::Roll& after);
 
 }  // namespace caravan

@@ -29,7 +29,7 @@ class RuleStore : public RegistryFixture {
     return must(ask_clearance(client_, bindings_of("vm1", labels_of(vms_[1]), {rule_}), "b"));
   }
 
-  Client client_{store_, std::nullopt};
+  Client client_{store_, nullptr};
   std::vector<records::Vm> vms_ = group_on(a_, 3);
   api::Rule rule_;
 };

@@ -239,6 +239,7 @@ class Runner {
       RETURN_IF_ERROR(after.status());
       if (after->roll.runner() != name_ || after->roll.advances() != next.advances()) return false;
       options_.log.say_changes(stored_.roll, next);
+      client_.record(endings_between(stored_.roll, next)).IgnoreError();  // Its log has them.
       stored_ = *std::move(after);
       return true;
     }

@@ -1,7 +1,7 @@
 #include "control/fleet/window.h"
 
 #include "base/testing.h"
-#include "control/fleet/roll_log.h"
+#include "base/units.h"
 
 namespace caravan {
 namespace {
@@ -9,7 +9,7 @@ namespace {
 std::string opens(const std::string& window, const std::string& now) {
   absl::Time time;
   EXPECT_TRUE(absl::ParseTime(absl::RFC3339_sec, now, &time, nullptr));
-  return format_time(must(Window::parse(window)).opens_at(absl::ToUnixMillis(time)));
+  return format_utc(must(Window::parse(window)).opens_at(absl::ToUnixMillis(time)));
 }
 
 TEST(Window, MayRunOverMidnight) {

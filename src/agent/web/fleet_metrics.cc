@@ -1,10 +1,24 @@
-#include "agent/web/roll_metrics.h"
+#include "agent/web/fleet_metrics.h"
 
 #include <algorithm>
 
 #include "base/json/json.h"
 
 namespace caravan {
+
+void add_hosts(Scrape& scrape, const std::vector<api::Host>& hosts) {
+  for (const auto state : {api::Host::READY, api::Host::CORDONED, api::Host::UNREACHABLE}) {
+    scrape.gauge("fleet_hosts", "The fleet's hosts, by their state.",
+                 std::ranges::count(hosts, state, &api::Host::state),
+                 {{"state", enum_name(state)}});
+  }
+  for (const api::Host& host : hosts) {
+    if (host.cordoned_by().empty()) continue;
+    scrape.gauge(
+        "fleet_cordon_info", "1 for each host that is cordoned, even if it is down.", 1,
+        {{"host", host.name()}, {"by", host.cordoned_by()}, {"reason", host.cordon_reason()}});
+  }
+}
 
 void add_rolls(Scrape& scrape, const std::vector<api::Roll>& rolls) {
   for (const api::Roll& roll : rolls) {

@@ -39,7 +39,7 @@ const eventTable = (events) =>
     events.map((event) => [
       exactTime(event.time_unix_ms),
       h("b", event.who),
-      h(event.error ? "span.pill.failed" : "span.pill", event.action),
+      h(event.error ? "span.pill.failed" : "span.pill.deed", event.action),
       hostsOf(event),
       [h("p.reason", event.what), h("p.reason.quiet", event.error)],
       event.migration &&

@@ -12,10 +12,10 @@ import grpc
 import pytest
 from harness import BAD_INPUT, FAILED, REFUSED, GuestClient, apply_herd, fetch, free_address
 from harness import metrics, output_of, page_map, wait_until
+from harness.certificates import DAY_S, age
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import API_CALLS, WireStream, api_channel, connect, data_address, etcdctl, put
 
-DAY_S = 24 * 3600
 SHORT_LIFE_S = 20
 VIEWERS_CALLS = {*"GetHost GetCensus CheckHost ListVms GetPageMap Survey WatchMigration".split()}
 
@@ -123,22 +123,35 @@ def test_etcd_takes_its_renewal_without_a_restart(cluster):
     assert served == ssl.PEM_cert_to_DER_cert((cluster.certs / "etcd.crt").read_text())
 
 
-def test_an_agent_warns_then_says_that_it_has_expired_and_takes_new_files(cluster):
+def test_everybody_is_warned_of_a_certificate_that_is_due_until_it_is_renewed(cluster):
+    issue(cluster, "host", "a")
+    for identity in ("host-a", "operator"):
+        age(cluster, identity, days_left=29)
+    a = cluster.add_host("a", flags=("--certs", hand_over(cluster, "a")), issue=False)
+    of_host, own = (
+        f"the certificate of {who} expires" for who in ("host 'a'", "operator 'operator'")
+    )
+    said = cluster.cli.run("host", "list").stderr
+    assert of_host in said and own in said and of_host in a.log()
+    wait_until(lambda: of_host in str([e["what"] for e in cluster.cli("events")]), "its event")
+    assert states(cluster)["a"] == states(cluster)["operator"] == "due"
+
+    cluster.cli("certs", "renew")
+    assert cluster.cli.run("host", "list").stderr == ""
+
+
+def test_an_agent_says_that_its_certificate_has_expired_and_takes_new_files(cluster):
     a = add_host(cluster, "a", "--valid-for", f"{SHORT_LIFE_S}s")
     cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
     idle = ("--private-fraction", 0, "--writes-per-s", 0)
     vm = cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web", *idle)
     guest, shared_frame = GuestClient(vm["address"]), page_map(cluster, "vm")[3]
-    warning = "the certificate of host 'a' expires at"
-    wait_until(lambda: warning in cluster.cli.run("host", "list").stderr, "a warning")
-    assert states(cluster)["a"] == "due"
 
     wait_until(lambda: "host 'a' expired at" in a.log(), "the agent to say so")
-    assert warning in a.log() and states(cluster)["a"] == "expired"
+    assert states(cluster)["a"] == "expired"
     status, text = fetch(a.http, "/readyz")
     assert status == 503 and "expired at" in text
     assert a.show()["state"] == "unreachable"
-    assert any(warning in event["what"] for event in cluster.cli("events", "--host", "a"))
 
     # Even an agent that starts now serves its VMs' writes to shared pages.
     a.kill_agent()
@@ -151,15 +164,13 @@ def test_an_agent_warns_then_says_that_it_has_expired_and_takes_new_files(cluste
     assert page_map(cluster, "vm")[3] != shared_frame
 
 
-def test_a_person_is_warned_and_then_refused_until_a_renewal(cluster):
+def test_a_person_whose_certificate_expires_is_refused_until_a_renewal(cluster):
     add_host(cluster, "a")
     folder = issue(cluster, "operator", "ada", "--valid-for", f"{SHORT_LIFE_S}s")
     ada, address = ("--certs", folder), free_address()
     with cluster.cli.daemon(cluster.directory / "web", "web", "--listen", address, *ada):
         with api_channel(cluster, "a", "operator-ada/operator") as open_channel:
             assert refusal_of(open_channel) is None
-            warning = "warning: the certificate of operator 'ada' expires at"
-            wait_until(lambda: warning in cluster.cli.run("vm", "list", *ada).stderr, "a warning")
             assert "expired at" in wait_until(lambda: refusal_of(open_channel), "its end")
         assert "caravan certs renew" in cluster.cli.error("vm", "list", *ada)
 

@@ -108,7 +108,7 @@ def test_the_end_of_a_host_and_of_its_vms_is_told_of(cluster, herd):
 def test_a_destination_tells_of_a_migration_whose_source_died(cluster, herd):
     id = cluster.begin_slow_drain("--resume-within", "1s")
     cluster.hosts["a"].kill()
-    wait_for(cluster, "b", "migration-aborted", "b", "a")
+    wait_for(cluster, "b", "arrival-aborted", "b", "a")
     assert cluster.cli("events", "--migration", id)[-1]["error"]
 
 
@@ -124,7 +124,7 @@ def test_a_follower_outlasts_etcd_and_gets_what_happened_meanwhile(cluster, herd
         wait_until(lambda: "state=aborted" in cluster.hosts["b"].log(), "the drain to time out")
         cluster.etcd.start_member("only", "existing")
         wait_for(cluster, "a", "migration-aborted", "a", "b")
-        wait_for(cluster, "b", "migration-aborted", "b", "a")
+        wait_for(cluster, "b", "arrival-aborted", "b", "a")
         cluster.hosts["b"].kill_agent(signal.SIGTERM)
         for follower in (text, as_json):
             wait_until(lambda: "agent-stopped" in follower.log(), "the last event")

@@ -5,6 +5,7 @@ import socket
 
 import pytest
 from harness import BAD_INPUT, REFUSED, SCENARIOS, fetch, wait_until
+from harness.certificates import age
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.support.select import Select
@@ -108,7 +109,8 @@ def test_events_are_shown_live_and_can_be_filtered(cluster, web, browser):
 
 
 def test_a_certificate_near_its_end_is_pointed_out(cluster, web, browser):
-    cluster.cli("certs", "issue", cluster.certs, "--host", "a", "--valid-for", "15s")
+    cluster.cli("certs", "issue", cluster.certs, "--host", "a")
+    age(cluster, "host-a", days_left=10)
     cluster.add_host("a", issue=False)
     browser.open(web.address)
     browser.wait_for(".notice.due", "the certificate of host 'a' expires at")

@@ -36,10 +36,13 @@ void EventLog::note(Deed deed, const std::string& who) {
 void EventLog::note_ending(const api::Migration& status) {
   const bool is_source = status.source() == host_;
   if (!is_source && status.state() == api::Migration::COMMITTED) return;
-  note({.action = "migration-" + enum_name(status.state()),
-        .what = fmt::format("{} of {} VMs moved from {} to {}, in {}", status.committed_vms_size(),
-                            status.vms_size(), status.source(), status.destination(),
-                            format_duration(from_seconds(status.seconds()))),
+  const std::string what =
+      is_source ? fmt::format("{} of {} VMs moved from {} to {}, in {}",
+                              status.committed_vms_size(), status.vms_size(), status.source(),
+                              status.destination(), format_duration(from_seconds(status.seconds())))
+                : fmt::format("{} VMs from {}", status.vms_size(), status.source());
+  note({.action = (is_source ? "migration-" : "arrival-") + enum_name(status.state()),
+        .what = what,
         .migration = status.id(),
         .hosts = {is_source ? status.destination() : status.source()},
         .error = status.reason()});

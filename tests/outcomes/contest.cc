@@ -52,19 +52,8 @@ Weather draw_weather(Dice& dice, double mbit, double seconds) {
 }
 
 Duration stall_limit(const Weather& weather, double mbit) {
-  double back = weather.rates.back_mbit;
-  for (const Weather::Change& change : weather.changes)
-    back = std::min(back, change.rates.back_mbit);
+  const double back = weather.worst().back_mbit;
   return (back == 0 ? kStallInACut : back < mbit / 5 ? 100ms : 50ms) + 4 * weather.round_trip;
-}
-
-std::string describe(const Weather& weather) {
-  std::string text = fmt::format("{:.0f}/{:.0f} Mbit/s, {} ms", weather.rates.there_mbit,
-                                 weather.rates.back_mbit, to_milliseconds(weather.round_trip));
-  for (const auto& [at, rates] : weather.changes)
-    text += fmt::format(", {:.0f}/{:.0f} at {:.1f} s", rates.there_mbit, rates.back_mbit,
-                        to_seconds(at));
-  return text;
 }
 
 }  // namespace
@@ -102,7 +91,7 @@ Result<Contest> hold_contest(uint64_t seed) {
   Drain drain{.weather = draw_weather(dice, mbit, seconds), .seed = seed};
   ASSIGN_OR_RETURN(drain.scenario, parse_scenario(draw_host(dice, mbit, seconds, load), {1, seed}));
 
-  Contest contest{fmt::format("{}; guests write {:.0f}%", describe(drain.weather), 100 * load),
+  Contest contest{fmt::format("{}; guests write {:.0f}%", drain.weather.to_string(), 100 * load),
                   stall_limit(drain.weather, mbit)};
   for (const auto& [mode, figures] : {std::pair(Options::AUTO, &contest.automatic),
                                       {Options::PRECOPY, &contest.precopy},

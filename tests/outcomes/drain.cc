@@ -1,6 +1,7 @@
 #include "outcomes/drain.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <absl/cleanup/cleanup.h>
@@ -17,24 +18,30 @@
 namespace caravan::sim {
 namespace {
 
-constexpr Duration kThinkTime = 5ms;  // On average, as in the benchmark.
-constexpr Duration kWarmUp = 500ms;   // Hosts learn how fast their guests split frames.
-constexpr Duration kPollInterval = 2ms;
+constexpr rlim_t kMostProcessorSeconds = 300;
 
-uint32_t frames_of(std::optional<uint64_t> bytes) {
-  return static_cast<uint32_t>(bytes.value_or(4 * kGiB) / kPageBytes);
+uint32_t frames_of(uint64_t bytes) { return static_cast<uint32_t>(bytes / kPageBytes); }
+
+// With room for loans and reservations.
+uint32_t capacity(const Scenario& scenario, std::optional<uint64_t> bytes) {
+  return frames_of(bytes.value_or(3 * most_bytes(scenario) + 32 * kMiB));
 }
+
+void raise(double& most_ms, Duration time) { most_ms = std::max(most_ms, to_milliseconds(time)); }
 
 class Trial {
  public:
   Trial(const Drain& drain, std::function<void(const std::string&)> on_violation)
       : drain_(drain),
         world_(drain.seed, {drain.trace, std::move(on_violation)}),
-        source_(world_.add_machine(frames_of(drain.scenario.source_memory_bytes))),
-        destination_(world_.add_machine(frames_of(drain.scenario.destination_memory_bytes))) {
+        source_(world_.add_machine(capacity(drain.scenario, drain.scenario.source_memory_bytes))),
+        destination_(
+            world_.add_machine(capacity(drain.scenario, drain.scenario.destination_memory_bytes))) {
     world_.calm = true;
     for (Wire* const wire : {&there_, &back_})
-      *wire = {.latency = drain.weather.round_trip / 2, .queues = true};
+      *wire = {.latency = drain.weather.round_trip / 2,
+               .queues = true,
+               .largest_packet = drain.weather.largest_packet};
     impose(drain.weather.rates);
   }
 
@@ -43,14 +50,24 @@ class Trial {
  private:
   struct Guest {
     Life& life;
+    const Move::Member* member = nullptr;  // If it moves.
     uint64_t first_step = 0;
+    bool waiting = false;  // Its client, since `asked_at`.
+    Time asked_at{};
     Duration stall{};
-    bool waiting = false;
+    // How much of that wait it spent without memory, and without memory or with leave.
+    Duration starved{};
+    Duration excused{};
+    uint64_t steps = 0;
+    Duration without_steps{};
   };
 
   Status populate();
   Status create(const GuestSet& set, const Image& image);
   void serve(Guest& guest);
+  void note_wait(Guest& guest);
+  void watch(Guest& guest, Duration passed);
+  void follow(const Move& move);
   void impose(const Weather::Rates& rates);
   void follow_weather();
   double least_work_kept(Duration time) const;
@@ -63,6 +80,7 @@ class Trial {
   Wire& back_ = world_.network.wire(destination_.name(), source_.name());
   std::deque<Guest> guests_;
   Names staying_;
+  Figures figures_;
   bool over_ = false;
 };
 
@@ -96,18 +114,65 @@ void Trial::serve(Guest& guest) {
   Client client(world_, guest.life.spec.name);
   client.connect([](const Copy&) { return true; });
   // The first write to a page needs a frame, for which it would wait on a full source in any mode.
-  for (uint32_t page = 0; drain_.source_free_bytes && page < kClientPages; ++page)
+  for (uint32_t page = 0; drain_.source_free_bytes && page < drain_.clients.pages; ++page)
     client.write(page, drain_.limit);
   while (!over_) {
-    const uint32_t page = world_.dice.between(0, kClientPages - 1);
+    const uint32_t page = world_.dice.between(0, drain_.clients.pages - 1);
     const bool writes = world_.dice.chance(0.5);
-    const Time asked_at = world_.scheduler.now();
+    guest.asked_at = world_.scheduler.now();
+    guest.starved = guest.excused = 0s;
     guest.waiting = true;
     while (!(writes ? client.write(page, drain_.limit) : client.read(page, drain_.limit)))
       world_.scheduler.sleep(1ms);
     guest.waiting = false;
-    guest.stall = std::max(guest.stall, world_.scheduler.now() - asked_at);
-    world_.scheduler.sleep(from_seconds(world_.dice.real(0, 2 * to_seconds(kThinkTime))));
+    note_wait(guest);
+    world_.scheduler.sleep(
+        from_seconds(world_.dice.real(0, 2 * to_seconds(*drain_.clients.think_time))));
+  }
+}
+
+void Trial::note_wait(Guest& guest) {
+  const Duration wait = world_.scheduler.now() - guest.asked_at;
+  guest.stall = std::max(guest.stall, wait);
+  raise(figures_.stall_with_memory_ms, wait - guest.starved);
+  raise(figures_.still_by_clients_ms, wait - guest.excused);
+}
+
+void Trial::watch(Guest& guest, Duration passed) {
+  const WorkloadSpec& spec = guest.life.spec;
+  const bool starved = std::ranges::any_of(world_.machines, [&](Machine& machine) {
+    const auto& vms = machine.agent().hypervisor().vms();
+    const auto found = vms.find(spec.name);
+    return found != vms.end() && found->second->waiting_for_memory();
+  });
+  const bool excused = starved || (guest.member != nullptr && guest.member->leave_stands);
+  if (starved) guest.starved += passed;
+  if (excused) guest.excused += passed;
+
+  const double rate = spec.reads_per_s + spec.writes_per_s;
+  const bool idle = rate == 0 || (spec.max_steps > 0 && guest.life.steps >= spec.max_steps);
+  const bool stepped = std::exchange(guest.steps, guest.life.steps) != guest.life.steps;
+  if (stepped || (idle && std::ranges::any_of(guest.life.copies, &Copy::may_execute))) {
+    guest.without_steps = 0s;
+  } else if (!excused) {
+    guest.without_steps += passed;
+    const double gap = idle ? 0 : 1 / std::max(spec.reads_per_s, spec.writes_per_s);
+    raise(figures_.still_by_steps_ms, guest.without_steps - from_seconds(gap));
+  }
+}
+
+// Until it ends, or its time is up. The longer it has lasted, the less exact the watch need be.
+void Trial::follow(const Move& move) {
+  for (Guest& guest : guests_) {
+    if (guest.life.move == &move) guest.member = &move.member(guest.life.spec.name);
+  }
+  const Time began = world_.scheduler.now();
+  for (Time last = began; !move.ending && last - began < drain_.limit;) {
+    world_.scheduler.sleep(std::clamp<Duration>((last - began) / 500, 2ms, 50ms));
+    const Duration passed = world_.scheduler.now() - std::exchange(last, world_.scheduler.now());
+    for (Guest& guest : guests_) watch(guest, passed);
+    const size_t lent = source_.copies([](const Copy& c) { return c.is(Standing::kLent); }).size();
+    figures_.guest_seconds_on_loan += static_cast<double>(lent) * to_seconds(passed);
   }
 }
 
@@ -141,47 +206,50 @@ double Trial::least_work_kept(Duration time) const {
 
 Result<Figures> Trial::run() {
   RETURN_IF_ERROR(populate());
-  for (Guest& guest : guests_) world_.scheduler.spawn([&] { serve(guest); });
-  world_.scheduler.sleep(kWarmUp);
+  for (Guest& guest : guests_) {
+    if (drain_.clients.think_time) world_.scheduler.spawn([&] { serve(guest); });
+  }
+  world_.scheduler.sleep(drain_.warm_up);
 
   FrameStore& store = source_.agent().hypervisor().store();
-  Reservation others(store);
-  others.grow_to(store.room() - std::min(store.room(), frames_of(drain_.source_free_bytes)));
+  std::optional<Reservation> others(std::in_place, store);
+  if (drain_.source_free_bytes)
+    others->grow_to(store.room() - std::min(store.room(), frames_of(*drain_.source_free_bytes)));
 
   const Time began = world_.scheduler.now();
   for (Guest& guest : guests_) guest.first_step = guest.life.steps;
   world_.scheduler.spawn([this] { follow_weather(); });
   ASSIGN_OR_RETURN(const Move* const move,
                    migrate(source_, destination_, staying_, drain_.options, /*drain=*/true));
-  Figures figures;
-  for (Time last = began; !move->ending; world_.scheduler.sleep(kPollInterval)) {
-    const Time now = world_.scheduler.now();
-    if (now - began > drain_.limit)
-      return error(Code::kDeadlineExceeded, "no end after {}", format_duration(drain_.limit));
-    const size_t lent = source_.copies([](const Copy& c) { return c.is(Standing::kLent); }).size();
-    figures.guest_seconds_on_loan +=
-        static_cast<double>(lent) * to_seconds(now - std::exchange(last, now));
-  }
-  figures.work_kept = least_work_kept(world_.scheduler.now() - began);
+  follow(*move);
+  figures_.ended = move->ending.has_value();
+  figures_.work_kept = least_work_kept(world_.scheduler.now() - began);
+  const api::Migration status = move->ending ? *move->ending : move->outbounds().at(0)->status();
 
   over_ = true;
-  if (!world_.await([&] { return std::ranges::none_of(guests_, &Guest::waiting); }, 10s, 1ms))
+  others.reset();
+  const auto answered = [&] { return std::ranges::none_of(guests_, &Guest::waiting); };
+  if (figures_.ended && !world_.await(answered, 10s, 1ms))
     return error(Code::kDeadlineExceeded, "a client is still waiting after the drain");
   std::vector<Duration> stalls;
-  for (const Guest& guest : guests_) stalls.push_back(guest.stall);
+  for (Guest& guest : guests_) {
+    if (guest.waiting) note_wait(guest);
+    stalls.push_back(guest.stall);
+  }
   std::ranges::sort(stalls);
-  figures.worst_stall_ms = to_milliseconds(stalls.back());
-  figures.median_stall_ms = to_milliseconds(stalls[stalls.size() / 2]);
+  figures_.worst_stall_ms = to_milliseconds(stalls.back());
+  figures_.median_stall_ms = to_milliseconds(stalls[stalls.size() / 2]);
 
-  const api::Migration& ending = *move->ending;
-  const Duration floor = drain_.weather.floor(static_cast<double>(ending.footprint_bytes()));
-  figures.state = ending.state();
-  figures.reason = ending.reason().substr(0, 1000);
-  figures.seconds = ending.seconds();
-  figures.over_floor = ending.seconds() / to_seconds(floor);
-  figures.bytes_there = ending.wire_bytes();
-  figures.bytes_back = ending.reverse_wire_bytes();
-  return figures;
+  const Duration floor = drain_.weather.limited_to(drain_.options.bandwidth_bits_per_s())
+                             .floor(static_cast<double>(status.footprint_bytes()));
+  figures_.state = status.state();
+  figures_.reason = status.reason().substr(0, 1000);
+  figures_.seconds = status.seconds();
+  figures_.over_floor = status.seconds() / to_seconds(floor);
+  figures_.reported_stall_ms = status.stall_ms().max();
+  figures_.bytes_there = status.wire_bytes();
+  figures_.bytes_back = status.reverse_wire_bytes();
+  return figures_;
 }
 
 // What a drain's process leaves in shared memory.
@@ -191,6 +259,8 @@ struct Report {
 };
 
 [[noreturn]] void play(const Drain& drain, Report& report) {
+  constexpr rlimit kLimit{kMostProcessorSeconds, kMostProcessorSeconds + 1};
+  ::setrlimit(RLIMIT_CPU, &kLimit);
   ::setlinebuf(stdout);
   const auto fail = [&](const std::string& why) {
     report.failure = why.substr(0, 1000);
@@ -204,6 +274,13 @@ struct Report {
 }
 
 }  // namespace
+
+uint64_t most_bytes(const Scenario& scenario) {
+  uint64_t pages = 0;
+  for (const TemplateSpec& image : scenario.templates) pages += image.pages;
+  for (const GuestSet& set : scenario.sets) pages += uint64_t{set.count} * set.pages;
+  return pages * kPageBytes;
+}
 
 Result<Figures> measure(const Drain& drain) {
   void* const shared =
@@ -224,11 +301,13 @@ Result<Figures> measure(const Drain& drain) {
 
 std::string Figures::to_string() const {
   return fmt::format(
-      "{} in {:.2f} s, {:.3f} times the floor; stall {:.1f} ms at worst, {:.1f} median; work kept "
+      "{} in {:.2f} s, {:.3f} times the floor; stall {:.1f} ms at worst, {:.1f} median, {:.1f} "
+      "reported; work kept "
       "{:.1f}%; {:.1f} VM-seconds on loan; {} there, {} back{}{}",
-      api::Migration::State_Name(state), seconds, over_floor, worst_stall_ms, median_stall_ms,
-      100 * work_kept, guest_seconds_on_loan, format_bytes(bytes_there), format_bytes(bytes_back),
-      reason.empty() ? "" : "; ", reason.str());
+      (ended ? "" : "still ") + api::Migration::State_Name(state), seconds, over_floor,
+      worst_stall_ms, median_stall_ms, reported_stall_ms, 100 * work_kept, guest_seconds_on_loan,
+      format_bytes(bytes_there), format_bytes(bytes_back), reason.empty() ? "" : "; ",
+      reason.str());
 }
 
 }  // namespace caravan::sim

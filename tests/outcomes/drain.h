@@ -11,32 +11,48 @@
 #include <string>
 
 #include "base/fixed_string.h"
+#include "hypervisor/simulated/scenario/layout.h"
 #include "hypervisor/simulated/scenario/scenario.h"
 #include "outcomes/weather.h"
 #include "proto/model.pb.h"
 
 namespace caravan::sim {
 
+// Each guest has one, which reads and writes in equal parts.
+struct Clients {
+  std::optional<Duration> think_time = 5ms;  // On average. Without it there are no clients.
+  uint32_t pages = kClientPages;
+};
+
 struct Drain {
   Scenario scenario;  // The hosts, their templates and their guests. Its link is not used.
   Weather weather;
   api::MigrationOptions options;
+  Clients clients;
   // What the source has free as the drain begins, if that is less than the scenario leaves it.
   std::optional<uint64_t> source_free_bytes;
-  uint64_t seed = 1;       // For the timing of threads and clients.
-  Duration limit = 10min;  // A drain that has not ended by then is a failure.
+  uint64_t seed = 1;         // For the timing of threads and clients.
+  Duration warm_up = 500ms;  // Hosts learn how fast their guests split frames.
+  Duration limit = 10min;    // A drain that has not ended by then is measured as it stands.
   bool trace = false;
 };
 
 struct Figures {
+  bool ended = false;
   api::Migration::State state{};
   FixedString<1000> reason;
 
   double seconds = 0;
   double over_floor = 0;  // See Weather::floor, of the footprint at the start.
-  // A guest's stall is the longest that its client, which asks every 5 ms, waited for a reply.
+  // A guest's stall is the longest that its client waited for a reply.
   double worst_stall_ms = 0;
   double median_stall_ms = 0;
+  double reported_stall_ms = 0;     // The migration's own `stall_ms.max`.
+  double stall_with_memory_ms = 0;  // The worst, less the time for which the host had no frame.
+  // The longest that a guest stood still as P10 counts it: before leave, and not for lack of
+  // memory.
+  double still_by_clients_ms = 0;
+  double still_by_steps_ms = 0;
   double work_kept = 0;  // Steps done over steps due, for the guest that kept least.
   double guest_seconds_on_loan = 0;
   uint64_t bytes_there = 0;
@@ -44,6 +60,9 @@ struct Figures {
 
   std::string to_string() const;
 };
+
+// What its templates and guests take once nothing is shared any more.
+uint64_t most_bytes(const Scenario& scenario);
 
 // The same Drain always gives the same figures. It fails if a promise is broken, or the code
 // crashes. Each call has a process of its own, since a World never gives its memory back.

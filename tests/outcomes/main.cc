@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -9,6 +9,8 @@
 #include "base/units.h"
 #include "outcomes/contest.h"
 #include "outcomes/drain.h"
+#include "outcomes/range.h"
+#include "outcomes/verdict.h"
 
 namespace caravan::sim {
 namespace {
@@ -19,12 +21,22 @@ struct Flags {
   std::string rates = "1000";
   std::string round_trip = "0.1ms";
   std::vector<std::string> changes;
-  std::string mode = "auto";
+  std::string mode;
+  std::string bandwidth;
+  std::string timeout;
+  std::string limit = "10m";
+  std::string think_time = "5ms";
+  size_t largest_packet = SIZE_MAX;
   std::string max_stall = "50ms";
   std::string source_free;
+  uint32_t count = 0;
+  bool roomy = false;
   bool commit_each = false;
   uint64_t seed = 1;
   bool contest = false;
+  bool range = false;
+  uint64_t draws = 1;
+  unsigned jobs = 1;
   bool trace = false;
 };
 
@@ -38,10 +50,19 @@ Result<Weather::Rates> parse_rates(const std::string& text) {
   return invalid("'{}' is not like 1000, 1000/400 or cut", text);
 }
 
+Result<api::MigrationOptions::Mode> parse_mode(const std::string& text) {
+  api::MigrationOptions::Mode mode{};
+  if (text.empty() || api::MigrationOptions::Mode_Parse(absl::AsciiStrToUpper(text), &mode))
+    return mode;
+  return invalid("there is no mode '{}'", text);
+}
+
 Result<Drain> describe(const Flags& flags) {
   Drain drain{.seed = flags.seed, .trace = flags.trace};
   ASSIGN_OR_RETURN(const double scale, parse_scale(flags.scale));
   ASSIGN_OR_RETURN(drain.scenario, load_scenario(flags.scenario, {scale, flags.seed}));
+  for (GuestSet& set : drain.scenario.sets) set.count = flags.count > 0 ? flags.count : set.count;
+  if (flags.roomy) drain.scenario.destination_memory_bytes.reset();
 
   ASSIGN_OR_RETURN(drain.weather.rates, parse_rates(flags.rates));
   ASSIGN_OR_RETURN(drain.weather.round_trip, parse_duration(flags.round_trip));
@@ -53,9 +74,22 @@ Result<Drain> describe(const Flags& flags) {
   }
   std::ranges::stable_sort(drain.weather.changes, {}, &Weather::Change::at);
 
-  api::MigrationOptions::Mode mode{};
-  if (!api::MigrationOptions::Mode_Parse(absl::AsciiStrToUpper(flags.mode), &mode))
-    return invalid("there is no mode '{}'", flags.mode);
+  drain.weather.largest_packet = flags.largest_packet;
+  ASSIGN_OR_RETURN(drain.limit, parse_duration(flags.limit));
+  drain.clients.think_time.reset();
+  if (flags.think_time != "none") {
+    ASSIGN_OR_RETURN(drain.clients.think_time, parse_duration(flags.think_time));
+  }
+
+  if (!flags.bandwidth.empty()) {
+    ASSIGN_OR_RETURN(const uint64_t bits_per_s, parse_bits_per_s(flags.bandwidth));
+    drain.options.set_bandwidth_bits_per_s(bits_per_s);
+  }
+  if (!flags.timeout.empty()) {
+    ASSIGN_OR_RETURN(const Duration timeout, parse_duration(flags.timeout));
+    drain.options.set_timeout_ms(timeout / 1ms);
+  }
+  ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
   drain.options.set_mode(mode);
   drain.options.set_commit_each(flags.commit_each);
   ASSIGN_OR_RETURN(const Duration max_stall, parse_duration(flags.max_stall));
@@ -66,16 +100,38 @@ Result<Drain> describe(const Flags& flags) {
   return drain;
 }
 
+Status run_one(const Drain& drain) {
+  ASSIGN_OR_RETURN(const Figures figures, measure(drain));
+  fmt::print("{}\n", figures.to_string());
+  std::vector<std::string> complaints;
+  for (const Complaint& complaint : judge(drain, figures))
+    complaints.push_back(complaint.to_string());
+  return complaints.empty() ? ok() : error(Code::kInternal, "{}", fmt::join(complaints, "\n"));
+}
+
+Status run_range(const Flags& flags) {
+  if (flags.mode.empty() && !flags.trace) {
+    const Survey survey = survey_range(flags.seed, flags.draws, flags.jobs);
+    fmt::print("{}", survey.to_string());
+    return survey.failures.empty() ? ok() : error(Code::kInternal, "some draws failed");
+  }
+  ASSIGN_OR_RETURN(Draw draw, draw_drain(flags.seed));
+  ASSIGN_OR_RETURN(const auto mode, parse_mode(flags.mode));
+  draw.drain.options.set_mode(mode);
+  draw.drain.trace = flags.trace;
+  fmt::print("{}{}\n", draw.scenario, draw.conditions);
+  return run_one(draw.drain);
+}
+
 Status run(const Flags& flags) {
+  if (flags.range) return run_range(flags);
   if (flags.contest) {
     ASSIGN_OR_RETURN(const Contest contest, hold_contest(flags.seed));
     fmt::print("seed {}: {}\n", flags.seed, contest.to_string());
     return ok();
   }
   ASSIGN_OR_RETURN(const Drain drain, describe(flags));
-  ASSIGN_OR_RETURN(const Figures figures, measure(drain));
-  fmt::print("{}\n", figures.to_string());
-  return ok();
+  return run_one(drain);
 }
 
 }  // namespace
@@ -89,14 +145,25 @@ int main(int argc, char** argv) {
   what.add_option("scenario", flags.scenario, "The hosts and their VMs");
   what.add_flag("--contest", flags.contest,
                 "Compare the modes on a host and link drawn from the seed");
+  what.add_flag("--range", flags.range,
+                "Judge every mode on draws from the whole range; with --mode, replay one");
   what.require_option(1);
+  app.add_option("--draws", flags.draws, "With --range: how many seeds, from --seed on");
+  app.add_option("--jobs", flags.jobs, "With --range: how many at once");
   app.add_option("--scale", flags.scale, "Multiplies every size");
+  app.add_option("--count", flags.count, "How many guests each set has instead");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");
+  app.add_option("--largest-packet", flags.largest_packet, "The path drops larger ones");
+  app.add_option("--bandwidth", flags.bandwidth, "The drain's own limit, such as 10mbit");
+  app.add_option("--timeout", flags.timeout, "The drain's own time limit");
+  app.add_option("--limit", flags.limit, "How long to watch a drain that does not end");
+  app.add_option("--think", flags.think_time, "The clients' pause between requests, or none");
   app.add_option("--max-stall", flags.max_stall, "The stall budget");
   app.add_option("--source-free", flags.source_free, "The memory that the source has left");
+  app.add_flag("--roomy", flags.roomy, "The destination has room for any growth");
   app.add_flag("--commit-each", flags.commit_each, "Commit each VM on its own");
   app.add_option("--seed", flags.seed, "For the workloads, and the timing of threads and clients");
   app.add_flag("--trace", flags.trace, "Tell all that happens");

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -22,10 +24,15 @@ struct Weather {
 
   Rates rates;
   Duration round_trip = 100us;
-  std::vector<Change> changes;  // In the order of their times.
+  std::vector<Change> changes;       // In the order of their times.
+  size_t largest_packet = SIZE_MAX;  // The path drops larger ones, in both directions.
 
   // How long the way there needs for this much. Nothing gets on while either way is cut.
   Duration floor(double bytes) const;
+  // As a drain with this `--bandwidth` finds it. Zero is no limit.
+  Weather limited_to(uint64_t bits_per_s) const;
+  Rates worst() const;
+  std::string to_string() const;
 };
 
 }  // namespace caravan::sim

@@ -35,7 +35,9 @@ std::optional<std::string> Client::call(const std::vector<std::string>& words, D
 
   const Time deadline = world_.scheduler.now() + patience;
   if ((!socket_ || socket_->closed) && !connect([](const Copy&) { return true; })) return {};
-  while (true) {
+  for (int redirects = 0;; ++redirects) {
+    // Two hosts may send it to and fro for a round trip, which is costly to simulate.
+    if (world_.calm && redirects > 2) world_.scheduler.sleep(1ms);
     socket_->to_guest += request;
     copy_->ring();
     socket_->changed.wait_until([&] { return socket_->closed || !socket_->to_client.empty(); },

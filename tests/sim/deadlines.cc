@@ -12,6 +12,7 @@ namespace caravan::sim {
 namespace {
 
 constexpr Duration kPatrolInterval = 50ms;
+constexpr int kPatrolsPerCalmRecount = 10;  // A world that is for measuring is large.
 constexpr Duration kResumeWithin = 5s;
 constexpr Duration kResumeNearbyWithin = 1s;
 constexpr Duration kNearby = 5ms;
@@ -97,7 +98,7 @@ void Deadlines::patrol() {
   for (const Move& move : world_.oracle.moves()) watch_move(move);
   for (Machine& machine : world_.machines) {
     if (!machine.healthy()) continue;
-    check_accounting(machine);
+    if (!world_.calm || patrols_ % kPatrolsPerCalmRecount == 0) check_accounting(machine);
     watch_host(machine);
     watch_residents(machine);
   }

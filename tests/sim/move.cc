@@ -7,12 +7,7 @@
 
 namespace caravan::sim {
 
-Move::Member& Move::member(const std::string& name) {
-  const auto found = std::ranges::find_if(
-      members, [&](const Member& member) { return member.life->spec.name == name; });
-  CHECK(found != members.end());
-  return *found;
-}
+Move::Member& Move::member(const std::string& name) { return members[places.at(name)]; }
 
 const Move::Member& Move::member(const std::string& name) const {
   return const_cast<Move&>(*this).member(name);

@@ -77,6 +77,7 @@ struct Move {
   Time started;
   Agent* started_by;
   std::vector<Member> members;
+  std::map<std::string, size_t> places;  // In `members`, by name.
 
   // From the destination's copies.
   std::set<const Life*> ran_on_loan;

@@ -232,6 +232,13 @@ Status Circuit::wait_for_message(Pipe& pipe) {
   return closed();
 }
 
+bool Circuit::cut(const Pipe& pipe) {
+  const Wire& wire = *pipe.from.side.outgoing;
+  const Message* const first = pipe.queue.empty() ? nullptr : pipe.queue.front().message.get();
+  return pipe.cuts + wire.cuts > 0 || (first != nullptr && wire.largest_packet != SIZE_MAX &&
+                                       first->wire_bytes() > wire.largest_packet);
+}
+
 bool Circuit::held(const Pipe& pipe) const {
   if (pipe.queue.empty() || !pipe.queue.front().message) return false;
   const Crossing first = crossing(pipe, *pipe.queue.front().message);

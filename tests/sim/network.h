@@ -22,6 +22,8 @@ struct Wire {
   // idle wire and what is urgent never waits, which lets a test decide what is in flight.
   bool queues = false;
   int cuts = 0;
+  // A larger message never arrives, nor does what follows it on its stream.
+  size_t largest_packet = SIZE_MAX;
   Time busy_until{};
   Time urgent_until{};
 };
@@ -119,7 +121,7 @@ class Circuit {
   Status receive(Pipe& pipe);
   Status wait_for_message(Pipe& pipe);
   void shut_down(End& end);
-  static bool cut(const Pipe& pipe) { return pipe.cuts + pipe.from.side.outgoing->cuts > 0; }
+  static bool cut(const Pipe& pipe);
   bool held(const Pipe& pipe) const;
   Crossing crossing(const Pipe& pipe, const Message& message) const;
 

@@ -8,7 +8,7 @@ who may be cut off from etcd for hours. Nothing may wait or fail for an event's 
 ## What we chose
 
 Events are keys in etcd. A key begins with the revision that its writer last saw, and is written on the condition that no key sorts after it. So keys appear in the order in which they sort, and
-a follower asks only for what comes after its last one. A writer that loses learns the new revision from the refusal, and tries again. In `events_test.cc`, a follower misses none of the events of 32 writers at once.
+a follower asks only for what comes after its last one. A writer that loses learns the new revision from the refusal, and tries again. In `events_test.cc`, a follower misses none of the events of 32 writers at once. In one run with 1,000 writers released at the same instant, against one member on a busy machine, all were through within 3.5 s and none ran out of attempts.
 
 An agent hands its events to a thread, and a call waits at most 200 ms for that, so that a script sees its own deed in the next `caravan events`.
 
@@ -22,4 +22,4 @@ An agent hands its events to a thread, and a call waits at most 200 ms for that,
 | A lease on each event | etcd 3.4 starts every lease afresh at an election, so one of 30 days might never end. An agent that writes an event sweeps out old ones, at most once an hour. |
 | Writing a migration's ending in the transaction that closes it | No crash could lose that event. But it would put a record for people on the path of the commit. |
 
-These were weighed and not measured. One stray key at the far end would have blocked every writer for good, so a writer erases a key that names a revision which has yet to come.
+The other ways were weighed and not measured. One stray key at the far end would have blocked every writer for good, so a writer erases a key that names a revision which has yet to come.

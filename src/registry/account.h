@@ -21,7 +21,8 @@ struct Decision {
   std::optional<Outcome> outcome;
   std::optional<records::Arrivals> arrivals;
   std::map<std::string, records::Word> words;  // By host.
-  // Deleted, revived or moved on since the list of arrivals. Only an operator's order does those.
+  // Deleted, revived on another host or moved on since the list of arrivals. Only an operator's
+  // order does those.
   std::vector<std::string> gone;
 };
 

@@ -20,6 +20,12 @@ bool stands(const Snapshot& snapshot, const records::Vm& vm) {
   return snapshot.has(keys::vm_on(vm.host(), vm.name()), vm.SerializeAsString());
 }
 
+// As it is after a revival, which may be waiting for etcd's answer or have missed it.
+bool is_recorded_on(const std::string& host, const Snapshot& snapshot, const records::Vm& vm) {
+  const Result<records::Vm> there = decode<records::Vm>(snapshot, keys::vm_on(host, vm.name()));
+  return there.ok() && there->uid() == vm.uid();
+}
+
 Result<Decision> decision_after(Store& store, const Incarnation& self, Transaction write,
                                 const records::Migration& move) {
   const std::string& id = move.status().id();
@@ -38,7 +44,7 @@ Result<Decision> decision_after(Store& store, const Incarnation& self, Transacti
   ASSIGN_OR_RETURN(Decision decision, decision_in(after, id));
   for (const records::Vm& vm : move.vms()) {
     if (decision.arrivals && !stands(after, after_move(vm, move)) &&
-        !stands(after, after_return(vm)))
+        !stands(after, after_return(vm)) && !is_recorded_on(self.host, after, vm))
       decision.gone.push_back(vm.name());
   }
   return decision;

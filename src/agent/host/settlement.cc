@@ -145,7 +145,8 @@ void Settlement<Protocol>::carry_out(const Order& order) {
     if (!vm || (vm->observer != this && !std::same_as<Order, Discard>)) return;
     obey(order, *vm, host_.hypervisor);
     if constexpr (std::same_as<Order, Resume>) vm->leave_migration();
-    if constexpr (std::same_as<Order, Discard>) discarded_.push_back(vm->name());
+    if (std::same_as<Order, Discard> && vm->metadata().standing == Standing::kGone)
+      discarded_.push_back(vm->name());
     if constexpr (In<Order, Destroy, Quarantine>) tell(Paused{order.guest});
   }
 }

@@ -57,7 +57,10 @@ bool Inbound::relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& l
   return true;
 }
 
-void Inbound::recover() { conclude(fmt::format("the agent on {} restarted", host_.name())); }
+void Inbound::recover(std::set<std::string> open) {
+  open.erase(id_);
+  conclude(fmt::format("the agent on {} restarted", host_.name()), std::move(open));
+}
 
 Destination::Ticket Inbound::fetch_ticket() {
   Destination::Ticket ticket{id_, source_, host_.name()};
@@ -148,20 +151,17 @@ std::optional<MigrationEntry> Inbound::read(const std::string& id) const {
 }
 
 // The whole comes first, because no round can be opened once that has an outcome.
-void Inbound::conclude(const std::string& reason) {
-  std::set<std::string> with_copies;
+void Inbound::conclude(const std::string& reason, std::set<std::string> rounds) {
   {
     const Locked locked(host_.lock);
-    for (const auto& vm : copies_left_by(host_, id_))
-      with_copies.insert(vm->metadata().migration.str());
+    for (const auto& vm : copies_left_by(host_, id_)) rounds.insert(vm->metadata().migration.str());
   }
   std::optional<MigrationEntry> whole = read(id_);
-  const bool here = with_copies.erase(id_) > 0;
+  const bool here = rounds.erase(id_) > 0;
   if (whole && (whole->open || here)) {
     settle(*whole);
     whole = read(id_);
   }
-  std::set<std::string> rounds = with_copies;
   if (whole && whole->account.last_round) rounds.insert(*whole->account.last_round);
   for (const std::string& round : rounds) {
     if (const std::optional<MigrationEntry> entry = read(round)) settle(*entry);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "agent/host/driver.h"
@@ -20,7 +21,8 @@ class Inbound {
   // over already, and all that is left is to tell the source why.
   void run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
            const std::optional<std::string>& ending);
-  void recover();  // For one that an earlier agent left.
+  // Any round that is still `open` may lack the word that the last agent gave over the link.
+  void recover(std::set<std::string> open);  // For one that an earlier agent left.
 
   // Takes a new link, if it is for this migration and that is still under way. Thread-safe.
   bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
@@ -32,7 +34,7 @@ class Inbound {
   void finish();
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
   // give `reason` unless every VM has arrived.
-  void conclude(const std::string& reason);
+  void conclude(const std::string& reason, std::set<std::string> rounds = {});
   void settle(const MigrationEntry& entry);
   void close(const std::string& id, const std::string& reason);
   std::optional<MigrationEntry> read(const std::string& id) const;

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -69,7 +70,9 @@ void Migrations::take_up(std::vector<MigrationEntry> entries) {
     return forgotten.contains(entry.record.status().id());
   });
 
-  std::set<std::string> inbound_ids;
+  std::map<std::string, std::set<std::string>> parts;
+  for (const MigrationEntry& entry : entries)
+    parts[migration_of(entry.record.status().id())].insert(entry.record.status().id());
   for (const MigrationEntry& entry : entries) {
     const api::Migration& status = entry.record.status();
     spdlog::info("migration={} was under way when the last agent ended", status.id());
@@ -82,10 +85,10 @@ void Migrations::take_up(std::vector<MigrationEntry> entries) {
       if (vm->idle() && vm->metadata().migration.str() == status.id())
         vm->activity = Activity::kMigrating;
     }
-    if (!inbound_ids.insert(migration_of(status.id())).second) continue;
-    const auto inbound =
-        std::make_shared<Inbound>(host_, migration_of(status.id()), status.source());
-    launch(inbound, [inbound] { inbound->recover(); });
+    const auto ids = parts.extract(migration_of(status.id()));
+    if (!ids) continue;
+    const auto inbound = std::make_shared<Inbound>(host_, ids.key(), status.source());
+    launch(inbound, [inbound, open = ids.mapped()] { inbound->recover(open); });
   }
 }
 

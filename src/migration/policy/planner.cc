@@ -124,7 +124,8 @@ void Planner::forget_those_who_left(const Situation& now) {
 
 Guests Planner::review(const Situation& now) {
   forget_those_who_left(now);
-  if (!starved(now)) starved_since_ = now.watched;
+  const Duration passed = now.watched - std::exchange(reviewed_at_, now.watched);
+  starved_for_ = std::max(starved_for_ + (starved(now) ? passed : -passed), Duration::zero());
   choose_mode(now);
   if (mode_ == Options::RELAY && !commit_each_ && !wave_.empty()) {
     // The last wave is of all that cannot be lent, and any other is of one that can.
@@ -252,7 +253,7 @@ bool Planner::holds_back(const Situation& now) const {
 }
 
 bool Planner::lends(const Situation& now) const {
-  return now.can_lend() && now.watched - starved_since_ < kPatienceWhileStarved;
+  return now.can_lend() && starved_for_ < kPatienceWhileStarved;
 }
 
 double Planner::negligible_pages(const Situation& now) const {

@@ -94,7 +94,8 @@ class Planner {
   bool last_wave_ = false;
   Convergence convergence_;
   int overloaded_reviews_ = 0;  // In a row.
-  Duration starved_since_{};
+  Duration reviewed_at_{};
+  Duration starved_for_{};  // Less the time for which it has not been, so a flicker is no relief.
   bool followed_fault_ = false;  // In the last message.
 };
 

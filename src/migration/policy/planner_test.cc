@@ -172,6 +172,18 @@ TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   EXPECT_FALSE(planner.lends(now));
 }
 
+TEST(Planner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
+  Situation now = situation({writing(500)});
+  Planner planner = planner_for(Options::RELAY);
+  for (const auto& [back, time] : {std::pair(1.0, 40s), {10'000, 1s}, {1, 40s}}) {
+    EXPECT_TRUE(planner.lends(now));
+    now.back = {back};
+    now.watched += time;
+    plan(planner, now);
+  }
+  EXPECT_FALSE(planner.lends(now));
+}
+
 TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {
   Situation now = situation({writing(500), writing(500)});
   Planner planner = planner_for(Options::AUTO);

@@ -28,6 +28,7 @@ class Liveness {
     const Instant echoed{Duration(heartbeat.echo_ns())};
     if (echoed <= echoed_ || echoed > now) return false;
     echoed_ = echoed;
+    first_answer_at_ = std::min(first_answer_at_, now);
     const Duration held = std::clamp(Duration(heartbeat.held_ns()), Duration::zero(), now - echoed);
     const Duration taken = now - echoed - held;
     shortest_ = std::min(shortest_.value_or(taken), taken);
@@ -40,6 +41,10 @@ class Liveness {
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
   // The shortest seen, which is that of an empty link.
   Duration round_trip() const { return shortest_.value_or(Duration::zero()); }
+  // The first round trip may have met an outage, so a path counts as short until a second is over.
+  Duration proven_round_trip() const {
+    return echoed_ >= first_answer_at_ ? round_trip() : Duration::zero();
+  }
   // Of the last few seconds, with whatever queues, losses and busy hosts have added.
   Duration slowest_round_trip() const { return slowest_; }
 
@@ -49,6 +54,7 @@ class Liveness {
   Instant began_at_;
   Instant heard_at_;
   Instant echoed_{};  // When our newest heartbeat that the peer has answered was sent.
+  Instant first_answer_at_ = kNever;
   int64_t peer_sent_ns_ = 0;
   std::optional<Duration> shortest_;
   Duration slowest_{};

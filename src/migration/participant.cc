@@ -41,7 +41,7 @@ void Participant::consume(Lane lane, const Message& message) {
   if (message.header.has_heartbeat() && liveness_.hear(message.header.heartbeat(), now()))
     answered_at_ = now();
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
-  if (!link_up_) return;
+  if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.
   bytes_received_ += message.wire_bytes();
   give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.

@@ -21,7 +21,7 @@ void walk(const T& value, const auto& number, const auto& deadline) {
   } else if constexpr (std::same_as<T, source_copy::Copying>) {
     number(value.granting);
     number(value.awaits_registry);
-  } else if constexpr (std::same_as<T, source_commit::Recording>) {
+  } else if constexpr (In<T, source_commit::Recording, source_commit::Abandoning>) {
     into(value.progress);
     into(value.round);
     deadline(value.since + kRegistryWait);

@@ -117,6 +117,58 @@ TEST_F(Words, ADestinationKeepsItsCopiesIfTheSourceDiesAsItTakesThemBack) {
   EXPECT_TRUE(live_on(destination, vms, 1s));
 }
 
+// etcd then shows the guest neither where the commit put it nor taken back, like one that is gone.
+TEST_F(Words, ARevivalWhoseAnswerIsLostKeepsTheCopy) {
+  start_and_have_the_group_taken_back();
+  source.crash();
+  AWAIT(quarantined_on(destination));
+  const Life& life = world.oracle.lives().at(vms[0]);
+  const uint64_t epoch = life.record->epoch();
+  const auto inform_the_oracle = world.etcd.on_change;
+  world.etcd.on_change = [&](const Etcd::Caller& caller) {
+    inform_the_oracle(caller);
+    if (life.record->epoch() != epoch) cut_etcd(1);
+  };
+  ASSERT_FALSE(revive(destination, vms[0]).ok());
+  ASSERT_NE(life.record->epoch(), epoch);
+  world.etcd.on_change = inform_the_oracle;
+  cut_etcd(0);
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(quarantined_on(destination));
+
+  for (const std::string& vm : vms) ASSERT_TRUE(revive(destination, vm).ok());
+  EXPECT_TRUE(live_on(destination, vms, 1s));
+  source.restart();
+}
+
+TEST_F(Words, AWordOverTheLinkEndsAQuarantine) {
+  held = every(Kind::kWord);
+  start_and_have_the_group_taken_back();
+  AWAIT(quarantined_on(destination));
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(destination.copies(&Copy::alive).empty());
+  cut_etcd(0);
+}
+
+TEST_F(Words, ANewAgentGivesTheWordOnARoundBeforeTheLast) {
+  options.set_commit_each(true);
+  destination.on_unlock = [&] {
+    if (!destination.copies([](const Copy& copy) { return copy.is(Standing::kResident); }).empty())
+      etcd_cuts(destination) = 1;
+  };
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 2);
+  ASSERT_FALSE(word_in(world.etcd, round_id(move->id, 1), destination));
+  destination.on_unlock = nullptr;
+  source.kill_agent();
+  destination.kill_agent();
+  cut_etcd(0);
+  destination.restart();
+  AWAIT(word_in(world.etcd, round_id(move->id, 1), destination).has_value());
+  source.restart();
+}
+
 TEST_F(Words, ACopyThatDiesInQuarantineNeedsNoOperator) {
   start_and_have_the_group_taken_back();
   source.crash();

@@ -121,7 +121,7 @@ State abandon(Progress progress, const Round& round, Turn& turn) {
   progress.kept.clear();
   if (round.number == 0) return between_rounds(progress, turn);
   progress.rounds = round.number;
-  return Abandoning{progress, round};
+  return Abandoning{progress, round, turn.now};
 }
 
 Next on(Recording state, LoanEnded ended, Turn& turn) {
@@ -134,7 +134,7 @@ Next on(const Abandoning& state, Decided, Turn& turn) {
   return between_rounds(state.progress, turn);
 }
 
-Next on(const Recording& state, Tick, Turn& turn) {
+Next on(const In<Recording, Abandoning> auto& state, Tick, Turn& turn) {
   if (turn.now - state.since > kRegistryWait) turn.raise(RegistryAway{});
   return kStay;
 }
@@ -143,7 +143,12 @@ Next on(const In<Open, Recording, Abandoning> auto&, const GiveUp&, Turn& turn) 
   return Over{abort(turn)};
 }
 
+// An agent that has stood still has an old answer, and guests that are due at home.
 Next on(Recording state, Recorded, Turn& turn) {
+  if (turn.now >= turn.facts.lease_end) {
+    turn.raise(Tick{});
+    return kStay;
+  }
   enrol(state.round, state.progress, turn);
   turn.send(Leave{state.round});
   return InDoubt{state.progress, state.round};
@@ -362,9 +367,11 @@ Ended end_taken_back(GuestIndex guest, Turn& turn) {
 // The end of the migration ends every copy that is still borrowed, so these two rules must leave
 // none but those that the source has alive.
 
-Next on(const HasLeave auto& state, const Word& word, Turn& turn) {
-  if (word.alive != state.round.guests) return kStay;
-  return Over{end_taken_back(word.alive.front(), turn)};
+template <HasLeave S>
+Next on(const S& state, const Word& word, Turn& turn) {
+  if (word.alive == state.round.guests) return Over{end_taken_back(word.alive.front(), turn)};
+  for (const GuestIndex guest : among(state.progress.kept, word.alive)) turn.raise(Deleted{guest});
+  return kStay;
 }
 
 Next on(Listing state, const Listed& listed, Turn& turn) {

@@ -40,7 +40,7 @@ struct Open { Progress progress; };
 // Doubt lasts for as long as etcd is away, so leave is given only when etcd has just answered.
 struct Recording { Progress progress; Round round; Instant since; };
 // One of its guests has come home before the destination took the leave.
-struct Abandoning { Progress progress; Round round; };
+struct Abandoning { Progress progress; Round round; Instant since; };
 struct InDoubt { Progress progress; Round round; };
 // It asks etcd for the outcome. A host that holds none of the guests has no say in that.
 struct Deciding { Progress progress; Round round; std::optional<Outcome> proposal; };

@@ -26,7 +26,8 @@ TEST(SourceCommit, GivingLeave) {
       {Recording{kBothAudited, kBoth, at(7s)}, Tick{}, "!RegistryAway"},
       {Recording{kBothAudited, kBoth}, Recorded{0},
        "InDoubt(Progress(0 0 [] [0 1]) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
-       "Send(Leave(Round(0 [0 1]))), !Enrolled(0), !Enrolled(1)"},
+       "Send(Leave(Round(0 [0 1]))), !Enrolled(0), !Enrolled(1)", {.lease_end = at(11s)}},
+      {Recording{kBothAudited, kBoth}, Recorded{0}, "!Tick(0ms)", {.lease_end = at(10s)}},
       {Open{}, Recorded{0}, ""},
 
       {Recording{kBothAudited, kBoth}, Reconnected{}, ""},
@@ -132,9 +133,11 @@ TEST(SourceCommit, Rounds) {
       {Recording{kBothAudited, kFirst}, LoanEnded{kB},
        "Recording(Progress(0 0 [0] []) Round(1 [0]) 0ms)"},
       {Recording{kBothAudited, kFirst}, LoanEnded{kA},
-       "Abandoning(Progress(1 0 [1] []) Round(1 [0]))"},
+       "Abandoning(Progress(1 0 [1] []) Round(1 [0]) 10000ms)"},
       {InDoubt{{1}, kFirst}, Declined{1},
-       "Abandoning(Progress(1 0 [] []) Round(1 [0])), !Unenrolled(0)"},
+       "Abandoning(Progress(1 0 [] []) Round(1 [0]) 10000ms), !Unenrolled(0)"},
+      {Abandoning{b_audited, kFirst, at(9s)}, Tick{}, ""},
+      {Abandoning{b_audited, kFirst, at(7s)}, Tick{}, "!RegistryAway"},
       {Abandoning{b_audited, kFirst}, Recorded{1}, ""},
       {Abandoning{b_audited, kFirst}, Decided{1, Outcome::kAbort},
        "Recording(Progress(1 0 [1] []) Round(2 [1]) 10000ms)"},
@@ -228,7 +231,7 @@ TEST(DestinationCommit, OnlyAWordEndsACopy) {
       {listing, Listed{0, {}, {}, Word{0, {kA}}}, "Over(Ended(aborted)), !Unvouched(1), " + none},
       {listing, Listed{0, {}, {kB}, Word{0, {kA}}}, "Over(Ended(aborted)), " + none},
       {listing, Word{0, {kA, kB}}, kAborted},
-      {listing, Word{0, {kA}}, ""},
+      {listing, Word{0, {kA}}, "!Deleted(0)"},
       {listing, Abort{}, ""},
       {listing, Tick{}, "", kAlone},
   }));

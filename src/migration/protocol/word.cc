@@ -42,13 +42,21 @@ Next on(const State& state, const Vouched& vouched, Turn&) {
   return State{state.last};
 }
 
+void discard(const State& state, uint32_t round, const Guests& guests, Turn& turn) {
+  if (last_round(state) != round) return;
+  for (const GuestIndex guest : among(quarantined(state, turn.look), guests))
+    turn.order(Discard{guest});
+}
+
+Next on(const State& state, const Word& word, Turn& turn) {
+  discard(state, word.round, word.alive, turn);
+  return kStay;
+}
+
 Next on(const State& state, const Listed& listed, Turn& turn) {
-  if (last_round(state) != listed.round) return kStay;
-  for (const GuestIndex guest : quarantined(state, turn.look)) {
-    if (contains(listed.gone, guest) ||
-        (listed.peers_word && contains(listed.peers_word->alive, guest)))
-      turn.order(Discard{guest});
-  }
+  const Guests vouched = listed.peers_word ? listed.peers_word->alive : Guests{};
+  discard(state, listed.round, vouched, turn);
+  discard(state, listed.round, without(listed.gone, vouched), turn);
   return kStay;
 }
 

@@ -38,16 +38,18 @@ TEST(Word, TheLastOneNamesTheRoundThatWon) {
 TEST(Word, EndsAQuarantine) {
   const State state{Settled{kBoth}};
   const auto look = [](GuestIndex) { return Holding::kQuarantined; };
-  const auto orders_on = [&](const Listed& listed) {
+  const auto orders_on = [&](const Event& event) {
     const Terms terms;
     Turn turn{terms, kAlone, at(10s), look};
-    react(state, listed, turn);
+    react(state, event, turn);
     return describe(turn.effects);
   };
   EXPECT_EQ(describe(request(state, look)), "Read(Round(0 [0 1]))");
-  EXPECT_EQ(orders_on({}), "[]");
-  EXPECT_EQ(orders_on({.peers_word = Word{0, {kA}, {kB}}}), "[Discard(0)]");
-  EXPECT_EQ(orders_on({.gone = {kB}}), "[Discard(1)]");
+  EXPECT_EQ(orders_on(Listed{}), "[]");
+  EXPECT_EQ(orders_on(Listed{.peers_word = Word{0, {kA}, {kB}}}), "[Discard(0)]");
+  EXPECT_EQ(orders_on(Listed{.gone = {kB}}), "[Discard(1)]");
+  EXPECT_EQ(orders_on(Word{0, {kB}}), "[Discard(1)]");
+  EXPECT_EQ(orders_on(Word{1, {kB}}), "[]");
 }
 
 }  // namespace

@@ -191,7 +191,11 @@ void Custody::sent(const Crossing& crossing) {
 void Custody::delivered(const Crossing& crossing) {
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
-  if (const std::optional<Word> word = word_in(crossing, move)) hear(move, *word);
+  if (const std::optional<Word> word = word_in(crossing, move)) {
+    hear(move, *word);
+    const Agent& hearer = move.other_end(*word->speaker).agent();
+    for (const std::string& name : word->alive) move.member(name).word_heard_by.insert(&hearer);
+  }
   for (Move::Member& member : move.members) {
     if (voids_leave(crossing, member.round)) member.leave_stands = false;
   }

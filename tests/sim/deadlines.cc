@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "hypervisor/recount.h"
+#include "migration/protocol/timing.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -35,6 +36,14 @@ size_t count(Machine& machine, Standing standing) {
   return machine.agent().hypervisor().select(wanted).size();
 }
 
+// A word that came over the link is known only to the agent that heard it.
+bool has_word(const Move& move, const Move::Member& member, Machine& hearer) {
+  const Machine& speaker = move.other_end(hearer);
+  const std::optional<Word> word = word_in(hearer.world().etcd, member.round, speaker);
+  return member.word_heard_by.contains(&hearer.agent()) ||
+         (word && std::ranges::count(word->alive, member.life->spec.name) > 0);
+}
+
 // The list has given the guest to the source, which has not said that it has it. No deadline may
 // cost a copy that may be the only one.
 bool must_be_kept(const Vm& vm, Machine& machine) {
@@ -42,7 +51,21 @@ bool must_be_kept(const Vm& vm, Machine& machine) {
   const Move& move = machine.world().oracle.move(vm.metadata().migration.str());
   const Move::Member& member = move.member(vm.name());
   return member.life->whole_on(machine, machine.world().scheduler.now()) &&
-         move.runner(member) == move.source && !member.vouched_for_by.contains(move.source->name());
+         move.runner(member) == move.source && !has_word(move, member, machine);
+}
+
+// A destination that has lost one of a group holds its list back, so that the source can take the
+// group back whole. This is how much longer its copies may stay for a source that cannot: until the
+// link is given up, or for as long as the source has a link and no etcd.
+Duration hold_on_list(const Move& move) {
+  World& world = move.source->world();
+  const auto lost = [&](const Move::Member& each) {
+    return each.fate == Move::Fate::kUnlisted &&
+           !each.life->whole_on(*move.destination, world.scheduler.now());
+  };
+  if (move.options.commit_each() || std::ranges::none_of(move.members, lost)) return 0s;
+  if (move.link->severed()) return kSilenceLimit;
+  return world.etcd.reliable_for(move.source->name()) ? 0s : kForever;
 }
 
 // The promise has one exception: the source has given leave, or is a new agent that cannot know,
@@ -115,14 +138,20 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
 
 void Deadlines::sent(const Crossing& crossing) {
   const auto ban = bans_on_leave_.find(crossing.migration);
-  if (crossing.header.has_resumed()) relinked_.insert(crossing.migration);
+  if (crossing.header.has_resumed()) {
+    relinked_.insert(crossing.migration);
+    // No link can be made across a fault, so any that this one meets is another.
+    for (auto& [state, watch] : watches_) {
+      if (state.find(crossing.migration) != std::string::npos) watch.faults = 0;
+    }
+  }
   if (crossing.header.has_handover()) relinked_.erase(crossing.migration);
   // One that is said again on a new link gives nothing more away, even if the first never got out.
   if (!crossing.header.has_leave() ||
-      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second ||
-      relinked_.contains(crossing.migration))
+      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second)
     return;
-  if (ban != bans_on_leave_.end())
+  watches_.erase(crossing.migration + " stalls");  // P10 counts up to here, and P4 from here.
+  if (ban != bans_on_leave_.end() && !relinked_.contains(crossing.migration))
     world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);
 }
 
@@ -191,8 +220,10 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
   const std::string state = fmt::format("{} is lent in {}", name, member.life->move->id);
   // Faults that follow each other count from the latest, but one that lasts has its own clock.
   bool late = has_lasted(state + " in vain", kResumeWithin, circuit.faults());
-  for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1)
-    late |= has_lasted(fmt::format("{} despite {}", state, std::countr_zero(rest)), kResumeWithin);
+  for (uint32_t rest = circuit.faults(); rest != 0; rest &= rest - 1) {
+    const int fault = std::countr_zero(rest);
+    late |= has_lasted(fmt::format("{} despite {}", state, fault), kResumeWithin, 1U << fault);
+  }
   // If only bulk is cut, it may still be answering where it is. A new agent cannot know the lease.
   if (circuit.control_severed() && member.round.empty() && circuit.round_trip() < kNearby &&
       member.life->move->started_by == &member.life->move->source->agent())
@@ -203,7 +234,7 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
 // A report must not claim less than is known, either.
 void Deadlines::watch_ending(const Move& move) {
   const auto confirmed = [&](const Move::Member& each) {
-    return each.vouched_for_by.contains(move.destination->name());
+    return has_word(move, each, *move.source);
   };
   if (!move.ending && std::ranges::all_of(move.members, confirmed) &&
       world_.etcd.reliable_for(move.source->name()) &&
@@ -267,12 +298,17 @@ void Deadlines::watch_residents(Machine& machine) {
     // Each has a clock of its own, which the other's coming and going does not reset.
     const bool starved =
         count(machine, Standing::kArriving) > 0 && has_lasted(name + " starves", kGiveWayWithin);
-    const auto in_doubt = [&](const Vm& each) {
-      return each.metadata().standing == Standing::kInDoubt && !must_be_kept(each, machine);
-    };
-    const bool kept_waiting = !machine.agent().hypervisor().select(in_doubt).empty() &&
-                              world_.etcd.reliable_for(machine.name()) &&
-                              has_lasted(name + " waits for a commit", kLeaveDoubtWithin);
+    std::set<Duration> holds;
+    for (const auto& [other, each] : machine.agent().hypervisor().vms()) {
+      if (each->metadata().standing == Standing::kInDoubt && !must_be_kept(*each, machine))
+        holds.insert(hold_on_list(world_.oracle.move(each->metadata().migration.str())));
+    }
+    bool kept_waiting = false;
+    for (const Duration hold : holds) {
+      kept_waiting |= world_.etcd.reliable_for(machine.name()) &&
+                      has_lasted(fmt::format("{} waits for a commit after {}", name, hold.count()),
+                                 hold + kLeaveDoubtWithin);
+    }
     if (starved || kept_waiting) {
       world_.chronicle.violation("P6: {} stalls for a drain into {}", name, machine.name());
     }

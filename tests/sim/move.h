@@ -49,6 +49,7 @@ struct Move {
     bool refused = false;  // The destination has said that it will never take it over.
     const Machine* taken_over_by = nullptr;  // After the commit.
     std::set<std::string> vouched_for_by;  // The hosts whose word for it the other can have heard.
+    std::set<const Agent*> word_heard_by;  // Over the link.
   };
 
   Member& member(const std::string& name);

@@ -78,7 +78,9 @@ void Custody::follow(Holding& holding) {
   if (!holding.whole_since) holding.whole_since = world_.scheduler.now();
 
   const Life& life = world_.oracle.lives().at(holding.copy->name());
-  if (standing != Standing::kResident) holding.move = life.move;
+  // It need not be the latest: a host that has stood still may only now be taking an old leave.
+  if (standing != Standing::kResident)
+    holding.move = &world_.oracle.move(holding.copy->metadata().migration.str());
   if (holding.move == nullptr) return;
   Move::Member& member = holding.move->member(life.spec.name);
   member.leave_accepted |= standing == Standing::kInDoubt;

@@ -58,6 +58,29 @@ A review, the two judges and an independent check with real processes found thes
 - A copy that died in quarantine on the destination kept its frames and its record for ever.
 - A report named the source as the host that might have the only copies when it was the destination. Another let a drain exit with 0 after both hosts had lost the VMs.
 
+## A million seeds
+
+At a5b23f7, 232 of a million fresh seeds failed. These were the causes in the system, beside those above.
+
+| what failed | cause | rule |
+| --- | --- | --- |
+| A report said that a VM ran on the destination while it was being revived on the source. | A revived record looked like that of a VM that had gone. Had etcd's answer to the revival been lost, **the only copy would have been discarded**. No seed did that, but a scripted test does. | A VM whose record names this host has not gone. |
+| A copy stayed in quarantine, and a resident waited, although the word had come. | A word over the link was dropped if it came after the list, named only some guests, or was read as the link failed. | A word holds for good, whenever it comes. |
+| A round stayed open for ever. | A new agent on the destination gave its word on the last round alone. | It gives it on every round that is open. |
+| A guest was silent for over 1 s on a short path. | A first heartbeat that met an outage bought a lease of 1.5 s. | A path counts as short until a second round trip is over. |
+| A source that woke from a freeze gave leave, and was in doubt without etcd. | It acted on an answer that was 7 s old. | No leave is given once the lease has lapsed. Merely ignoring the answer went round in circles in the exploration. |
+| A guest without a loan stood still while etcd was away. | `Abandoning` had no timer. | It has that of `Recording`. |
+| A drain of ten guests took four minutes. | On a way back at the edge of starvation, each moment of relief began the minute's patience afresh. | Relief counts only for as long as it lasts. |
+
+The judge was wrong in five places. None of them concerns what may end a copy.
+
+- It held a new agent to a word that only its predecessor had heard.
+- It gave a resident 2 s to wait even while the destination held its list back, as it must, for a source that was silent or had no etcd.
+  A silent source now adds the 3 s after which the link is given up, and one that has a link but no etcd is waited for.
+- It counted a guest's stall before the leave and its stall after it as one. P10 bounds the first and P4 the second.
+- It took a cut stream of a new link for the cut of the last link's stream going on.
+- It judged a copy by its guest's latest migration, when a host that had stood still was only just taking the leave of an earlier one.
+
 ## Size
 
 The aim was to end no larger. That was met for states and for fields, and missed for lines.

@@ -133,7 +133,7 @@ template <typename Protocol>
 void Settlement<Protocol>::tell(const Event& event) {
   for (const Effect& effect :
        protocol_.step(event, host_.lock.now(), std::bind_front(&Settlement::look, this)))
-    std::visit([this](const auto& order) REQUIRES(host_lock) { carry_out(order); }, effect);
+    std::visit([this](const auto& order) REQUIRES(host_lock) { this->carry_out(order); }, effect);
 }
 
 // Messages go nowhere, and no guest executes here that is not a resident.

@@ -23,6 +23,16 @@
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 
+## Seeds that fail
+
+These are all that failed of a million at b284c63.
+
+- 300020378: the judge takes a word for false when a lent copy's second process is killed just after it has come home, while it is still held. The word is true:
+  the guest gets a third process and runs.
+- 300781858: a guest without a loan stays stopped for over 5 s on a source that has neither a link nor etcd. The source seems to be rightly in doubt, with a leave
+  that never reached the wire, which the judge does not count. That has not been confirmed.
+- 300049344 and 300797002: a destination asks twice for one frame. 300454296: a source sends a share twice.
+
 ## Reports and records around the commit
 
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in

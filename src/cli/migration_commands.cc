@@ -323,19 +323,23 @@ Result<Report> resume(const Client& client, const std::string& id) {
 struct SetFlags {
   std::string id;
   std::optional<uint64_t> bandwidth_bits_per_s;
+  uint64_t max_stall_us = 0;
 };
 
 Result<Report> set(const Client& client, const SetFlags& flags) {
+  if (!flags.bandwidth_bits_per_s && flags.max_stall_us == 0)
+    return invalid("say what to set: --bandwidth, --max-stall or both");
   ASSIGN_OR_RETURN(const Helm helm, helm_of(client, flags.id));
   api::SetMigrationRequest request;
   request.set_id(helm.id);
+  request.set_max_stall_us(flags.max_stall_us);
   if (flags.bandwidth_bits_per_s) request.set_bandwidth_bits_per_s(*flags.bandwidth_bits_per_s);
   ASSIGN_OR_RETURN(const Migration status, helm.source.set_migration(request));
   return Report{as_json(status), format_details(status)};
 }
 
 void add_set(Program& program, CLI::App& group) {
-  CLI::App& command = add_command(group, "set", "Change the limit on its rate",
+  CLI::App& command = add_command(group, "set", "Change the limit on its rate, or on its stalls",
                                   "caravan migration set m-5c01d2e3f4a5 --bandwidth 200mbit");
   SetFlags& flags = program.on<SetFlags>(command, set);
   add_name(command, "id", "migration", flags.id, kIdHelp)->required();
@@ -349,8 +353,8 @@ void add_set(Program& program, CLI::App& group) {
   command
       .add_option_function<std::string>("--bandwidth", store,
                                         "Send no faster than this, such as 500mbit, or unlimited")
-      ->type_name("RATE")
-      ->required();
+      ->type_name("RATE");
+  add_max_stall_flag(command, [&flags](uint64_t us) { flags.max_stall_us = us; });
 }
 
 void add_move_flags(CLI::App& command, MoveFlags& flags) {

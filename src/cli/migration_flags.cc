@@ -47,6 +47,11 @@ void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t)>& 
              "Send no faster than this, such as 500mbit");
 }
 
+void add_max_stall_flag(CLI::App& command, const std::function<void(uint64_t)>& store_us) {
+  add_amount(command, "--max-stall", "TIME", parse_in<std::chrono::microseconds>, store_us,
+             "The longest that a VM should stop for, such as 50ms");
+}
+
 void add_migration_flags(CLI::App& command, Options& options) {
   add_choice(
       command, "--mode", {"auto", "precopy", "postcopy", "relay"},
@@ -57,10 +62,7 @@ void add_migration_flags(CLI::App& command, Options& options) {
       [&](const std::string& unit) { options.set_commit_each(unit == "each"); },
       "All or none (the default), or each VM as it arrives");
   add_bandwidth_flag(command, [&](uint64_t rate) { options.set_bandwidth_bits_per_s(rate); });
-  add_amount(
-      command, "--max-stall", "TIME", parse_in<std::chrono::microseconds>,
-      [&](uint64_t stall) { options.set_max_stall_us(stall); },
-      "The longest that a VM should stop for, such as 50ms");
+  add_max_stall_flag(command, [&](uint64_t stall) { options.set_max_stall_us(stall); });
   add_amount(
       command, "--timeout", "TIME", parse_in<std::chrono::milliseconds>,
       [&](uint64_t timeout) { options.set_timeout_ms(timeout); },

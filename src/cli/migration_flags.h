@@ -11,5 +11,6 @@ namespace caravan {
 void add_migration_flags(CLI::App& command, api::MigrationOptions& options);
 
 void add_bandwidth_flag(CLI::App& command, const std::function<void(uint64_t bits_per_s)>& set);
+void add_max_stall_flag(CLI::App& command, const std::function<void(uint64_t)>& store_us);
 
 }  // namespace caravan

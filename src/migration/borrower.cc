@@ -7,13 +7,23 @@
 
 namespace caravan {
 
+namespace {
+
+Duration max_stall_of(const auto& message) {
+  return std::clamp<uint64_t>(message.max_stall_us(), 1'000, 3'600'000'000) * 1us;
+}
+
+}  // namespace
+
 Borrower::Borrower(Participant& destination, const wire::Offer& offer)
     : destination_(destination),
-      max_stall_(std::clamp<uint64_t>(offer.max_stall_us(), 1'000, 3'600'000'000) * 1us),
+      max_stall_(max_stall_of(offer)),
       audit_seed_(offer.audit_seed()),
       guests_(group_.size()) {}
 
 void Borrower::hear(const wire::Heartbeat& heartbeat) {
+  max_stall_ = max_stall_of(heartbeat);
+  credit_.set_max_stall(max_stall_);
   credit_.set_path(heartbeat.return_pages_per_s(), destination_.round_trip());
   padding_left_ = padding_asked_ = heartbeat.padding_pages();
   if (padding_left_ > 0) destination_.wake(Duty::kSendBulk);
@@ -43,6 +53,7 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
   state.loan = loan;
+  state.borrowed_at = destination_.now();
   state.last = state.repeat = false;
   lent_.push_back(guest);
   share_credit();
@@ -181,7 +192,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   pages.add(vm.memory(), taken.written);
-  const bool holds_reply = vm.output().waiting();
+  const std::optional<Instant> awaited_since =
+      vm.output().waiting() ? std::optional(reply_awaited_since(state)) : std::nullopt;
   vm.output().seal();
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
@@ -196,9 +208,17 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                  .guests_slowed = slowed_ > 0},
                 state.checkpointed_at);
   state.sent.push_back({checkpoint.number(), std::move(taken.written), state.dirtied_at_checkpoint,
-                        *std::exchange(state.due_at, std::nullopt), holds_reply});
+                        *std::exchange(state.due_at, std::nullopt), awaited_since});
   if (state.last) state.loan = 0;
   return ok();
+}
+
+// A client that the source has just sent on has been waiting since the guest stopped there.
+Instant Borrower::reply_awaited_since(Guest& state) const {
+  const std::optional<Instant> borrowed_at = std::exchange(state.borrowed_at, std::nullopt);
+  const Duration round_trip = destination_.round_trip();
+  const bool sent_on = borrowed_at && *state.due_at - *borrowed_at < round_trip;
+  return sent_on ? *borrowed_at - round_trip / 2 : *state.due_at;
 }
 
 void Borrower::release(GuestIndex guest, uint64_t number) {
@@ -207,8 +227,9 @@ void Borrower::release(GuestIndex guest, uint64_t number) {
     const Unacknowledged& checkpoint = state.sent.front();
     state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
     group_[guest]->output().release();
-    if (checkpoint.holds_reply)
-      state.longest_hold = std::max(state.longest_hold, destination_.now() - checkpoint.due_at);
+    if (checkpoint.reply_awaited_since)
+      state.longest_hold =
+          std::max(state.longest_hold, destination_.now() - *checkpoint.reply_awaited_since);
   }
 }
 
@@ -223,7 +244,8 @@ void Borrower::share_credit() {
   }
   const uint64_t allowed = credit_.allowance(lent_.size(), debt, checkpoint_pages_);
   for (const GuestIndex guest : lent_) {
-    group_[guest]->execution().set_dirty_limit(guests_[guest].dirtied_at_acknowledgement + allowed);
+    Guest& state = guests_[guest];
+    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + allowed, destination_.now());
   }
 }
 
@@ -253,11 +275,12 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
   return state.sent.empty() ? state.due_at : state.sent.front().due_at;
 }
 
-Duration Borrower::longest_hold(GuestIndex guest) const {
+std::optional<Instant> Borrower::holding_since(GuestIndex guest) const {
   const Guest& state = guests_[guest];
-  const auto held = std::ranges::find_if(state.sent, &Unacknowledged::holds_reply);
-  if (held == state.sent.end()) return state.longest_hold;
-  return std::max(state.longest_hold, destination_.now() - held->due_at);
+  for (const Unacknowledged& checkpoint : state.sent) {
+    if (checkpoint.reply_awaited_since) return checkpoint.reply_awaited_since;
+  }
+  return group_[guest]->output().waiting() ? state.due_at : std::nullopt;
 }
 
 }  // namespace caravan

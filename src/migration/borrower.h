@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "migration/brake.h"
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
 #include "migration/transfer/page_readers.h"
@@ -56,8 +57,9 @@ class Borrower {
 
   // Since when its oldest checkpoint has waited for a receipt, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;
-  // The longest that any of its replies has waited for one.
-  Duration longest_hold(GuestIndex guest) const;
+  // Of any reply: since when one has been held, and the longest hold that is over.
+  std::optional<Instant> holding_since(GuestIndex guest) const;
+  Duration longest_hold(GuestIndex guest) const { return guests_[guest].longest_hold; }
   Duration max_stall() const { return max_stall_; }
 
  private:
@@ -66,7 +68,7 @@ class Borrower {
     std::vector<PageNumber> written;
     uint64_t pages_dirtied;
     Instant due_at;
-    bool holds_reply;
+    std::optional<Instant> reply_awaited_since;
   };
 
   struct Guest {
@@ -84,13 +86,16 @@ class Borrower {
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     Duration longest_hold{};
+    std::optional<Instant> borrowed_at;  // Until its first reply.
     std::vector<PageNumber> rolled_back;
+    Brake brake;
   };
 
   bool pack_checkpoints(Message& message);
   bool pack_padding(Message& message);
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
+  Instant reply_awaited_since(Guest& state) const;
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
@@ -99,7 +104,7 @@ class Borrower {
   Participant& destination_;
   Hypervisor& host_ = destination_.host();
   const Group& group_ = destination_.group();
-  const Duration max_stall_;
+  Duration max_stall_;
   const uint64_t audit_seed_;
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;

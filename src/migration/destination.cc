@@ -25,7 +25,8 @@ Terms terms_of(const Destination::Ticket& ticket) {
 Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
     : Participant(host, ticket.id, terms_of(ticket), std::move(wake)),
       ticket_(std::move(ticket)),
-      protocol_(terms()) {
+      protocol_(terms()),
+      longest_waits_(terms().vms.size()) {
   host.add_reclaimable(*this);
 }
 
@@ -168,6 +169,7 @@ void Destination::on_new_link() {
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
+  std::ranges::fill(longest_waits_, Duration{});
   wire::Resumed& resumed = *send().mutable_resumed();
   if (importer_) importer_->describe(resumed);
   if (accept_) *resumed.mutable_accept() = *accept_;
@@ -179,7 +181,8 @@ void Destination::report_overdue() {
   if (!borrower_) return;
   // A guest that is returned waits on, while the news crosses whatever queue the way back has.
   const Duration longest = lease_for(round_trip(), kLongestLease) - unanswered_for();
-  const Instant limit = now() - std::min(lease(), longest) - borrower_->max_stall();
+  const Instant limit =
+      now() - std::min(lease(), longest) - std::min<Duration>(borrower_->max_stall(), kLeaseSlack);
   for (const GuestIndex guest : group().indexes()) {
     if (std::min(importer_->waiting_since(guest).value_or(kNever),
                  borrower_->waiting_since(guest).value_or(kNever)) < limit)
@@ -205,11 +208,24 @@ void Destination::watch_guests() {
   for (Event& event : news) tell(std::move(event));
 }
 
-void Destination::tally(wire::Tally& tally) const {
+Instant Destination::stopped_since(GuestIndex guest) const {
+  return std::min(importer_->waiting_since(guest).value_or(now()),
+                  borrower_->holding_since(guest).value_or(now()));
+}
+
+void Destination::tally(wire::Tally& tally) {
   if (importer_) importer_->tally(tally);
   if (!borrower_) return;
   tally.set_guests_slowed(borrower_->guests_slowed());
   tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
+  for (const GuestIndex guest : group().indexes()) {
+    const bool borrowed = is<destination_loan::Borrowed>(protocol_.loan(guest));
+    const Duration wait = std::max(borrower_->longest_hold(guest),
+                                   borrowed ? now() - stopped_since(guest) : Duration{});
+    if (wait <= longest_waits_[guest]) continue;
+    longest_waits_[guest] = wait;
+    (*tally.mutable_longest_wait_us())[raw(guest)] = wait / 1us;
+  }
 }
 
 bool Destination::give_way() {
@@ -250,12 +266,10 @@ void Destination::carry_out(const Send& sent) {
   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
     for (const PageNumber page : borrower_->rolled_back(returned->guest))
       header.mutable_returned()->mutable_written()->add_pages(raw(page));
+    if (const auto stopped = stopped_at_.extract(returned->guest))
+      header.mutable_returned()->set_stopped_for_us((now() - stopped.mapped()) / 1us);
   }
-  if (!header.has_word()) return;
-  wire::Word& word = *header.mutable_word();
-  tally(*word.mutable_tally());
-  for (const uint32_t guest : word.alive())
-    (*word.mutable_longest_hold_us())[guest] = borrower_->longest_hold(GuestIndex{guest}) / 1us;
+  if (header.has_word()) tally(*header.mutable_word()->mutable_tally());
 }
 
 void Destination::carry_out(Borrow borrow) {
@@ -294,7 +308,10 @@ void Destination::carry_out(RollBack roll_back) {
   wake(Duty::kWork);
 }
 
-void Destination::hold_still(GuestIndex guest) { held_still_.try_emplace(guest, *group()[guest]); }
+void Destination::hold_still(GuestIndex guest) {
+  held_still_.try_emplace(guest, *group()[guest]);
+  stopped_at_.try_emplace(guest, stopped_since(guest));
+}
 
 void Destination::send_clients_home(GuestIndex guest) {
   const uint64_t home = importer_->offer().guests(static_cast<int>(raw(guest))).address();

@@ -76,7 +76,8 @@ class Destination final : public Participant, public Reclaimable {
   Status on_handover(const wire::Handover& handover);
   void watch_guests();
   void report_overdue();
-  void tally(wire::Tally& tally) const;
+  void tally(wire::Tally& tally);
+  Instant stopped_since(GuestIndex guest) const;
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
@@ -110,7 +111,9 @@ class Destination final : public Participant, public Reclaimable {
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
-  uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
+  PerGuest<Duration> longest_waits_;          // As tallied over this link.
+  std::map<GuestIndex, Instant> stopped_at_;  // Of those that are being returned.
+  uint64_t frames_given_up_ = 0;              // Those that were idle when it gave way.
 };
 
 }  // namespace caravan

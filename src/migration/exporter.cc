@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "migration/policy/checkpoints.h"
+
 namespace caravan {
 namespace {
 
@@ -21,14 +23,12 @@ Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol
                    const api::MigrationOptions& options, uint64_t audit_seed)
     : source_(source),
       protocol_(protocol),
-      max_stall_(options.max_stall_us() > 0 ? options.max_stall_us() * 1us
-                                            : policy::kDefaultMaxStall),
       audit_seed_(audit_seed),
       sender_(source.host(), group_, !options.no_sharing()),
       guests_(group_.size()),
       gauge_(options.bandwidth_bits_per_s()),
       situation_{.guests = PerGuest<policy::GuestFigures>(group_.size())},
-      planner_(options.mode(), options.commit_each(), max_stall_) {}
+      planner_(options.mode(), options.commit_each()) {}
 
 bool Exporter::survey_some() {
   if (!sender_.surveyed()) return sender_.survey_some();
@@ -43,11 +43,19 @@ void Exporter::send_offer() {
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
     guests_[guest].private_pages = pages_left(guest);
     guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
+    situation_.guests[guest].pages = vm.memory().pages();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
+  situation_.footprint = sender_.footprint();
+  situation_.max_stall = max_stall();
+  if (!group_.lendable() ||
+      policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
+    if (const Status fits = planner_.check_stop(situation_); !fits.ok())
+      return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
+  }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
-  offer_.set_max_stall_us(max_stall_ / 1us);
+  offer_.set_max_stall_us(max_stall() / 1us);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
   if (linked()) *source_.send().mutable_offer() = offer_;  // Or else `resume` sends it.
@@ -68,6 +76,7 @@ Status Exporter::accept(const wire::Accept& accept) {
 Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_bytes) {
   const Instant now = source_.now();
   sender_.settle_up_to(heartbeat.stamps_settled());
+  if (heartbeat.link_proven()) source_.prove_link();
   guests_slowed_ = heartbeat.tally().guests_slowed();
   return_gauge_.hear({.bytes = source_.bytes_received(),
                       .checkpoint_bytes = checkpoint_bytes,
@@ -89,8 +98,10 @@ Status Exporter::hear(const wire::Heartbeat& heartbeat, uint64_t checkpoint_byte
 
 void Exporter::fill(wire::Heartbeat& heartbeat) {
   heartbeat.set_stamps_settled(sender_.stamps_settled());
+  heartbeat.set_max_stall_us(max_stall() / 1us);
   heartbeat.set_return_pages_per_s(static_cast<uint32_t>(situation_.back.pages_per_s));
-  const bool more_to_lend = in<Copying>() && linked() && situation_.can_lend() &&
+  const bool more_to_lend = in<Copying>() && linked() &&
+                            policy::loans(situation_) != policy::Loans::kNone &&
                             !situation_.at(policy::Place::kHome).empty();
   if (!more_to_lend) return;
   heartbeat.set_padding_pages(return_gauge_.probe(writes_per_s(situation_.guests.all()),
@@ -138,7 +149,9 @@ void Exporter::measure(policy::Staging staging) {
   situation_.link = {gauge_.pages_per_s()};
   situation_.back = return_gauge_.figures(gauge_.pages_per_s());
   situation_.staging = staging;
-  situation_.footprint = sender_.footprint();
+  situation_.round_trip = source_.round_trip();
+  situation_.max_stall = max_stall();
+  situation_.stuck_for = stuck_for(protocol_.state().copy, now);
   situation_.shares_left = sender_.shares_left();
   situation_.pages_sent = sender_.counts().pages_sent;
   for (const GuestIndex guest : group_.indexes()) {
@@ -177,10 +190,10 @@ void Exporter::throttle(std::optional<double> ration) {
   throttle_->refill(*ration, source_.now());
   for (const GuestIndex guest : group_.indexes()) {
     Vm& vm = *group_[guest];
-    if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
     const uint64_t dirtied = vm.memory().pages_dirtied();
+    if (place_of(protocol_.loan(guest)) == policy::Place::kReturning) continue;
     if (dirtied >= vm.execution().dirty_limit()) ++guests_throttled_;
-    vm.execution().set_dirty_limit(dirtied + throttle_->allowance(guest));
+    guests_[guest].brake.set(vm, dirtied + throttle_->allowance(guest), source_.now());
   }
 }
 
@@ -198,17 +211,16 @@ policy::Guests Exporter::due(bool may_hand_over) {
 }
 
 void Exporter::follow(GuestIndex guest) {
-  const bool rests = paused_ || source_.now() < guests_[guest].rests_until;
   situation_.guests[guest].place =
-      rests ? policy::Place::kReturning : place_of(protocol_.loan(guest));
+      paused_ ? policy::Place::kReturning : place_of(protocol_.loan(guest));
+  const auto* const home = std::get_if<protocol::source_loan::Home>(&protocol_.loan(guest));
+  situation_.guests[guest].rests = home != nullptr && source_.now() < home->rests_until;
 }
 
-void Exporter::take_back(GuestIndex guest, const wire::Pages& written) {
-  sender_.distrust(written);
-  Guest& state = guests_[guest];
-  const Instant now = source_.now();
-  if (now - situation_.guests[guest].left_at > policy::kSoundLoanTime) state.loans_ended = 0;
-  state.rests_until = now + policy::rest_after(++state.loans_ended);
+int64_t Exporter::work_left() const {
+  auto left = static_cast<int64_t>(sender_.frames_left());
+  for (const auto& vm : group_) left -= static_cast<int64_t>(vm->splits());
+  return left;
 }
 
 void Exporter::hand_over(GuestIndex guest) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/meters.h"
+#include "migration/brake.h"
 #include "migration/participant.h"
 #include "migration/policy/growth_watch.h"
 #include "migration/policy/link_gauge.h"
@@ -53,11 +54,15 @@ class Exporter {
   void follow(GuestIndex guest);
   // The guest has paused. Call `send_stale` before its handover is sent.
   void hand_over(GuestIndex guest);
-  // The guest is back from a loan, on which it wrote these pages without a receipt.
-  void take_back(GuestIndex guest, const wire::Pages& written);
+  // A guest is back from a loan, on which it wrote these pages without a receipt.
+  void take_back(const wire::Pages& written) { sender_.distrust(written); }
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
+  // The frames that are left to send, less the frames that guests have split. Those add to
+  // the work, but only so many can, so they are no reason to doubt that it ends.
+  int64_t work_left() const;
+  std::string obstacle() const { return planner_.obstacle(situation_); }
   const Sender& sender() const { return sender_; }
   policy::Guests waiting() const { return planner_.waiting(situation_); }
   // Fills in its figures.
@@ -72,8 +77,7 @@ class Exporter {
     uint32_t private_pages = 0;  // As surveyed.
     uint64_t once_shared = 0;    // Before it had split any.
     Duration time_away{};        // The meters' clock stands still then.
-    uint32_t loans_ended = 0;
-    Instant rests_until{};
+    Brake brake;
   };
 
   template <typename... States>
@@ -85,6 +89,7 @@ class Exporter {
     return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
   }
   void send_offer();
+  Duration max_stall() const { return protocol_.state().facts.max_stall; }
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();
 
@@ -104,7 +109,6 @@ class Exporter {
   Participant& source_;
   const protocol::SourceProtocol& protocol_;
   const Group& group_ = source_.group();
-  const Duration max_stall_;
   const uint64_t audit_seed_;
 
   Sender sender_;

@@ -177,6 +177,7 @@ Status Importer::land(const wire::Frames& frames, const Payload& payload) {
   Result<std::vector<FrameId>> filled;
   host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
   RETURN_IF_ERROR(explain(filled.status()));
+  destination_.prove_link();
   if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
   return note_landed(frames.stamp());

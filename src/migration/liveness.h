@@ -21,19 +21,17 @@ class Liveness {
     heartbeat.set_held_ns((now - heard_at_).count());
   }
 
-  // Returns whether it answers one of ours.
-  bool hear(const wire::Heartbeat& heartbeat, Instant now) {
+  void hear(const wire::Heartbeat& heartbeat, Instant now) {
     heard_at_ = now;
     peer_sent_ns_ = heartbeat.sent_ns();
     const Instant echoed{Duration(heartbeat.echo_ns())};
-    if (echoed <= echoed_ || echoed > now) return false;
+    if (echoed <= echoed_ || echoed > now) return;
     echoed_ = echoed;
     first_answer_at_ = std::min(first_answer_at_, now);
     const Duration held = std::clamp(Duration(heartbeat.held_ns()), Duration::zero(), now - echoed);
     const Duration taken = now - echoed - held;
     shortest_ = std::min(shortest_.value_or(taken), taken);
     slowest_ = std::max(slowest_ - slowest_ / kHeartbeatsRemembered, taken);
-    return true;
   }
 
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its

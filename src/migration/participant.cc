@@ -38,8 +38,7 @@ void Participant::strike_out_dead(wire::Word& word) const {
 }
 
 void Participant::consume(Lane lane, const Message& message) {
-  if (message.header.has_heartbeat() && liveness_.hear(message.header.heartbeat(), now()))
-    answered_at_ = now();
+  if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.
   bytes_received_ += message.wire_bytes();
@@ -69,15 +68,19 @@ Status Participant::receive(Lane lane, const Message& message) {
 
 void Participant::tick() {
   check_liveness();
-  // Links that are made, but never carry an answer, do not put the end off.
-  if (now() - answered_at_ > kSilenceLimit + terms_.resume_within + 1s)
-    give_up_unless(error(Code::kDeadlineExceeded, "lost the link to {}: no new one works", peer()));
+  // By then every stream that had anything to carry has carried it.
+  if (link_up_ && unproven_since_ && now() - *unproven_since_ > 2 * kSilenceLimit) prove_link();
   wire::Heartbeat heartbeat;
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
+  heartbeat.set_link_proven(!unproven_since_);
   tell(protocol::Tick{lease()});
   on_tick(heartbeat);
   *send().mutable_heartbeat() = std::move(heartbeat);
+}
+
+void Participant::prove_link() {
+  if (std::exchange(unproven_since_, std::nullopt)) tell(protocol::Proven{});
 }
 
 void Participant::check_liveness() {
@@ -99,6 +102,7 @@ void Participant::relinked() {
   bulk_.clear();
   liveness_ = Liveness(now());
   link_up_ = true;
+  unproven_since_ = now();
   on_new_link();
 }
 

@@ -45,7 +45,7 @@ class Participant : public GuestObserver {
   virtual bool work() = 0;
   void tick();  // Every kTickInterval.
   // Before each tick until there is a link, since the peer cannot be heard without one.
-  void await_link() { liveness_ = Liveness(answered_at_ = now()); }
+  void await_link() { liveness_ = Liveness(now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
   void link_failed(const Status& why);
   // There is a new link, and no call for the last is still under way.
@@ -68,6 +68,8 @@ class Participant : public GuestObserver {
   void give_up_unless(const Status& status);
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);
+  // Pages have landed by this link.
+  void prove_link();
   void wake(Duty duty) const { wake_(duty); }
 
   Hypervisor& host() const { return host_; }
@@ -142,8 +144,8 @@ class Participant : public GuestObserver {
   const Wake wake_;
   Group group_;
   Liveness liveness_{now()};
-  Instant answered_at_ = now();         // On any link.
-  std::deque<protocol::Event> events_;  // The first is the one that is being stepped.
+  std::optional<Instant> unproven_since_;  // Of a link that is not the first.
+  std::deque<protocol::Event> events_;     // The first is the one that is being stepped.
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;
   uint64_t bytes_sent_ = 0;

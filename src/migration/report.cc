@@ -14,6 +14,9 @@ using namespace protocol::source_commit;
 using namespace protocol::source_loan;
 using api::Migration;
 
+// Heartbeats alone cannot show a shorter one.
+constexpr Duration kNoticeableSilence = 5 * kTickInterval;
+
 Migration::State state_for(Verdict verdict) {
   switch (verdict) {
     case Verdict::kAborted:
@@ -72,7 +75,8 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       exporter_(exporter),
       lender_(lender),
       heard_(std::move(start)),
-      stalls_(source.group().size()) {
+      stalls_(source.group().size()),
+      on_loan_(source.group().size()) {
   for (const auto& vm : source.group())
     heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
 }
@@ -80,19 +84,50 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
 void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
-  if (header.has_heartbeat()) note(header.heartbeat().tally());
-  if (header.has_running() && header.running().guest() < stalls_.size() && exporter_.lends()) {
-    Stall& stall = stalls_.at(header.running().guest());
-    stall.longest = std::max(stall.longest.value_or(0s), source_.now() - stall.paused_at);
+  if (header.has_word()) note(header.word().tally());
+  if (header.has_heartbeat()) {
+    note(header.heartbeat().tally());
+    note_silence();
+    heard_at_ = source_.now() - source_.unanswered_for() + source_.round_trip();
   }
-  if (!header.has_word()) return;
-  note(header.word().tally());
-  for (const auto& [guest, hold_us] : header.word().longest_hold_us()) {
-    if (guest >= stalls_.size()) continue;
-    Stall& stall = stalls_.at(guest);
-    stall.longest =
-        std::max<Duration>(stall.longest.value_or(source_.now() - stall.paused_at), hold_us * 1us);
+  if (header.has_running() && header.running().guest() < state_.loans.size() &&
+      runs_on_loan(GuestIndex{header.running().guest()}))
+    stalls_.run(GuestIndex{header.running().guest()}, source_.now());
+  if (header.has_returned() && header.returned().written().guest() < state_.loans.size()) {
+    const GuestIndex guest{header.returned().written().guest()};
+    const Duration before = std::min<uint64_t>(header.returned().stopped_for_us(), 1h / 1us) * 1us;
+    if (is<Lent, Recalling>(protocol_.loan(guest)))
+      stalls_.stop(guest, source_.now() - source_.round_trip() / 2 - before);
   }
+}
+
+bool Report::runs_on_loan(GuestIndex guest) const {
+  const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+  return lent != nullptr && !lent->standing_until;
+}
+
+// A lent guest answers nobody while the link does not work both ways.
+void Report::note_silence() {
+  const Duration silence = source_.now() - heard_at_;
+  if (silence < kNoticeableSilence) return;
+  for (const GuestIndex guest : source_.group().indexes()) {
+    if (runs_on_loan(guest)) stalls_.note(guest, silence);
+  }
+}
+
+void Report::follow(GuestIndex guest) {
+  const source_loan::State& loan = protocol_.loan(guest);
+  const bool was_on_loan = std::exchange(on_loan_[guest], runs_on_loan(guest)) != 0;
+  if (runs_on_loan(guest)) return;
+  // One that moves with the link in order has run throughout.
+  const bool silent = source_.now() - heard_at_ >= kNoticeableSilence;
+  stalls_.stop(guest, was_on_loan && silent ? heard_at_ : source_.now());
+  if (is<Home, Reconciling, Gone>(loan)) stalls_.run(guest, source_.now());
+}
+
+bool Report::excused() const {
+  return paused_by_ || obstacle() == Migration::ETCD ||
+         !is<Open, Recording, Abandoning, InDoubt>(state_.commit);
 }
 
 void Report::note(const wire::Capacity& capacity) {
@@ -108,6 +143,10 @@ void Report::note(const wire::Tally& tally) {
   heard_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);
   heard_.mutable_fault_ms()->set_p99(tally.fault_p99_us() / 1e3);
   heard_.mutable_fault_ms()->set_max(tally.fault_max_us() / 1e3);
+  for (const auto& [guest, wait_us] : tally.longest_wait_us()) {
+    if (guest < state_.loans.size())
+      stalls_.note(GuestIndex{guest}, std::min<uint64_t>(wait_us, 1h / 1us) * 1us);
+  }
 }
 
 void Report::note_mismatches() {
@@ -123,6 +162,7 @@ void Report::note_mismatches() {
 }
 
 void Report::tick() {
+  note_silence();
   reverse_rate_.sample(source_.bytes_received(), source_.now());
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
@@ -239,11 +279,7 @@ void Report::describe_guests(Migration& status) const {
 }
 
 void Report::describe_stalls(Migration& status) const {
-  std::vector<Duration> stalls;
-  for (const Stall& stall : stalls_) {
-    if (stall.longest) stalls.push_back(*stall.longest);
-  }
-  std::ranges::sort(stalls);
+  const std::vector<Duration> stalls = stalls_.longest(ended_at_.value_or(source_.now()));
   Migration::Stall& shown = *status.mutable_stall_ms();
   shown.set_median(stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
   shown.set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));

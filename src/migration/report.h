@@ -5,6 +5,7 @@
 #include "base/meters.h"
 #include "migration/exporter.h"
 #include "migration/lender.h"
+#include "migration/stalls.h"
 #include "proto/model.pb.h"
 
 namespace caravan {
@@ -21,7 +22,8 @@ class Report {
   // Takes the figures that only the destination has from any of its messages.
   void hear(const wire::Header& header);
   void note(const wire::Capacity& capacity);
-  void note_pause(GuestIndex guest) { stalls_[guest].paused_at = source_.now(); }
+  // Call it with every effect that names a guest.
+  void follow(GuestIndex guest);
   // While the guests' tables still show which pages they share.
   void note_mismatches();
   // Who has paused the migration, if anybody has.
@@ -31,13 +33,10 @@ class Report {
 
   api::Migration::State phase() const;
   api::Migration status() const;
+  // Whether it is up to an operator or to etcd that the migration gets on.
+  bool excused() const;
 
  private:
-  struct Stall {
-    Instant paused_at{};
-    std::optional<Duration> longest;
-  };
-
   template <typename... States>
   size_t count() const {
     return std::ranges::count_if(state_.loans,
@@ -49,6 +48,8 @@ class Report {
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
+  void note_silence();
+  bool runs_on_loan(GuestIndex guest) const;
 
   const Participant& source_;
   const protocol::SourceProtocol& protocol_;
@@ -56,7 +57,9 @@ class Report {
   const Exporter& exporter_;
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.
-  PerGuest<Stall> stalls_;
+  Stalls stalls_;
+  PerGuest<char> on_loan_;  // As last followed.
+  Instant heard_at_{};      // When the link was last known to work both ways.
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;

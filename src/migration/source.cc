@@ -37,7 +37,10 @@ Source::Source(Hypervisor& host, const Order& order, const Group& group, Wake wa
       protocol_(begin(group)),
       exporter_(*this, protocol_, order.options, order.seed),
       lender_(*this, protocol_, order.seed),
-      report_(*this, protocol_, exporter_, lender_, order.status) {}
+      report_(*this, protocol_, exporter_, lender_, order.status) {
+  set_max_stall(order.options.max_stall_us() > 0 ? order.options.max_stall_us() * 1us
+                                                 : policy::kDefaultMaxStall);
+}
 
 SourceProtocol Source::begin(const Group& group) {
   for (const auto& vm : group) enlist(vm);
@@ -60,6 +63,12 @@ void Source::resume() {
 void Source::set_bandwidth(uint64_t bits_per_s) {
   new_bandwidth_ = bits_per_s;
   exporter_.set_bandwidth(bits_per_s);
+  tell(Excused{});
+}
+
+void Source::set_max_stall(Duration max_stall) {
+  tell(StallLimit{max_stall});
+  tell(Excused{});
 }
 
 // What happens.
@@ -143,8 +152,18 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
+  tell(report_.excused() ? Event(Excused{}) : remaining());
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
+}
+
+// Besides its pages, each guest has to pass its audit, and to move.
+Remaining Source::remaining() const {
+  int64_t left = exporter_.work_left();
+  for (const GuestIndex guest : group().indexes()) {
+    if (!is<source_loan::Gone>(protocol_.loan(guest))) left += lender_.audited(guest) ? 1 : 2;
+  }
+  return {left, exporter_.obstacle()};
 }
 
 void Source::guest_signalled(Vm& vm) {
@@ -190,7 +209,10 @@ void Source::step(const Event& event) {
     std::visit(
         [this](const auto& each) {
           carry_out(each);
-          if constexpr (requires { each.guest; }) exporter_.follow(each.guest);
+          if constexpr (requires { each.guest; }) {
+            exporter_.follow(each.guest);
+            report_.follow(each.guest);
+          }
         },
         effect);
   }
@@ -205,7 +227,6 @@ void Source::step(const Event& event) {
 void Source::carry_out(const Send& sent) { encode(sent.message, send()); }
 
 void Source::carry_out(Pause pause) {
-  report_.note_pause(pause.guest);
   pausing_[pause.guest] = std::make_unique<Vm::Stop>(*group()[pause.guest]);
 }
 

@@ -47,6 +47,7 @@ class Source final : public Participant {
   void pause(std::string by);
   void resume();
   void set_bandwidth(uint64_t bits_per_s);
+  void set_max_stall(Duration max_stall);
   uint64_t bandwidth_bits_per_s() const { return exporter_.bandwidth_bits_per_s(); }
 
   // These grow with the guests and need no lock, so they are better freed without it. Afterwards
@@ -67,6 +68,7 @@ class Source final : public Participant {
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
   Status on_resumed(const wire::Resumed& resumed);
+  protocol::Remaining remaining() const;
   void hand_over_due();
   void send_handover();
 
@@ -74,7 +76,7 @@ class Source final : public Participant {
   void carry_out(protocol::Pause pause);
   void carry_out(protocol::HandOver handover);
   void carry_out(protocol::Redirect redirect);
-  void carry_out(protocol::Resend resend) { exporter_.take_back(resend.guest, returned_); }
+  void carry_out(protocol::Resend) { exporter_.take_back(returned_); }
   void carry_out(protocol::ApplyCheckpoint) { lender_.apply_staged(); }
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::HoldClients hold);

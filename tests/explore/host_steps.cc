@@ -167,6 +167,7 @@ void World::Explorer::reconnect() {
         next.link_ = {.back = {{Reconnected{}}}};
         next.source_.linked = next.destination_.linked = true;
         next.step(next.destination_, 0, Reconnected{});
+        next.step(next.destination_, 0, Proven{});
       });
 }
 

@@ -63,6 +63,14 @@ TEST_F(Words, AGuestThatDiesWhileTheWordWaitsIsLeftOutOfItAndQuarantined) {
   EXPECT_FALSE(copy(vms[1], source).is(Standing::kLent));
 }
 
+TEST_F(Words, ANewAgentDoesNotRefuseWhatTheLastOneMayHaveRun) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  destination.restart();
+  finish();
+  EXPECT_THAT(move->ending->quarantined_vms(), UnorderedElementsAreArray(vms));
+}
+
 TEST_F(Words, ADestinationKeepsAGuestThatTheSourcesWordLeavesOut) {
   start(vms, Options::POSTCOPY);
   ASSERT_TRUE(await_commit());

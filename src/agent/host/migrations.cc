@@ -204,11 +204,17 @@ Result<api::Migration> Migrations::resume(const std::string& id) const {
 }
 
 Result<api::Migration> Migrations::set(const api::SetMigrationRequest& request) const {
-  if (!request.has_bandwidth_bits_per_s()) return invalid("say what to set, such as the bandwidth");
-  RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
+  if (!request.has_bandwidth_bits_per_s() && request.max_stall_us() == 0)
+    return invalid("say what to set: --bandwidth, --max-stall or both");
+  api::MigrationOptions options;
+  options.set_bandwidth_bits_per_s(request.bandwidth_bits_per_s());
+  options.set_max_stall_us(request.max_stall_us());
+  RETURN_IF_ERROR(check_options(options));
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, find(request.id()));
-  return outbound->steer(
-      [&](Source& source) { source.set_bandwidth(request.bandwidth_bits_per_s()); });
+  return outbound->steer([&](Source& source) {
+    if (request.has_bandwidth_bits_per_s()) source.set_bandwidth(request.bandwidth_bits_per_s());
+    if (request.max_stall_us() > 0) source.set_max_stall(request.max_stall_us() * 1us);
+  });
 }
 
 void Migrations::cancel_all(const std::string& reason) {

@@ -10,17 +10,14 @@ namespace caravan::policy {
 // Notices when a backlog does not shrink although pages are being sent.
 class Convergence {
  public:
-  void observe(double backlog, uint64_t pages_sent, Duration at) {
-    if (last_ && at - last_->at < kConvergenceWindow) return;
-    if (last_) {
-      const auto sent = static_cast<double>(pages_sent - last_->pages_sent);
-      if (last_->backlog - backlog < kLeastGain * sent) ++setbacks_;
-    }
-    last_ = {at, backlog, pages_sent};
+  // Whether it has just had such a *setback*. Over fewer than `least_pages`, chance would decide.
+  bool set_back(double backlog, uint64_t pages_sent, Duration at, double least_pages) {
+    const Sample last = last_.value_or(Sample{at, backlog, pages_sent});
+    const auto sent = static_cast<double>(pages_sent - last.pages_sent);
+    const bool over = at - last.at >= kConvergenceWindow && sent >= least_pages;
+    last_ = over ? Sample{at, backlog, pages_sent} : last;
+    return over && last.backlog - backlog < kLeastGain * sent;
   }
-
-  // How many times it has failed to shrink.
-  size_t setbacks() const { return setbacks_; }
 
  private:
   struct Sample {
@@ -30,7 +27,6 @@ class Convergence {
   };
 
   std::optional<Sample> last_;
-  size_t setbacks_ = 0;
 };
 
 }  // namespace caravan::policy

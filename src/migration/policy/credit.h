@@ -23,6 +23,7 @@ class Credit {
 
   explicit Credit(Duration max_stall) : max_stall_(max_stall) {}
 
+  void set_max_stall(Duration max_stall) { max_stall_ = max_stall; }
   // The credit is what the way back carries in a certain time, so it follows the source's measure.
   void set_path(double pages_per_s, Duration round_trip);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "migration/policy/tuning.h"
 #include "migration/protocol/timing.h"
 
@@ -50,13 +51,18 @@ GuestIndex most_pressing(const Situation& now, const Guests& guests) {
 // What the way back carries, in the pages that guests write at home.
 double capacity(const Situation& now) { return now.back.pages_per_s / now.back.cost; }
 
-bool starved(const Situation& now) {
-  return now.back.pages_per_s * to_seconds(kStarvedTime) <
-         kPagesForReply * static_cast<double>(now.guests.size());
+// A backlog that is gone before anybody has waited for it.
+double negligible_pages(const Situation& now) {
+  return now.link.pages_per_s *
+         to_seconds(std::min(now.max_stall / kNegligiblePartOfStall, kNegligibleTime));
 }
 
-bool can_lend_early(const Situation& now) {
-  return now.staging == Staging::kAmple && !starved(now);
+std::string advice_on_stop(const Situation& now, Duration stop) {
+  return fmt::format(
+      "without a loan the VMs would stand still for about {}, and they may for {}; allow that with "
+      "--max-stall {}s",
+      format_duration(stop), format_duration(std::max<Duration>(now.max_stall, 5s)),
+      (2 * stop) / 1s + 1);
 }
 
 double share_left(const Situation& now, const Guests& guests) {
@@ -71,8 +77,20 @@ bool affordable(const Situation& now, const Guests& wave) {
 
 }  // namespace
 
+Loans loans(const Situation& now) {
+  if (now.staging == Staging::kNone || now.round_trip > kLongestPathForLoans) return Loans::kNone;
+  if (now.back.measured) {
+    double needed = 0;
+    for (const GuestFigures& guest : now.guests)
+      needed += std::min(guest.writes_per_s, 1 / to_seconds(kStarvedTime));
+    if (now.back.pages_per_s < needed) return Loans::kStarved;
+    if (now.back.pages_per_s < kLeastReturnPagesPerS) return Loans::kBrief;
+  }
+  return now.staging == Staging::kAmple ? Loans::kLong : Loans::kBrief;
+}
+
 Guests lendable(const Situation& now, const Guests& guests) {
-  if (!can_lend_early(now)) return {};
+  if (loans(now) < Loans::kLong) return {};
   Guests lightest = guests;
   sort_lightest_first(now, lightest);
   double room = kLendableLoad * capacity(now) - writes_of(now, now.at(Place::kAway));
@@ -89,7 +107,7 @@ Guests lendable(const Situation& now, const Guests& guests) {
 
 Guests excess(const Situation& now) {
   Guests lent = now.at(Place::kAway);
-  if (!can_lend_early(now)) return lent;
+  if (loans(now) < Loans::kLong) return lent;
   double load = writes_of(now, lent);
   if (load <= capacity(now)) return {};
   sort_lightest_first(now, lent);
@@ -106,15 +124,19 @@ double work_at_stake(const Situation& now, const Guests& wave) {
   return writes > capacity(now) ? (1 - capacity(now) / writes) * share_left(now, wave) : 0;
 }
 
-Duration rest_after(uint32_t loans) {
-  return kFirstRest * (1 << std::min(loans - 1, kMostRestDoublings));
+Duration stop_time(const Situation& now, const Guests& guests) {
+  const double to_send = now.shares_left + backlog_of(now, guests);
+  const double to_audit =
+      std::min(now.total(&GuestFigures::pages, guests), static_cast<double>(now.footprint));
+  return from_seconds((to_send > 0 ? to_send / now.link.pages_per_s : 0) +
+                      to_audit / kAuditPagesPerS) +
+         2 * now.round_trip;
 }
 
-Planner::Planner(Mode mode, bool commit_each, Duration max_stall)
+Planner::Planner(Mode mode, bool commit_each)
     : asked_(mode),
       commit_each_(commit_each),
-      mode_(mode == Options::AUTO ? Options::PRECOPY : mode),
-      max_stall_(max_stall) {}
+      mode_(mode == Options::AUTO ? Options::PRECOPY : mode) {}
 
 void Planner::forget_those_who_left(const Situation& now) {
   const auto has_left = [&](GuestIndex guest) { return now.guests[guest].place != Place::kHome; };
@@ -124,8 +146,7 @@ void Planner::forget_those_who_left(const Situation& now) {
 
 Guests Planner::review(const Situation& now) {
   forget_those_who_left(now);
-  const Duration passed = now.watched - std::exchange(reviewed_at_, now.watched);
-  starved_for_ = std::max(starved_for_ + (starved(now) ? passed : -passed), Duration::zero());
+  take_step(now);
   choose_mode(now);
   if (mode_ == Options::RELAY && !commit_each_ && !wave_.empty()) {
     // The last wave is of all that cannot be lent, and any other is of one that can.
@@ -134,29 +155,40 @@ Guests Planner::review(const Situation& now) {
   if (!wave_.empty() && in_last_wave()) {
     for (const GuestIndex guest : waiting(now)) wave_.push_back(guest);
   }
-  if (!wave_.empty() && coldest_heat(now, wave_) != 0 && !holds_back(now))
-    convergence_.observe(backlog_of(now, wave_), now.pages_sent, now.watched);
   return recalls(now);
 }
 
 Guests Planner::recalls(const Situation& now) {
   // Once the last guests are leaving, the quickest relief is the commit.
   const bool ending = in_last_wave() && wave_.empty();
-  const bool worth_it = mode_ != Options::POSTCOPY && !commit_each_ && !ending &&
+  const bool worth_it = lends(now) && mode_ != Options::POSTCOPY && !commit_each_ && !ending &&
                         share_left(now, now.at(Place::kHome)) > kMostWorkAtStake;
   Guests guests;
-  if (worth_it) guests = falls_back(now) ? now.at(Place::kAway) : excess(now);
+  if (worth_it) guests = excess(now);
   overloaded_reviews_ = guests.empty() ? 0 : overloaded_reviews_ + 1;
   return overloaded_reviews_ >= kReviewsBeforeRecall ? guests : Guests{};
 }
 
-bool Planner::falls_back(const Situation& now) const {
-  return asked_ == Options::AUTO && now.back.pages_per_s < kLeastReturnPagesPerS;
+void Planner::take_step(const Situation& now) {
+  const double rate = std::min(now.link.pages_per_s, now.back.pages_per_s);
+  if (rate > 2 * rate_at_step_) step_ = Step::kLend;
+  const Step before = step_;
+  const bool watched = !wave_.empty() && coldest_heat(now, wave_) != 0 && now.may_hand_over;
+  if (watched && convergence_.set_back(backlog_of(now, wave_), now.pages_sent, now.watched,
+                                       2 * kLeastRationSaved * static_cast<double>(wave_.size()))) {
+    set_back_ = true;
+    if (must_converge(now) && step_ < Step::kFetch) step_ = Step{raw(step_) + 1};
+  }
+  const bool failed = last_wave_left_ && std::ranges::any_of(now.guests, &GuestFigures::rests);
+  if (failed || now.stuck_for > kStuckUntilSlowed) step_ = std::max(step_, Step::kSlow);
+  if (now.stuck_for > kStuckUntilStopped) step_ = Step::kStop;
+  if (step_ != before) rate_at_step_ = rate;
 }
 
 void Planner::choose_mode(const Situation& now) {
   Mode mode = asked_;
-  if (!lends(now) || falls_back(now)) {
+  if (!lends(now) || step_ > Step::kLend ||
+      (asked_ == Options::AUTO && loans(now) < Loans::kLong)) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
     const bool wasteful =
@@ -185,8 +217,10 @@ void Planner::form_wave(const Situation& now) {
   const Guests all = waiting(now);
   if (all.empty()) return;
   convergence_ = {};
+  set_back_ = false;
   // Committing each is pointless unless guests arrive one by one, whatever they write.
   const bool singly = commit_each_ && mode_ != Options::POSTCOPY;
+  if (singly && now.stuck_for < kStuckUntilSlowed) step_ = Step::kLend;
   const Guests candidates = singly ? all : mode_ == Options::RELAY ? lendable(now, all) : Guests{};
   last_wave_ = candidates.empty() && mode_ == Options::RELAY;
   wave_ = candidates.empty() ? all : Guests{most_pressing(now, candidates)};
@@ -206,6 +240,7 @@ Guests Planner::due(const Situation& now) {
   if (!wave_.empty() && (at_once || wave_is_ready(now))) {
     // The busiest have the most to lose on loan, so they go last.
     sort_lightest_first(now, wave_);
+    last_wave_left_ = in_last_wave();
     ready_.assign(wave_.begin(), wave_.end());
     wave_.clear();
   }
@@ -215,6 +250,7 @@ Guests Planner::due(const Situation& now) {
   Guests due;
   double ahead = backlog_of(now, now.at(Place::kAway));
   for (const GuestIndex guest : ready_) {
+    if (now.guests[guest].rests) break;
     if (!at_once && lends(now) && ahead > negligible_pages(now)) break;
     ahead += now.guests[guest].backlog;
     due.push_back(guest);
@@ -228,37 +264,73 @@ bool Planner::wave_is_ready(const Situation& now) const {
   // Between two harvests the backlog cannot be expected to fall below what one of them brings.
   const double floor = std::min(resends, now.link.pages_per_s) * to_seconds(kTickInterval);
   if (backlog <= std::max(negligible_pages(now), floor)) return true;
-  if (must_converge(now)) return convergence_.setbacks() > kRations.size();
+  if (must_converge(now))
+    return step_ == Step::kFetch || (step_ == Step::kStop && (set_back_ || !lends(now)));
 
   const bool wasteful = resends > kWasteForFaults * now.link.pages_per_s;
-  if (!affordable(now, wave_)) return convergence_.setbacks() > 0;
+  if (!affordable(now, wave_)) return set_back_;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(now.footprint)) return true;
-  return convergence_.setbacks() > 0 || coldest_heat(now, wave_) == kHottest ||
-         copying_is_futile(now, wave_);
+  return set_back_ || coldest_heat(now, wave_) == kHottest || copying_is_futile(now, wave_);
 }
 
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
 bool Planner::must_converge(const Situation& now) const {
-  if (mode_ == Options::PRECOPY || (last_wave_ && !can_lend_early(now))) return true;
+  if (mode_ == Options::PRECOPY || (last_wave_ && loans(now) < Loans::kLong)) return true;
   return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
          !affordable(now, wave_);
 }
 
-// The commit needs every guest on loan at once, so nobody leaves for it before that can work.
+// The commit needs every guest away at once, so nobody leaves for it before that can work.
 bool Planner::holds_back(const Situation& now) const {
-  if (!now.may_hand_over) return true;
+  if (!now.may_hand_over || (!lends(now) && !can_stop(now))) return true;
   if (!in_last_wave()) return false;
-  if (!now.at(Place::kReturning).empty()) return true;
-  return lends(now) && starved(now);
+  const auto unfit = [](const GuestFigures& guest) {
+    return guest.rests || guest.place == Place::kReturning;
+  };
+  return std::ranges::any_of(now.guests, unfit) ||
+         (loans(now) == Loans::kStarved && step_ < Step::kStop);
 }
 
 bool Planner::lends(const Situation& now) const {
-  return now.can_lend() && starved_for_ < kPatienceWhileStarved;
+  return loans(now) != Loans::kNone && !(step_ == Step::kStop && can_stop(now));
 }
 
-double Planner::negligible_pages(const Situation& now) const {
-  return now.link.pages_per_s *
-         to_seconds(std::min(max_stall_ / kNegligiblePartOfStall, kNegligibleTime));
+// Those that stand still together are the whole group, or else the one whose turn it is.
+Guests Planner::next_to_stop(const Situation& now) const {
+  if (!commit_each_) return now.guests.all();
+  Guests guests = now.at(Place::kAway);
+  guests.insert(guests.end(), wave_.begin(), wave_.end());
+  guests.insert(guests.end(), ready_.begin(), ready_.end());
+  return guests;
+}
+
+bool Planner::can_stop(const Situation& now) const {
+  return stop_time(now, next_to_stop(now)) < longest_stop(now.max_stall);
+}
+
+Status Planner::check_stop(const Situation& now) const {
+  Guests guests = now.guests.all();
+  if (commit_each_)
+    guests = {
+        std::ranges::max(guests, {}, [&](GuestIndex guest) { return now.guests[guest].pages; })};
+  const Duration stop = stop_time(now, guests);
+  if (stop < longest_stop(now.max_stall)) return ok();
+  return error(Code::kFailedPrecondition, "the source has no frames to spare for a loan, and {}{}",
+               advice_on_stop(now, stop), commit_each_ ? "" : ", or use --commit each");
+}
+
+std::string Planner::obstacle(const Situation& now) const {
+  if (now.stuck_for < kStuckUntilStopped) return "";
+  const auto rate = [](double pages_per_s) {
+    return format_frames(static_cast<uint64_t>(pages_per_s));
+  };
+  return fmt::format(
+      "the VMs write {} a second, the link carries {} there and {} back with a round trip of {}, "
+      "and {}, or allow more --bandwidth, or pause the busiest VMs",
+      rate(writes_of(now, now.guests.all())), rate(now.link.pages_per_s),
+      rate(now.back.pages_per_s), format_duration(now.round_trip),
+      advice_on_stop(now,
+                     std::max(stop_time(now, next_to_stop(now)), longest_stop(now.max_stall))));
 }
 
 PageSources Planner::next_pages(const Situation& now, size_t room) {
@@ -270,31 +342,33 @@ PageSources Planner::next_pages(const Situation& now, size_t room) {
 }
 
 std::optional<double> Planner::ration(const Situation& now) const {
-  if (wave_.empty() || convergence_.setbacks() == 0 || !must_converge(now)) return std::nullopt;
-  return kRations[std::min(convergence_.setbacks(), kRations.size()) - 1] * now.link.pages_per_s;
+  if (step_ == Step::kLend) return std::nullopt;
+  return (step_ == Step::kSlow ? kRations.front() : kRations.back()) * now.link.pages_per_s;
 }
 
 std::string Planner::strategy(const Situation& now) const {
   if (now.link.pages_per_s == 0) return "";
-  if (!now.can_lend()) {
-    return "the source has no frames to spare for a loan, so VMs stop for the audit and the "
-           "commit";
+  if (!lends(now)) {
+    return fmt::format("{}, so VMs stop for the audit and the commit",
+                       now.staging == Staging::kNone
+                           ? "the source has no frames to spare for a loan"
+                           : "loans do not work on this link");
   }
   if (mode_ == Options::POSTCOPY) return "VMs run on loan while their memory follows";
   const std::string load =
       fmt::format("VMs write {:.0f}% of what the link carries",
                   100 * writes_of(now, now.guests.all()) / now.link.pages_per_s);
-  if (starved(now)) return load + ": they stay at home while the way back carries next to nothing";
+  if (loans(now) == Loans::kStarved)
+    return load + ": they stay at home while the way back carries next to nothing";
   if (now.staging == Staging::kDwindling)
     return load + ": the source is short of frames, so they are lent only for the commit";
   if (mode_ == Options::RELAY) {
     return load + (last_wave_ ? ": the busiest are lent last and briefly, after their cold pages"
                               : ": they are lent one at a time, so that little is sent twice");
   }
-  if (convergence_.setbacks() > kRations.size())
+  if (step_ >= Step::kFetch)
     return load + ": pre-copy did not converge, so it finishes as a post-copy";
-  if (convergence_.setbacks() > 0)
-    return load + ": the busiest are slowed until pre-copy converges";
+  if (step_ > Step::kLend) return load + ": the busiest are slowed until pre-copy converges";
   return load + ": they are handed over together, after a copy of the coldest pages first";
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/status.h"
 #include "migration/policy/convergence.h"
 #include "migration/policy/page_order.h"
 #include "migration/policy/situation.h"
@@ -12,6 +13,15 @@
 namespace caravan::policy {
 
 using Mode = api::MigrationOptions::Mode;
+
+// What the hosts and the way back allow, from the worst to the best.
+enum class Loans {
+  kNone,     // There are no frames for checkpoints, or no lease covers the path.
+  kStarved,  // The way back could not even carry what replies wait for.
+  kBrief,    // Only for the audit and the commit.
+  kLong,
+};
+Loans loans(const Situation& now);
 
 // As many of these guests as the way back has room for, the lightest first.
 Guests lendable(const Situation& now, const Guests& guests);
@@ -23,9 +33,8 @@ Guests excess(const Situation& now);
 // last page has come, they would all write only what the way back carries.
 double work_at_stake(const Situation& now, const Guests& wave);
 
-// How long a guest stays at home after this many loans that have ended, so that one which keeps
-// coming back still gets its work done.
-Duration rest_after(uint32_t loans);
+// How long these guests would stand still if they were handed over now without a loan.
+Duration stop_time(const Situation& now, const Guests& guests);
 
 // Decides which guests are copied next, when they are handed over, and when they are slowed.
 // Nothing here can break a promise. It only decides how long a migration takes, and how much the
@@ -45,11 +54,15 @@ Duration rest_after(uint32_t loans);
 // Relay lends what the way back carries at present, and recalls guests when that shrinks. With no
 // way back to speak of, all are in its last wave, and it is a pre-copy.
 //
+// Why it ends. A wave that does not shrink leaves with pages missing, if loans are cheap. If they
+// are not, or have failed, the plan takes a Step down, and only a link that has become twice as
+// fast takes it back up. Should the last step not help either, the protocol gives up.
+//
 // It remembers only what it has decided. Where each guest is, it reads from the Situation: any
 // guest that is at home and not in the present wave is waiting for one.
 class Planner {
  public:
-  Planner(Mode mode, bool commit_each, Duration max_stall);
+  Planner(Mode mode, bool commit_each);
 
   // Call after each harvest. It gives the guests to recall.
   Guests review(const Situation& now);
@@ -68,10 +81,22 @@ class Planner {
   // For the operator. Both are empty until there has been a harvest.
   std::string strategy(const Situation& now) const;
   Duration time_left(const Situation& now) const;
+  // What keeps it from ending, and what would help.
+  std::string obstacle(const Situation& now) const;
+  // For guests that cannot be lent: fails if the audit alone would stop them for too long.
+  Status check_stop(const Situation& now) const;
 
  private:
+  enum class Step {
+    kLend,  // As the mode says.
+    kSlow,  // All guests converge together, and may use up only part of the link.
+    kSlower,
+    kFetch,  // They leave with pages missing.
+    kStop,   // They go without a loan, as soon as that stop would be short enough.
+  };
+
   void forget_those_who_left(const Situation& now);
-  bool falls_back(const Situation& now) const;
+  void take_step(const Situation& now);
   void choose_mode(const Situation& now);
   Guests recalls(const Situation& now);
   void form_wave(const Situation& now);
@@ -82,20 +107,22 @@ class Planner {
   }
   bool must_converge(const Situation& now) const;
   bool holds_back(const Situation& now) const;
-  double negligible_pages(const Situation& now) const;
+  Guests next_to_stop(const Situation& now) const;
+  bool can_stop(const Situation& now) const;
 
   Mode asked_;
   bool commit_each_;
   Mode mode_;
-  Duration max_stall_;
 
   Guests wave_;                   // Being copied.
   std::deque<GuestIndex> ready_;  // Copied, and leaving one after another.
   bool last_wave_ = false;
   Convergence convergence_;
   int overloaded_reviews_ = 0;  // In a row.
-  Duration reviewed_at_{};
-  Duration starved_for_{};  // Less the time for which it has not been, so a flicker is no relief.
+  Step step_ = Step::kLend;
+  double rate_at_step_ = 0;  // What the link's narrower direction carried then.
+  bool set_back_ = false;    // This wave.
+  bool last_wave_left_ = false;
   bool followed_fault_ = false;  // In the last message.
 };
 

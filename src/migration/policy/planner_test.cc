@@ -1,5 +1,6 @@
 #include "migration/policy/planner.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "migration/policy/testing.h"
@@ -10,7 +11,7 @@ namespace {
 using Options = api::MigrationOptions;
 using enum Place;
 
-Planner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_each, 50ms}; }
+Planner planner_for(Mode mode, bool commit_each = false) { return {mode, commit_each}; }
 
 // What a tick does.
 Guests plan(Planner& planner, Situation& now) {
@@ -39,7 +40,7 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
       {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
       {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
       {"a busy one", situation({writing(500), writing(600), lent(8000)}), guests({0})},
-      {"a starved one", situation({writing(1)}), {}, {7}},
+      {"a starved one", situation({writing(9)}), {}, {3}},
   };
   for (auto [what, now, expected, back] : kCases) {
     now.back = back;
@@ -116,7 +117,7 @@ TEST(Planner, RationsAPreCopyThatDoesNotConvergeAndThenLetsTheLightestLeaveFirst
   const struct {
     std::optional<double> ration;
     Guests due;
-  } kSteps[] = {{}, {}, {5000}, {1000}, {std::nullopt, guests({1})}, {}};
+  } kSteps[] = {{}, {}, {5000}, {1000}, {1000, guests({1})}, {1000}};
   for (const auto& [ration, due] : kSteps) {
     EXPECT_EQ(plan(planner, now), due) << to_seconds(now.watched);
     EXPECT_EQ(planner.ration(now), ration) << to_seconds(now.watched);
@@ -162,12 +163,38 @@ TEST(Planner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
   }
 }
 
+TEST(Planner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
+  const struct {
+    const char* what;
+    double writes_per_s;
+    ReturnFigures back;
+    Loans expected;
+    Duration round_trip{};
+  } kCases[] = {
+      {"a fast way back", 500, {10'000}, Loans::kLong},
+      {"a slow one", 500, {299}, Loans::kBrief},
+      {"a trickle", 500, {7}, Loans::kStarved},
+      {"a trickle, for guests that write nothing", 0, {7}, Loans::kBrief},
+      {"one that is only assumed to be slow",
+       500,
+       {.pages_per_s = 7, .measured = false},
+       Loans::kLong},
+      {"too far for a lease", 500, {10'000}, Loans::kNone, 1s},
+  };
+  for (const auto& [what, writes_per_s, back, expected, round_trip] : kCases) {
+    Situation now = situation({writing(writes_per_s), writing(writes_per_s)});
+    now.back = back;
+    now.round_trip = round_trip;
+    EXPECT_EQ(loans(now), expected) << what;
+  }
+}
+
 TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   Situation now = situation({writing(500, 0)});
   Planner planner = planner_for(Options::RELAY);
   now.back = {1};
   EXPECT_EQ(plan(planner, now), Guests{});
-  now.watched += 1min;
+  now.stuck_for = 31s;
   EXPECT_EQ(plan(planner, now), guests({0}));
   EXPECT_FALSE(planner.lends(now));
 }
@@ -175,13 +202,39 @@ TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
 TEST(Planner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
   Situation now = situation({writing(500)});
   Planner planner = planner_for(Options::RELAY);
-  for (const auto& [back, time] : {std::pair(1.0, 40s), {10'000, 1s}, {1, 40s}}) {
+  for (const auto& [back, time] : {std::pair(1.0, 20s), {10'000, 1s}, {1, 20s}}) {
     EXPECT_TRUE(planner.lends(now));
     now.back = {back};
-    now.watched += time;
+    now.stuck_for += time;
     plan(planner, now);
   }
   EXPECT_FALSE(planner.lends(now));
+}
+
+TEST(Planner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
+  Situation now = situation({writing(500, 90'000)});
+  Planner planner = planner_for(Options::POSTCOPY);
+  for (const Duration stuck_for : {11s, 0s}) {
+    now.stuck_for = stuck_for;
+    planner.review(now);
+    EXPECT_EQ(planner.mode(), Options::PRECOPY);
+  }
+  now.link = {30'000};
+  now.back = {30'000};
+  planner.review(now);
+  EXPECT_EQ(planner.mode(), Options::POSTCOPY);
+}
+
+TEST(Planner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
+  Situation now = situation({{.pages = 18'000'000}});
+  now.footprint = 18'000'000;
+  now.staging = Staging::kNone;
+  Planner planner = planner_for(Options::AUTO);
+  EXPECT_THAT(message_of(planner.check_stop(now)), testing::HasSubstr("--max-stall 25s"));
+  EXPECT_EQ(plan(planner, now), Guests{});
+  now.max_stall = 25s;
+  EXPECT_TRUE(planner.check_stop(now).ok());
+  EXPECT_EQ(plan(planner, now), guests({0}));
 }
 
 TEST(Planner, FallsBackToPreCopyWhileTheWayBackIsTooSlowForLoans) {

@@ -56,8 +56,17 @@ void ReturnGauge::hear(const Sample& sample, Instant now) {
 }
 
 uint32_t ReturnGauge::probe(double writes_per_s, double there_pages_per_s, Instant now) {
-  const bool due = !probed_at_ || now > *probed_at_ + kProbeTimesBetweenProbes * probe_time();
-  if (due && writes_per_s > kLendableLoad * pages_per_s_) probed_at_ = now;
+  // A probe slows the way there, whose acknowledgements it holds up. So there is none while the way
+  // back is about as fast as that, and they grow rarer for as long as they find nothing new.
+  const bool lacking =
+      std::min(writes_per_s / kLendableLoad, kLendableLoad * there_pages_per_s) > pages_per_s_;
+  const bool news = std::abs(pages_per_s_ - before_probe_) > (1 - kLendableLoad) * pages_per_s_;
+  const Duration interval = kProbeTimesBetweenProbes * probe_time() * (news ? 1 : backoff_);
+  if (lacking && (!probed_at_ || now > *probed_at_ + interval)) {
+    backoff_ = std::min(news ? 2 : 2 * backoff_, kProbeTimesBetweenProbes);
+    before_probe_ = pages_per_s_;
+    probed_at_ = now;
+  }
   if (!probing(now)) return 0;
   const double wanted = std::min(writes_per_s, std::max(there_pages_per_s, pages_per_s_));
   return static_cast<uint32_t>(std::ceil(kProbeGain * wanted * to_seconds(kTickInterval)));
@@ -68,7 +77,8 @@ ReturnFigures ReturnGauge::figures(double there_pages_per_s) const {
       kStreamWindowPages / to_seconds(std::max<Duration>(last_.round_trip, 1us));
   const double assumed = has_been_full_ ? 1 : std::min(there_pages_per_s, one_stream);
   return {.pages_per_s = std::max(pages_per_s_, assumed),
-          .cost = (cost_.amount + kCostPriorPages) / (cost_.per + kCostPriorPages)};
+          .cost = (cost_.amount + kCostPriorPages) / (cost_.per + kCostPriorPages),
+          .measured = has_been_full_};
 }
 
 }  // namespace caravan::policy

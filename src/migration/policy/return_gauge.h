@@ -52,6 +52,8 @@ class ReturnGauge {
   Ratio full_arrivals_;  // The same, while the destination was backlogged.
   Ratio cost_;           // Pages that came back, for each that would have been written at home.
   double pages_per_s_ = 0;
+  double before_probe_ = 0;  // What that was as the last probe began.
+  int backoff_ = 1;
   bool has_been_full_ = false;
 };
 

@@ -55,7 +55,14 @@ TEST_F(ReturnGaugeTest, ProbesBrieflyAndOnlyWhileMoreCouldBeUsed) {
   EXPECT_EQ(gauge_.probe(7000, kThere, now_), 0);
   EXPECT_EQ(gauge_.probe(10'000, kThere, now_), 200);
   EXPECT_EQ(gauge_.probe(10'000, kThere, now_ + 100ms), 0);
-  EXPECT_EQ(gauge_.probe(1e6, kThere, now_ + 1s), 600);
+  // It found nothing new, so the next waits twice as long.
+  EXPECT_EQ(gauge_.probe(1e6, kThere, now_ + 1s), 0);
+  EXPECT_EQ(gauge_.probe(1e6, kThere, now_ + 2s), 600);
+}
+
+TEST_F(ReturnGaugeTest, DoesNotProbeAWayBackThatIsAsFastAsTheWayThere) {
+  carry(0.9 * kThere, true, 1s);
+  EXPECT_EQ(gauge_.probe(1e6, kThere, now_), 0);
 }
 
 TEST_F(ReturnGaugeTest, LearnsWhatALoanCosts) {

@@ -27,7 +27,9 @@ enum class Place {
 
 struct GuestFigures {
   Place place = Place::kHome;
-  Instant left_at{};  // Of one that is away.
+  bool rests = false;  // It has only just come home, and may not leave yet.
+  Instant left_at{};   // Of one that is away.
+  uint32_t pages = 0;
   // The private pages that the destination lacks, in all and by heat.
   uint32_t backlog = 0;
   PagesByHeat by_heat{};
@@ -47,6 +49,8 @@ struct ReturnFigures {
   // The pages that a lent guest sends back for each that it wrote at home. On a long path more
   // writes merge, and clients that wait for their replies make fewer.
   double cost = 1;
+  // Or else it is only assumed, and what has not been measured is not known to be bad.
+  bool measured = true;
 };
 
 // Whether the source has the frames that checkpoints are staged in.
@@ -63,7 +67,10 @@ struct Fault {
 };
 
 struct Situation {
-  Duration watched{};  // Since the first harvest.
+  Duration watched{};    // Since the first harvest.
+  Duration stuck_for{};  // Since it last came nearer to its end.
+  Duration max_stall{};
+  Duration round_trip{};
   LinkFigures link;
   ReturnFigures back;
   Staging staging = Staging::kNone;
@@ -74,7 +81,6 @@ struct Situation {
   uint64_t pages_sent = 0;          // Private ones.
   std::optional<Fault> last_fault;  // Unless the copy has gone there since.
 
-  bool can_lend() const { return staging != Staging::kNone; }
   Guests at(Place place) const {
     return guests.where([&](const GuestFigures& guest) { return guest.place == place; });
   }

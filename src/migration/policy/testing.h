@@ -19,6 +19,7 @@ inline Guests guests(std::initializer_list<uint32_t> numbers) {
 // backlog is added up from its heats.
 inline Situation situation(std::initializer_list<GuestFigures> group) {
   Situation now{.watched = 10s,
+                .max_stall = 50ms,
                 .link = {.pages_per_s = 10'000},
                 .back = {.pages_per_s = 10'000},
                 .staging = Staging::kAmple,

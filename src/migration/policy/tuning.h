@@ -73,12 +73,9 @@ inline constexpr double kLeastReturnPagesPerS = 300;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.
 // Those are counted and not timed, so that a source that has stood still recalls nobody.
 inline constexpr int kReviewsBeforeRecall = 5;
-// The way back is *starved* if it takes this long over this many pages for each guest, which is the
-// least that replies need. Guests then wait at home for it to clear, and in the end go
-// without a loan.
+// The way back is *starved* if it cannot carry a page for each guest that writes in this time,
+// which is the least that replies need.
 inline constexpr Duration kStarvedTime = 250ms;
-inline constexpr double kPagesForReply = 2;
-inline constexpr Duration kPatienceWhileStarved = 1min;
 // If not every guest can be lent, one may take this many times its fair part of the way back.
 // A heavier one would be slowed for the whole migration, for almost no gain.
 inline constexpr double kMostAppetite = 4;
@@ -106,6 +103,15 @@ inline constexpr std::array kRations = {0.5, 0.1};
 // A guest may save up its ration for this long, or this many pages, so that a short burst is free.
 inline constexpr Duration kRationSavingTime = 50ms;
 inline constexpr double kLeastRationSaved = 4;
+
+// ---- A migration that makes no progress
+
+// After this long its guests are slowed until they converge, and after this long they go without a
+// loan. The protocol gives up at kPatience.
+inline constexpr Duration kStuckUntilSlowed = 10s;
+inline constexpr Duration kStuckUntilStopped = 30s;
+// What a stop is reckoned to audit in a second. A host with a few processors to spare does more.
+inline constexpr double kAuditPagesPerS = 1.5e6;
 
 // ---- Messages of pages
 
@@ -190,11 +196,5 @@ inline constexpr uint64_t kLeastHeadroomFrames = 64;
 // ended only when this many reports in a row agree.
 inline constexpr Duration kRoomInterval = 500ms;
 inline constexpr int kWarningsToBelieve = 4;
-
-// A guest that comes back from a loan rests for this long, and twice as long each further time,
-// unless the loan had worked for this long.
-inline constexpr Duration kFirstRest = 100ms;
-inline constexpr Duration kSoundLoanTime = 2s;
-inline constexpr uint32_t kMostRestDoublings = 5;
 
 }  // namespace caravan::policy

@@ -136,9 +136,9 @@ TEST(SourceCommit, Rounds) {
        "Abandoning(Progress(1 0 [1] []) Round(1 [0]) 10000ms)"},
       {InDoubt{{1}, kFirst}, Declined{1},
        "Abandoning(Progress(1 0 [] []) Round(1 [0]) 10000ms), !Unenrolled(0)"},
+      {Abandoning{b_audited, kFirst}, Recorded{1}, ""},
       {Abandoning{b_audited, kFirst, at(9s)}, Tick{}, ""},
       {Abandoning{b_audited, kFirst, at(7s)}, Tick{}, "!RegistryAway"},
-      {Abandoning{b_audited, kFirst}, Recorded{1}, ""},
       {Abandoning{b_audited, kFirst}, Decided{1, Outcome::kAbort},
        "Recording(Progress(1 0 [1] []) Round(2 [1]) 10000ms)"},
 

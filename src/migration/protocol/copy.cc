@@ -1,5 +1,7 @@
 #include "migration/protocol/copy.h"
 
+#include <utility>
+
 #include "base/units.h"
 
 namespace caravan::protocol {
@@ -40,7 +42,32 @@ Next on(Copying state, const In<RegistryAway, ProbeWanted> auto&, Turn&) {
 }
 
 Next on(Copying state, Reachable, Turn& turn) {
-  return Copying{.granting = state.granting, .registry_seen_at = turn.now};
+  state.awaits_registry = false;
+  state.registry_seen_at = turn.now;
+  return state;
+}
+
+Next on(Copying state, const Remaining& remaining, Turn& turn) {
+  if (!state.headway || remaining.left < state.headway->least_left) {
+    state.headway = {remaining.left, turn.now + kPatience, turn.now, turn.terms.resume_within};
+    return state;
+  }
+  Headway& headway = *state.headway;
+  const Duration passed = turn.now - std::exchange(headway.seen_at, turn.now);
+  if (!turn.facts.peer_present()) {
+    const Duration making_up = std::min(passed, headway.for_making_up);
+    headway.for_making_up -= making_up;
+    headway.give_up_at += passed + making_up;
+  } else if (turn.now > headway.give_up_at && !turn.facts.trouble) {
+    turn.give_up("it came no nearer to its end for {}: {}", format_duration(kPatience),
+                 remaining.obstacle);
+  }
+  return state;
+}
+
+Next on(Copying state, Excused, Turn&) {
+  state.headway.reset();
+  return state;
 }
 
 Next on(const Active auto&, const Tick&, Turn& turn) {
@@ -69,6 +96,12 @@ Next on(const Closing&, const In<Abort, LinkLost> auto&, Turn&) { return Closed{
 
 Next react(const State& state, const Event& event, Turn& turn) {
   return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);
+}
+
+Duration stuck_for(const State& state, Instant now) {
+  const auto* const copying = std::get_if<Copying>(&state);
+  if (copying == nullptr || !copying->headway) return {};
+  return std::max(kPatience - (copying->headway->give_up_at - now), Duration::zero());
 }
 
 std::optional<Request> request(const State& state) {

@@ -21,6 +21,14 @@ inline Duration granted(const Renew& renew) {
 //       └───────────┴──────┴──────┴────────────┴─────▶ Closing ─────┘
 namespace source_copy {
 
+// Progress is a new low-water mark of what is left to do. A new link, loan or plan is none.
+struct Headway {
+  int64_t least_left = 0;
+  Instant give_up_at{};
+  Instant seen_at{};
+  Duration for_making_up{};  // A cut is allowed its length, and as much again while this lasts.
+};
+
 struct Surveying {};
 struct Offering {};
 struct Probing {};  // A dry run measures the link.
@@ -29,6 +37,7 @@ struct Copying {    // Handovers, the audit and the rounds included.
   bool granting = false;         // A lease has been granted over this link.
   bool awaits_registry = false;  // Until that has answered, there is no point in a handover.
   std::optional<Instant> registry_seen_at;
+  std::optional<Headway> headway;
 };
 struct Freeing { Instant until; };
 struct Closing { Instant until; };  // The peer's last word says that it is clean.
@@ -38,6 +47,8 @@ using State = std::variant<Surveying, Offering, Probing, SendingMaps, Copying, F
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state);
 inline bool at_end(const State& state) { return is<Closed>(state); }
+// For how much of its patience it has made no progress.
+Duration stuck_for(const State& state, Instant now);
 
 }  // namespace source_copy
 

@@ -12,16 +12,16 @@ TEST(SourceCopy, Rules) {
   EXPECT_EQ("", failures<State>({
       {Surveying{}, Offered{}, "Offering"},
       {Offering{}, Admitted{}, "SendingMaps"},
-      {SendingMaps{}, Built{}, "Copying(no no -)"},
+      {SendingMaps{}, Built{}, "Copying(no no - -)"},
       {SendingMaps{}, Renew{at(3s), 400ms}, ""},
-      {Copying{}, Renew{at(3s), 400ms}, "Copying(yes no -), Send(Grant(3400ms))"},
+      {Copying{}, Renew{at(3s), 400ms}, "Copying(yes no - -), Send(Grant(3400ms))"},
       {Copying{true}, Renew{at(3s), 1h}, "Send(Grant(4500ms))"},
       {Copying{}, Renew{at(3s), -1s}, ""},
       {Closing{at(11s)}, Renew{at(3s), 400ms}, ""},
-      {Copying{true}, LinkLost{}, "Copying(no no -)"},
-      {Copying{true}, RegistryAway{}, "Copying(yes yes -)"},
-      {Copying{true}, ProbeWanted{}, "Copying(yes yes -)"},
-      {Copying{true, true}, Reachable{}, "Copying(yes no 10000ms)"},
+      {Copying{true}, LinkLost{}, "Copying(no no - -)"},
+      {Copying{true}, RegistryAway{}, "Copying(yes yes - -)"},
+      {Copying{true}, ProbeWanted{}, "Copying(yes yes - -)"},
+      {Copying{true, true}, Reachable{}, "Copying(yes no 10000ms -)"},
       {Copying{}, Tick{}, ""},
       {Copying{}, Ended{Verdict::kCommitted}, "Freeing(10020ms)"},
       {Freeing{at(11s)}, Freed{}, "Closed"},
@@ -62,6 +62,20 @@ TEST(DestinationCopy, Rules) {
       {Waiting{}, Ended{}, "Closed"},
       {Receiving{}, Ended{}, "Closed"},
   }));
+}
+
+TEST(SourceCopy, GivesUpWithoutProgress) {
+  using namespace source_copy;
+  const auto with = [](Headway headway) { return Copying{.headway = headway}; };
+  const Headway stuck{100, at(9s), at(9s), 500ms};
+  EXPECT_EQ("", failures<State>({
+      {Copying{}, Remaining{100}, "Copying(no no - Headway(100 70000ms 10000ms 30000ms))"},
+      {with(stuck), Remaining{99}, "Copying(no no - Headway(99 70000ms 10000ms 30000ms))"},
+      {with(stuck), Remaining{100}, "Copying(no no - Headway(100 9000ms 10000ms 500ms)), !GiveUp(aborted)"},
+      {with(stuck), Remaining{200}, "Copying(no no - Headway(100 10500ms 10000ms 0ms))", kSuspended},
+      {with(stuck), Reconnected{}, ""},
+      {with(stuck), Excused{}, "Copying(no no - -)"},
+  }, {.resume_within = 30s}));
 }
 
 // clang-format on

@@ -90,6 +90,12 @@ struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
 struct LinkLost { std::string reason; bool reset = false; };  // Or else it fell silent.
 struct Reconnected {};                     // To the same peer, with what it had.
+struct Proven {};                           // This link has carried pages, or has lasted.
+struct StallLimit { Duration max_stall; };  // The operator's.
+// On every tick: how much is left to do, and what is in the way if that does not fall. It is excused
+// while it waits for an operator or for etcd, and when an operator changes its terms.
+struct Remaining { int64_t left; std::string obstacle; };
+struct Excused {};
 struct ProbeWanted {};                     // A guest is due that would have no loan.
 struct Offered {};                         // The offer has been sent, or has come.
 struct Admitted {};
@@ -122,7 +128,8 @@ struct Ended { Verdict verdict; std::string reason; };  // No more guests will m
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
     Reachable, Recorded, Decided, Listed, TakenBack, Vouched,
-    Tick, GiveUp, Cancelled, LinkLost, Reconnected, ProbeWanted, Offered, Admitted, Built, Freed,
+    Tick, GiveUp, Cancelled, LinkLost, Reconnected, Proven, StallLimit, Remaining, Excused,
+    ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
     Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Ended>;
 

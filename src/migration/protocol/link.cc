@@ -9,8 +9,9 @@ using Next = std::optional<State>;
 
 Next on(const auto&, const auto&, Turn&) { return kStay; }
 
-Next on(Up, const LinkLost& lost, Turn& turn) {
-  if (turn.terms.resume_within > 0s) return Suspended{turn.now + turn.terms.resume_within, lost};
+Next on(Up state, const LinkLost& lost, Turn& turn) {
+  if (turn.terms.resume_within > 0s)
+    return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost};
   turn.raise(GiveUp{lost.reason});
   return Over{};
 }
@@ -18,13 +19,20 @@ Next on(Up, const LinkLost& lost, Turn& turn) {
 // It stays suspended, since a round that is in doubt still has use for a link.
 Next on(const Suspended& state, Tick, Turn& turn) {
   if (turn.now >= state.give_up_at && !turn.facts.trouble) {
-    turn.give_up("{}, and it did not come back within {}", state.cause.reason,
-                 format_duration(turn.terms.resume_within));
+    turn.give_up(
+        "{}, and it did not come back within {}; if it connects but carries nothing, check the "
+        "path's MTU",
+        state.cause.reason, format_duration(turn.terms.resume_within));
   }
   return kStay;
 }
 
-Next on(const Suspended&, Reconnected, Turn&) { return Up{}; }
+Next on(const Suspended& state, Reconnected, Turn& turn) {
+  on(state, Tick{}, turn);
+  return Up{state.give_up_at};
+}
+
+Next on(Up, Proven, Turn&) { return Up{}; }
 
 Next on(const auto&, const Failing& failing, Turn& turn) {
   turn.raise(GiveUp{failing.reason});

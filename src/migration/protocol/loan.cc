@@ -22,9 +22,16 @@ using Next = std::optional<State>;
 
 Next on(const auto&, const auto&, GuestIndex, Turn&) { return kStay; }
 
+// Returns the end of its rest.
+Instant resume(GuestIndex guest, Turn& turn) {
+  turn.order(Resume{guest});
+  return turn.now + kRest;
+}
+
 // The way out.
 
 Next on(Home state, Due due, GuestIndex guest, Turn& turn) {
+  if (turn.now < state.rests_until) return kStay;
   turn.order(Pause{guest});
   return Pausing{state.loans + 1, due.on_loan, turn.now + kStuckLimit};
 }
@@ -37,19 +44,18 @@ Next on(Pausing state, Tick, GuestIndex guest, Turn& turn) {
 Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
   turn.order(HandOver{guest, state.loan, state.on_loan});
   Lent lent{state.loan};
-  if (!state.on_loan) lent.standing_until = turn.now + kRegistryWait;
+  if (!state.on_loan) lent.standing_until = turn.now + longest_stop(turn.facts.max_stall);
   return lent;
 }
 
 // Until then they wait here. There they could wait for a handover that has been lost.
-Next on(const Lent&, Running, GuestIndex guest, Turn& turn) {
-  turn.order(Redirect{guest});
+Next on(const Lent& state, Running, GuestIndex guest, Turn& turn) {
+  if (!state.standing_until) turn.order(Redirect{guest});
   return kStay;
 }
 
 Next on(Pausing state, const In<Wanted, LinkLost, Ended> auto&, GuestIndex guest, Turn& turn) {
-  turn.order(Resume{guest});
-  return Home{state.loan - 1};
+  return Home{state.loan - 1, resume(guest, turn)};
 }
 
 // One that was handed over is whole without its process here, and is better off where it is.
@@ -99,10 +105,13 @@ Next on(const Lent&, Deleted, GuestIndex guest, Turn& turn) {
 State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
   turn.send(Recall{guest, state.loan, gently});
   turn.raise(LoanEnded{guest});
-  if (turn.now >= turn.facts.lease_end) {
-    turn.order(Resume{guest});
-    return Reconciling{state.loan};
+  const bool never_ran = state.standing_until && !state.has_leave;
+  if (never_ran && turn.now >= *state.standing_until) {
+    // The next stop may well be as long, so it makes up for this one first.
+    return Reconciling{state.loan, resume(guest, turn) + 2 * longest_stop(turn.facts.max_stall)};
   }
+  if (never_ran || turn.now >= turn.facts.lease_end)
+    return Reconciling{state.loan, resume(guest, turn)};
   turn.order(HoldClients{guest});
   return Recalling{state.loan, turn.facts.lease_end,
                    gently ? std::optional(state.checkpoint) : std::nullopt};
@@ -123,7 +132,8 @@ Next on(const Lent& state, const In<Unenrolled, Ended> auto&, GuestIndex guest, 
 }
 
 Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave && turn.now >= turn.facts.lease_end)
+  if (!state.has_leave &&
+      turn.now >= std::min(turn.facts.lease_end, state.standing_until.value_or(kNever)))
     return recall(state, /*gently=*/false, guest, turn);
   if (state.has_leave && state.standing_until && turn.now > *state.standing_until &&
       !turn.facts.trouble) {
@@ -148,8 +158,7 @@ Next on(Recalling state, const In<Rejected, Ended> auto&, GuestIndex guest, Turn
 
 Next on(const Recalling& state, Tick, GuestIndex guest, Turn& turn) {
   if (turn.now < state.lease_over_at) return kStay;
-  turn.order(Resume{guest});
-  return Reconciling{state.loan};
+  return Reconciling{state.loan, resume(guest, turn)};
 }
 
 Next on(const In<Recalling, Reconciling> auto& state, const Reconnected&, GuestIndex guest,
@@ -158,20 +167,21 @@ Next on(const In<Recalling, Reconciling> auto& state, const Reconnected&, GuestI
   return kStay;
 }
 
+Next on(const Reconciling& state, Returned returned, GuestIndex guest, Turn& turn) {
+  if (returned.loan != state.loan) return kStay;
+  turn.order(Resend{guest});
+  return Home{state.loan, state.rests_until};
+}
+
+Next on(const Recalling& state, Returned returned, GuestIndex guest, Turn& turn) {
+  if (returned.loan != state.loan) return kStay;
+  return on(Reconciling{state.loan, resume(guest, turn)}, returned, guest, turn);
+}
+
 Next on(const Lent& state, Returned returned, GuestIndex guest, Turn& turn) {
   if (returned.loan != state.loan || state.has_leave) return kStay;
   turn.raise(LoanEnded{guest});
-  turn.order(Resume{guest});
-  turn.order(Resend{guest});
-  return Home{state.loan};
-}
-
-template <In<Recalling, Reconciling> S>
-Next on(const S& state, const Returned& returned, GuestIndex guest, Turn& turn) {
-  if (returned.loan != state.loan) return kStay;
-  if (std::same_as<S, Recalling>) turn.order(Resume{guest});
-  turn.order(Resend{guest});
-  return Home{state.loan};
+  return on(Recalling{state.loan}, returned, guest, turn);
 }
 
 Next on(const In<Home, Reconciling> auto&, const Ended&, GuestIndex guest, Turn& turn) {
@@ -208,7 +218,12 @@ uint32_t last_loan(Arriving state) { return state.loans; }
 uint32_t last_loan(const auto& state) { return state.loan; }
 
 Borrowed with_lease(Borrowed state, GuestIndex guest, Turn& turn) {
-  state.revoke_at = std::max(state.revoke_at, turn.facts.lease_end + kLapseGrace);
+  // A lease that is over when it comes lets nobody run. To a guest without a loan it only shows
+  // that the source is there.
+  const Instant lease_end = state.on_loan
+                                ? turn.facts.lease_end
+                                : std::max(turn.facts.lease_end, turn.now + kShortestLease);
+  if (lease_end > turn.now) state.revoke_at = std::max(state.revoke_at, lease_end + kLapseGrace);
   turn.order(SetLease{guest, state.on_loan ? turn.facts.lease_end : Instant{}, state.revoke_at});
   return state;
 }

@@ -22,18 +22,19 @@ namespace caravan::protocol {
 //    └─ Reconciling ◀─ Recalling
 namespace source_loan {
 
-struct Home { uint32_t loans = 0; };
+struct Home { uint32_t loans = 0; Instant rests_until{}; };
 struct Pausing { uint32_t loan; bool on_loan; Instant stuck_at; };
 struct Lent {
   uint32_t loan = 0;
   bool has_leave = false;
   uint64_t checkpoint = 0;  // The last that was applied.
-  // Without a loan, or once a checkpoint could not be applied, it stands still until the commit.
+  // Without a loan, or once a checkpoint could not be applied, it stands still until the commit, but
+  // no longer than this.
   std::optional<Instant> standing_until;
 };
 struct Recalling { uint32_t loan; Instant lease_over_at; std::optional<uint64_t> checkpoint; };
 // It runs here, and the destination has yet to say what it wrote there.
-struct Reconciling { uint32_t loan; };
+struct Reconciling { uint32_t loan; Instant rests_until{}; };
 struct Gone { bool moved; };  // Or else deleted.
 
 using State = std::variant<Home, Pausing, Lent, Recalling, Reconciling, Gone>;

@@ -16,17 +16,19 @@ TEST(SourceLoan, TheWayOut) {
   EXPECT_EQ("", failures<State>({
       {Home{}, Due{kA}, "Pausing(1 yes 20000ms), Pause(0)"},
       {Home{1}, Due{kA, false}, "Pausing(2 no 20000ms), Pause(0)"},
+      {Home{1, at(11s)}, Due{kA}, ""},
       {Reconciling{1}, Due{kA}, ""},
       {pausing, Tick{}, ""},
       {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
       {pausing, Paused{kA}, "Lent(2 no 0 -), HandOver(0 2 yes)"},
-      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 12000ms), HandOver(0 2 no)"},
+      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms), HandOver(0 2 no)"},
       {Lent{2}, Running{kA}, "Redirect(0)"},
+      {Lent{2, false, 0, at(11s)}, Running{kA}, ""},
       {Recalling{2}, Running{kA}, ""},
 
-      {pausing, Wanted{kA}, "Home(1), Resume(0)"},
-      {pausing, LinkLost{}, "Home(1), Resume(0)"},
-      {pausing, Ended{}, "Home(1), Resume(0)"},
+      {pausing, Wanted{kA}, "Home(1 10200ms), Resume(0)"},
+      {pausing, LinkLost{}, "Home(1 10200ms), Resume(0)"},
+      {pausing, Ended{}, "Home(1 10200ms), Resume(0)"},
       {Home{1}, Paused{kA}, ""},
 
       {Home{}, Died{kA}, "!GiveUp(aborted)"},
@@ -57,7 +59,9 @@ TEST(SourceLoan, WhileItIsAway) {
       {Lent{2, true, 3, at(11s)}, Tick{}, ""},
       {Lent{2, true, 3, at(9s)}, Tick{}, "!GiveUp(aborted)"},
       {Lent{2, true, 3, at(9s)}, Tick{}, "", kTroubled},
-      {Lent{2, false, 0, at(9s)}, Tick{}, "", kLeased},
+      {Lent{2, false, 0, at(11s)}, Tick{}, "", kLeased},
+      {Lent{2, false, 0, at(10s)}, Tick{},
+       "Reconciling(2 19800ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)", kLeased},
 
       {lent, Enrolled{kA}, "Lent(2 yes 3 -), Redirect(0)"},
       {Lent{2, false, 0, at(11s)}, Enrolled{kA}, "Lent(2 yes 0 12000ms), Redirect(0)"},
@@ -77,11 +81,11 @@ TEST(SourceLoan, TheWayHome) {
       "Recalling(2 10400ms 3), Send(Recall(0 2 yes)), HoldClients(0), !LoanEnded(0)";
   const std::string told =
       "Recalling(2 10400ms -), Send(Recall(0 2 no)), HoldClients(0), !LoanEnded(0)";
-  const std::string taken = "Reconciling(2), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)";
+  const std::string taken = "Reconciling(2 10200ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {lent, Wanted{kA}, asked, kLeased},
       {lent, RegistryAway{}, asked, kLeased},
-      {Lent{2, false, 0, at(11s)}, Wanted{kA}, told, kLeased},
+      {Lent{2, false, 0, at(11s)}, Wanted{kA}, taken, kLeased},
       {lent, LinkLost{}, told, kLeased},
       {lent, GiveUp{}, told, kLeased},
       {lent, Rejected{kA}, told, kLeased},
@@ -89,7 +93,7 @@ TEST(SourceLoan, TheWayHome) {
       {lent, Tick{}, "", kLeased},
       {lent, Tick{}, taken, {.lease_end = at(10s)}},
       {lent, LinkLost{}, taken},
-      {lent, Returned{kA, 2}, "Home(2), Resume(0), Resend(0), !LoanEnded(0)", kLeased},
+      {lent, Returned{kA, 2}, "Home(2 10200ms), Resume(0), Resend(0), !LoanEnded(0)", kLeased},
       {lent, Returned{kA, 1}, "", kLeased},
 
       {with_leave, Wanted{kA}, ""},
@@ -106,13 +110,13 @@ TEST(SourceLoan, TheWayHome) {
       {gently, Ended{}, "Recalling(2 11000ms -), Send(Recall(0 2 no))"},
       {firmly, Ended{}, ""},
       {firmly, Tick{}, ""},
-      {Recalling{2, at(10s)}, Tick{}, "Reconciling(2), Resume(0)", kLeased},
+      {Recalling{2, at(10s)}, Tick{}, "Reconciling(2 10200ms), Resume(0)", kLeased},
       {firmly, Reconnected{}, "Send(Recall(0 2 no))"},
-      {firmly, Returned{kA, 2}, "Home(2), Resume(0), Resend(0)"},
+      {firmly, Returned{kA, 2}, "Home(2 10200ms), Resume(0), Resend(0)"},
       {firmly, Returned{kA, 1}, ""},
 
       {Reconciling{2}, Reconnected{}, "Send(Recall(0 2 no))"},
-      {Reconciling{2}, Returned{kA, 2}, "Home(2), Resend(0)"},
+      {Reconciling{2, at(9s)}, Returned{kA, 2}, "Home(2 9000ms), Resend(0)"},
       {Reconciling{2}, Returned{kA, 1}, ""},
       {Home{2}, Returned{kA, 2}, ""},
       {Reconciling{2}, Ended{}, "Resume(0)"},

@@ -20,6 +20,7 @@ void note(const Event& event, Facts& facts, Instant now) {
   if (const auto* grant = std::get_if<Grant>(&event))
     facts.lease_end = std::min(grant->until, now + kLongestLease);
   facts.peer_failing |= is<Failing>(event);
+  if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;
   if (facts.trouble) return;
   if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
   if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};
@@ -55,7 +56,7 @@ void Protocol<Copy, Loan, Commit>::dispatch(const Event& event, Turn& turn) {
   advance(state_.copy, react(state_.copy, event, turn));
   if (const std::optional<GuestIndex> guest = guest_named_by(event)) {
     tell_loan(*guest);
-  } else {
+  } else if (!is<Remaining>(event)) {
     for (uint32_t each = 0; each < state_.loans.size(); ++each) tell_loan(GuestIndex{each});
   }
   advance(state_.word, react(state_.word, event, turn));

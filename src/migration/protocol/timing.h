@@ -39,6 +39,22 @@ static_assert(lease_for(5ms, 1h) + kLapseGrace < 1s, "P4: on a short path it ans
 // A guest whose page or receipt does not come is returned after a lease too.
 static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any");
 
+// A lease must outlast the way that its request and its grant take, and be of some use after that.
+inline constexpr Duration kLongestPathForLoans = 600ms;
+static_assert(2 * kLongestPathForLoans + 2 * kLeaseSlack < kLongestLease);
+
+// P10: until it has leave, no guest is kept from running for longer than this. One that is handed
+// over without a loan is resumed when its time is up, and one that is slowed may write a page this
+// often.
+constexpr Duration longest_stop(Duration max_stall) {
+  return std::max<Duration>(5s, max_stall) - 2 * kLeaseSlack;
+}
+inline constexpr Duration kSlowestWrite = 2500ms;
+// A guest that has come home runs for this long before it can be stopped again.
+inline constexpr Duration kRest = 200ms;
+// P10: a migration that has come no nearer to its end for this long is given up.
+inline constexpr Duration kPatience = 1min;
+
 // How long a migration waits for a new link, unless the operator says otherwise.
 inline constexpr Duration kDefaultResumeWithin = 30s;
 

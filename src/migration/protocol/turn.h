@@ -39,7 +39,7 @@ struct Terms {
 namespace link {
 
 // clang-format off
-struct Up {};
+struct Up { std::optional<Instant> give_up_at; };  // Until it is proven, the last wait goes on.
 struct Suspended { Instant give_up_at; LinkLost cause; };
 struct Over {};  // The peer has said its last word, or there is to be no new link.
 using State = std::variant<Up, Suspended, Over>;
@@ -55,6 +55,8 @@ struct Facts {
   // On the destination, the end of the newest lease. On the source, when that is surely over.
   Instant lease_end{};
   bool peer_failing = false;  // It has said so.
+
+  Duration max_stall{};
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };

@@ -23,10 +23,11 @@ constexpr uint64_t kFreshSeeds = 1'000'000'000;  // Short to type, and exact in 
 struct BenchFlags {
   ScenarioFlags scenario;
   BenchOptions options;
-  // These three override the scenario's link.
+  // These four override the scenario's link.
   std::optional<double> mbit;
   std::optional<Duration> round_trip;
   std::optional<double> loss_percent;
+  std::optional<double> reorder_percent;
 };
 
 Result<Scenario> scenario_for(const BenchFlags& flags) {
@@ -36,6 +37,7 @@ Result<Scenario> scenario_for(const BenchFlags& flags) {
   Scenario::Link& link = scenario.link;
   link.mbit = flags.mbit.value_or(link.mbit);
   link.loss_percent = flags.loss_percent.value_or(link.loss_percent);
+  link.reorder_percent = flags.reorder_percent.value_or(link.reorder_percent);
   if (flags.round_trip) link.rtt_ms = to_milliseconds(*flags.round_trip);
   return scenario;
 }
@@ -92,6 +94,8 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
              "The link's added round trip, such as 30ms");
   add_parsed(command, "--loss", "PERCENT", flags.loss_percent, number_between(0.0, 100.0),
              "The link's packet loss each way");
+  add_parsed(command, "--reorder", "PERCENT", flags.reorder_percent, number_between(0.0, 100.0),
+             "The packets each way that come 10 ms late, so that others pass them");
   add_parsed(command, "--etcd-rtt", "TIME", flags.options.etcd_round_trip, parse_duration,
              "The round trip from each host to etcd");
   const auto add_spells = [&flags](const std::vector<std::string>& texts) {

@@ -61,6 +61,8 @@ std::string describe_link(const BenchOptions& options, const BenchResult& result
   if (!result.shaped_by_kernel) text += " ON LOOPBACK, PACED IN PROCESS (a real link needs root)";
   if (impairment.round_trip > 0s) text += ", round trip " + format_duration(impairment.round_trip);
   if (impairment.loss_percent > 0) text += fmt::format(", {}% loss", impairment.loss_percent);
+  if (impairment.reorder_percent > 0)
+    text += fmt::format(", {}% reordered", impairment.reorder_percent);
   if (options.etcd_round_trip > 0s) {
     text += fmt::format(", etcd {} away", format_duration(options.etcd_round_trip));
   }
@@ -135,6 +137,7 @@ Json bench_json(const ScenarioFlags& flags, const BenchOptions& options,
                 {{"mbit", link.mbit},
                  {"rtt_ms", link.rtt_ms},
                  {"loss_percent", link.loss_percent},
+                 {"reorder_percent", link.reorder_percent},
                  {"shaped_by", result.shaped_by_kernel ? "kernel" : "process"}}},
                {"etcd_rtt_ms", to_milliseconds(options.etcd_round_trip)},
                {"client_think_ms", to_milliseconds(result.think_time)},

@@ -8,7 +8,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include <deque>
+#include <map>
 #include <tuple>
 
 #include "base/random.h"
@@ -35,38 +35,37 @@ class OneWay {
       const bool delivered = deliver_one();
       if (took || delivered) continue;
       wait_for(from_, POLLIN,
-               in_flight_.empty() ? kStopCheckInterval : in_flight_.front().due - Clock::now());
+               in_flight_.empty() ? kStopCheckInterval : in_flight_.begin()->first - Clock::now());
     }
   }
 
  private:
-  struct InFlight {
-    Instant due;
-    Batch batch;
-  };
+  Fate draw() {
+    const double percent = to_fraction(mix(++draws_)) * 100 - impairment_.loss_percent;
+    if (percent < 0) return Fate::kLost;
+    return percent < impairment_.reorder_percent ? Fate::kLate : Fate::kOnTime;
+  }
 
   bool take_one() {
     const ssize_t size = ::read(from_, buffer_.data(), buffer_.size());
     if (size <= 0) return false;
     if (bytes_in_flight_ > kMaxBytesInFlight) return true;
     const Instant due = Clock::now() + impairment_.round_trip / 2;
-    const auto is_lost = [&] {
-      return to_fraction(mix(++draws_)) * 100 < impairment_.loss_percent;
-    };
-    for (Batch& run : surviving_runs(Batch(buffer_.data(), buffer_.data() + size), is_lost)) {
+    Batch batch(buffer_.data(), buffer_.data() + size);
+    for (auto& [fate, run] : surviving_runs(std::move(batch), [this] { return draw(); })) {
       bytes_in_flight_ += run.size();
-      in_flight_.push_back({due, std::move(run)});
+      in_flight_.emplace(fate == Fate::kLate ? due + Impairment::kLateness : due, std::move(run));
     }
     return true;
   }
 
   bool deliver_one() {
-    if (in_flight_.empty() || in_flight_.front().due > Clock::now()) return false;
-    const Batch& batch = in_flight_.front().batch;
+    if (in_flight_.empty() || in_flight_.begin()->first > Clock::now()) return false;
+    const Batch& batch = in_flight_.begin()->second;
     // This fails while the far device is down, which loses the packet just as it should.
     std::ignore = ::write(to_, batch.data(), batch.size());
     bytes_in_flight_ -= batch.size();
-    in_flight_.pop_front();
+    in_flight_.erase(in_flight_.begin());
     return true;
   }
 
@@ -74,7 +73,7 @@ class OneWay {
   int to_;
   Impairment impairment_;
   Batch buffer_;
-  std::deque<InFlight> in_flight_;
+  std::multimap<Instant, Batch> in_flight_;  // By when they are due.
   size_t bytes_in_flight_ = 0;
   uint64_t draws_ = fresh_seed();
 };

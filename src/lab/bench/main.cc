@@ -12,11 +12,11 @@ namespace caravan {
 namespace {
 
 Status serve(const std::array<std::string, 2>& devices, const std::string& round_trip,
-             double loss_percent) {
-  ASSIGN_OR_RETURN(const Duration delay, parse_duration(round_trip));
+             Impairment impairment) {
+  ASSIGN_OR_RETURN(impairment.round_trip, parse_duration(round_trip));
   ASSIGN_OR_RETURN(Fd one, create_tap(devices[0]));
   ASSIGN_OR_RETURN(Fd other, create_tap(devices[1]));
-  const DelayLine line(std::move(one), std::move(other), {delay, loss_percent});
+  const DelayLine line(std::move(one), std::move(other), impairment);
   fmt::print("ready\n");
   std::fflush(stdout);
   ::pause();
@@ -32,14 +32,16 @@ int main(int argc, char** argv) {
       "it is killed. Move and configure them like the ends of a veth pair.");
   std::array<std::string, 2> devices;
   std::string round_trip = "0ms";
-  double loss_percent = 0;
+  caravan::Impairment impairment;
   app.add_option("devices", devices, "Their names")->required();
   app.add_option("--rtt", round_trip, "The round trip, such as 30ms");
-  app.add_option("--loss", loss_percent, "Percent of packets lost, each way")
+  app.add_option("--loss", impairment.loss_percent, "Percent of packets lost, each way")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--reorder", impairment.reorder_percent, "Percent of packets 10 ms late, each way")
       ->check(CLI::Range(0.0, 100.0));
   CLI11_PARSE(app, argc, argv);
 
-  const caravan::Status status = caravan::serve(devices, round_trip, loss_percent);
+  const caravan::Status status = caravan::serve(devices, round_trip, impairment);
   if (!status.ok()) fmt::print(stderr, "caravan-delay-line: {}\n", caravan::message_of(status));
   return status.ok() ? 0 : 1;
 }

@@ -80,25 +80,22 @@ class TcpBatch {
 
 }  // namespace
 
-std::vector<Batch> surviving_runs(Batch batch, const std::function<bool()>& is_lost) {
-  std::vector<Batch> runs;
-  if (load<OffloadHeader>(batch, 0).kind != OffloadHeader::kTcpBatch) {
-    if (!is_lost()) runs.push_back(std::move(batch));
-    return runs;
-  }
-
-  const TcpBatch tcp(batch);
+std::vector<PacketRun> surviving_runs(Batch batch, const std::function<Fate()>& draw) {
+  std::vector<PacketRun> runs;
+  Fate fate = draw();
   size_t first = 0;
-  for (size_t packet = 0; packet < tcp.packets(); ++packet) {
-    if (!is_lost()) continue;
-    if (first < packet) runs.push_back(tcp.slice(first, packet));
-    first = packet + 1;
+  if (load<OffloadHeader>(batch, 0).kind == OffloadHeader::kTcpBatch) {
+    const TcpBatch tcp(batch);
+    for (size_t packet = 1; packet < tcp.packets(); ++packet) {
+      const Fate next = draw();
+      if (next == fate) continue;
+      if (fate != Fate::kLost) runs.push_back({fate, tcp.slice(first, packet)});
+      fate = next;
+      first = packet;
+    }
+    if (first > 0) batch = tcp.slice(first, tcp.packets());
   }
-  if (first == 0) {
-    runs.push_back(std::move(batch));
-  } else if (first < tcp.packets()) {
-    runs.push_back(tcp.slice(first, tcp.packets()));
-  }
+  if (fate != Fate::kLost) runs.push_back({fate, std::move(batch)});
   return runs;
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-// Random loss, as it would strike on a real wire.
+// Random loss and reordering, as they would strike on a real wire.
 //
 // The kernel hands a device up to 64 KiB of a TCP stream as one batch, which a network card would
 // cut into packets. Dropping whole batches would make loss far rarer and burstier than was asked
 // for, and cutting up every batch would cost a core. So each packet's fate is drawn on its own, and
-// a batch is cut only where it loses one.
+// a batch is cut only between packets whose fates differ.
 
 #include <cstddef>
 #include <cstdint>
@@ -30,7 +30,15 @@ struct OffloadHeader {
 // What a tap device reads and writes: an OffloadHeader, then an Ethernet frame.
 using Batch = std::vector<std::byte>;
 
-// Asks `is_lost` about each packet of `batch` in turn, and returns the runs of those that are left.
-std::vector<Batch> surviving_runs(Batch batch, const std::function<bool()>& is_lost);
+enum class Fate { kOnTime, kLate, kLost };
+
+// Neighbouring packets that share a fate.
+struct PacketRun {
+  Fate fate;
+  Batch batch;
+};
+
+// Draws the fate of each packet of `batch` in turn, and returns the runs of those that are left.
+std::vector<PacketRun> surviving_runs(Batch batch, const std::function<Fate()>& draw);
 
 }  // namespace caravan

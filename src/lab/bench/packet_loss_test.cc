@@ -36,18 +36,21 @@ Batch batch_of(std::string_view payload) {
   return batch;
 }
 
-std::vector<std::string> after_losing(const std::set<int>& lost) {
-  int packet = 0;
+std::vector<std::string> after_losing(const std::set<int>& lost, const std::set<int>& late = {}) {
+  int packet = -1;
+  const auto draw = [&] {
+    if (lost.contains(++packet)) return Fate::kLost;
+    return late.contains(packet) ? Fate::kLate : Fate::kOnTime;
+  };
   std::vector<std::string> runs;
-  for (const Batch& run :
-       surviving_runs(batch_of("aaabbbcccdd"), [&] { return lost.contains(packet++); })) {
+  for (const auto& [fate, run] : surviving_runs(batch_of("aaabbbcccdd"), draw)) {
     Headers headers;
     std::memcpy(&headers, run.data(), sizeof headers);
     const std::string bytes(reinterpret_cast<const char*>(run.data()), run.size());
     runs.push_back(std::to_string(ntohl(headers.tcp.seq)) + " " + bytes.substr(sizeof headers) +
-                   (headers.tcp.fin ? " fin" : ""));
+                   (headers.tcp.fin ? " fin" : "") + (fate == Fate::kLate ? " late" : ""));
   }
-  EXPECT_EQ(packet, 4);
+  EXPECT_EQ(packet, 3);
   return runs;
 }
 
@@ -56,6 +59,11 @@ TEST(PacketLoss, CutsABatchOnlyWhereItLosesAPacket) {
   EXPECT_THAT(after_losing({1}), ElementsAre("100 aaa", "106 cccdd fin"));
   EXPECT_THAT(after_losing({0, 3}), ElementsAre("103 bbbccc"));
   EXPECT_THAT(after_losing({0, 1, 2, 3}), IsEmpty());
+}
+
+TEST(PacketLoss, ALatePacketLeavesItsBatch) {
+  EXPECT_THAT(after_losing({}, {1}), ElementsAre("100 aaa", "103 bbb late", "106 cccdd fin"));
+  EXPECT_THAT(after_losing({1}, {2, 3}), ElementsAre("100 aaa", "106 cccdd fin late"));
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ void copy_logs(const fs::path& cluster, const fs::path& target) {
 }  // namespace
 
 LinkShape shape_of(const Scenario::Link& link) {
-  return {link.mbit * 1e6, {from_seconds(link.rtt_ms / 1e3), link.loss_percent}};
+  return {link.mbit * 1e6,
+          {from_seconds(link.rtt_ms / 1e3), link.loss_percent, link.reorder_percent}};
 }
 
 Result<uint64_t> BenchHost::store_bytes() const {
@@ -59,7 +60,7 @@ Status Testbed::build_network() {
     return error(
         Code::kFailedPrecondition,
         "delay, loss and weather need network namespaces, and so root: run this with sudo, "
-        "or with --rtt 0ms --loss 0 and no --etcd-rtt, --weather or --clients-at");
+        "or with --rtt 0ms --loss 0 and no --reorder, --etcd-rtt, --weather or --clients-at");
   }
   ASSIGN_OR_RETURN(network_, std::move(network));
   return network_->clients().space->enter();

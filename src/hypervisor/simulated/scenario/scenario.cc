@@ -73,6 +73,7 @@ class ScenarioReader {
     link.mbit = table.number("mbit", link.mbit, 0, 1e6);
     link.rtt_ms = table.number("rtt_ms", link.rtt_ms, 0, 1e4);
     link.loss_percent = table.number("loss_percent", link.loss_percent, 0, 100);
+    link.reorder_percent = table.number("reorder_percent", link.reorder_percent, 0, 100);
     return table.finish();
   }
 

@@ -43,6 +43,7 @@ struct Scenario {
     double mbit = 1000;  // 0 is unshaped.
     double rtt_ms = 0;
     double loss_percent = 0;
+    double reorder_percent = 0;
   };
 
   uint64_t seed = 1;

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <span>
+#include <vector>
 
 #include "base/number.h"
 
@@ -18,6 +20,31 @@ Result<Fd> new_socket() {
   const int on = 1;  // Accepted sockets inherit it.
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   return socket;
+}
+
+Status cannot_connect(Endpoint endpoint, int failure) {
+  return error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
+               std::generic_category().message(failure));
+}
+
+Result<Fd> begin_connecting(Endpoint endpoint, std::string_view congestion_control) {
+  ASSIGN_OR_RETURN(Fd socket, new_socket());
+  if (!congestion_control.empty()) use_congestion_control(socket.get(), congestion_control);
+  const sockaddr_in address = endpoint.to_sockaddr();
+  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return cannot_connect(endpoint, errno);
+  }
+  return socket;
+}
+
+bool wait_for_any(std::span<pollfd> requests, Instant deadline) {
+  while (true) {
+    const Duration left = std::max(deadline - Clock::now(), Duration::zero());
+    const timespec limit{.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
+    const int ready = ::ppoll(requests.data(), requests.size(), &limit, nullptr);
+    if (ready >= 0 || errno != EINTR) return ready > 0;
+  }
 }
 
 }  // namespace
@@ -84,23 +111,32 @@ Result<Fd> listen_on(Endpoint endpoint) {
   return socket;
 }
 
-Result<Fd> connect_to(Endpoint endpoint, Duration timeout) {
-  ASSIGN_OR_RETURN(Fd socket, new_socket());
-  const sockaddr_in address = endpoint.to_sockaddr();
-  int failure = 0;
-  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    failure = errno;
-  }
-  if (failure == EINPROGRESS) {
-    failure = ETIMEDOUT;
+bool use_congestion_control(int socket, std::string_view name) {
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions& options) {
+  constexpr size_t kMostAtOnce = 4;
+  const Instant deadline = Clock::now() + timeout;
+  std::vector<Fd> sockets;
+  do {
+    // The first is kept, since the path may be so long that only it has time to be answered.
+    if (sockets.size() == kMostAtOnce) sockets.erase(sockets.begin() + 1);
+    ASSIGN_OR_RETURN(Fd fresh, begin_connecting(endpoint, options.congestion_control));
+    sockets.push_back(std::move(fresh));
+    std::vector<pollfd> requests;
+    for (const Fd& socket : sockets) requests.push_back({.fd = socket.get(), .events = POLLOUT});
+    const Instant repeat_at = Clock::now() + options.repeat_every.value_or(timeout);
+    if (!wait_for_any(requests, std::min(deadline, repeat_at))) continue;
+
+    const auto answered = std::ranges::find_if(requests, &pollfd::revents);
+    int failure = 0;
     socklen_t size = sizeof failure;
-    if (wait_for(socket.get(), POLLOUT, timeout)) {
-      ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &failure, &size);
-    }
-  }
-  if (failure == 0) return socket;
-  return error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
-               std::generic_category().message(failure));
+    ::getsockopt(answered->fd, SOL_SOCKET, SO_ERROR, &failure, &size);
+    if (failure != 0) return cannot_connect(endpoint, failure);
+    return std::move(sockets[answered - requests.begin()]);
+  } while (Clock::now() < deadline);
+  return cannot_connect(endpoint, ETIMEDOUT);
 }
 
 Fd accept_from(const Fd& listener) {
@@ -108,14 +144,8 @@ Fd accept_from(const Fd& listener) {
 }
 
 bool wait_for(int fd, short events, Duration timeout) {
-  const Instant deadline = Clock::now() + timeout;
   pollfd request{.fd = fd, .events = events};
-  while (true) {
-    const Duration left = std::max(deadline - Clock::now(), Duration::zero());
-    const timespec limit{.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
-    const int ready = ::ppoll(&request, 1, &limit, nullptr);
-    if (ready >= 0 || errno != EINTR) return ready > 0;
-  }
+  return wait_for_any({&request, 1}, Clock::now() + timeout);
 }
 
 }  // namespace caravan

@@ -35,7 +35,11 @@ class Source final : public Participant {
   bool sends_memory() const override { return true; }
 
   const protocol::SourceProtocol& rules() const { return protocol_; }
-  bool wants_link() const { return protocol_.suspended() && !link_up(); }
+  // One that is only cut off is replaced too, if the migration would wait out a whole dial.
+  bool wants_link(bool cut_off) const {
+    if (!link_up()) return protocol_.suspended();
+    return cut_off && terms().resume_within >= kSilenceLimit && !finished();
+  }
   bool admitted() const { return exporter_.admitted(); }
   api::Migration::State phase() const { return report_.phase(); }
   api::Migration status() const { return report_.status(); }

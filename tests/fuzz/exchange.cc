@@ -117,7 +117,7 @@ void Exchange::cut() {
 }
 
 void Exchange::relink() {
-  if (!source_->wants_link()) return;
+  if (!source_->wants_link(/*cut_off=*/false)) return;
   cut();
   destination_->relinked();
   source_->relinked();

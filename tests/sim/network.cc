@@ -109,6 +109,16 @@ void Circuit::End::wake(Lane lane) {
   if (!std::exchange(wanted[raw(lane)], true)) senders[raw(lane)].wake_one();
 }
 
+bool Circuit::End::cut_off() const {
+  const Time now = circuit.scheduler_.now();
+  if (circuit.source_.side.outgoing->cuts + circuit.destination_.side.outgoing->cuts == 0) {
+    cut_since.reset();
+    return false;
+  }
+  if (!cut_since) cut_since = now;
+  return now - *cut_since > kCutOffAfter + 4 * circuit.round_trip();
+}
+
 void Circuit::End::close() {
   circuit.shut_down(*this);
   pump_ended.wait_until([&] { return pumps == 0; });

@@ -102,12 +102,14 @@ class Circuit {
     void start(Ports given) override;
     void wake(Lane lane) override;
     void set_bandwidth(uint64_t bits_per_s) override { circuit.bandwidth_bits_per_s_ = bits_per_s; }
+    bool cut_off() const override;
     void close() override;
 
     Circuit& circuit;
     const Side side;
     Ports ports;
     bool closed = false;
+    mutable std::optional<Time> cut_since;  // As far as those who asked have seen.
     int pumps = 0;
     WaitList pump_ended{circuit.scheduler_};
     std::array<bool, 2> wanted{};  // By lane, as is the next.

@@ -37,6 +37,16 @@ TEST_F(Recall, ACutBringsTheGuestHomeWithinASecondAndTheDrainGoesOnAfterIt) {
   EXPECT_LE(count(Kind::kFrames) - frames_before, 2) << "only what was written may be sent again";
 }
 
+TEST_F(Recall, ALinkThatIsCutOffIsKeptUntilThereIsANewOne) {
+  lend();
+  cut_link(1);
+  world.scheduler.sleep(2s);
+  EXPECT_EQ(report().state(), api::Migration::COPYING);
+  cut_link(0);
+  AWAIT(count(Kind::kResumed) == 1);
+  EXPECT_EQ(finish(), kCommitted);
+}
+
 TEST_F(Recall, AWriteThatHadNoReceiptIsGoneFromTheNextLoanToo) {
   lend();
   held = every(Kind::kCheckpoints);

@@ -98,11 +98,15 @@ void Driver::relink(const std::shared_ptr<Carrier>& link) {
   connect_ports(*link);
 }
 
+std::shared_ptr<Carrier> Driver::current_link() {
+  const Locked locked(host_.lock);
+  return link_;
+}
+
+bool Driver::link_cut_off() { return current_link()->cut_off(); }
+
 void Driver::close_link() {
-  Locked locked(host_.lock);
-  const std::shared_ptr<Carrier> link = link_;
-  locked.unlock();
-  if (link) link->close();
+  if (const std::shared_ptr<Carrier> link = current_link()) link->close();
 }
 
 void Driver::connect_ports(Carrier& link) {

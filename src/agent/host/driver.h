@@ -31,6 +31,7 @@ class Driver {
   // Any link that it gives takes the place of the last.
   void relink_with(std::function<std::shared_ptr<Carrier>()> next);
   void hasten_relink() { relink_wanted_->signal(); }
+  bool link_cut_off();  // Without the lock.
   // Puts the participant's requests to etcd until it has finished, and before each calls `attend`
   // without the lock. When this returns, no thread is left in the participant.
   void run_to_end(
@@ -49,6 +50,7 @@ class Driver {
   void work();
   void connect_ports(Carrier& link);
   void relink(const std::shared_ptr<Carrier>& link);
+  std::shared_ptr<Carrier> current_link();
   void close_link();
   void ask_registry(const records::Migration& record);
 

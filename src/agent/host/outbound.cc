@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kPublishInterval = 100ms;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRedialMargin = 250ms;
 
 // A small group is over before a second stream could help it.
 size_t bulk_streams_for(const records::Migration& record) {
@@ -82,10 +83,12 @@ Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination)
   return dial(destination);
 }
 
+// A link that is cut off is kept until there is a new one.
 std::shared_ptr<Carrier> Outbound::dial_again(const HostEntry& destination) {
+  const bool cut_off = driver_.link_cut_off();
   {
     const Locked locked(host_.lock);
-    if (!source_->wants_link()) return nullptr;
+    if (!source_->wants_link(cut_off)) return nullptr;
   }
   return dial(destination).value_or(nullptr);
 }
@@ -104,7 +107,11 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
     const Locked locked(host_.lock);
     hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
   }
-  auto link = host_.platform.dial({name, address}, hello, bulk_streams_for(record_));
+  const Instant began = host_.lock.now();
+  auto link =
+      host_.platform.dial({name, address, connect_within_}, hello, bulk_streams_for(record_));
+  // The migration's end waits for a dial that is under way, so later ones are given less time.
+  if (!connect_within_) connect_within_ = kRedialMargin + (host_.lock.now() - began);
   if (link.ok()) return link;
   return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
 }

@@ -64,7 +64,8 @@ class Outbound {
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;
-  uint32_t attempts_ = 0;       // Only one thread dials at a time.
+  uint32_t attempts_ = 0;  // Only one thread dials at a time.
+  std::optional<Duration> connect_within_;
   uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
 
   mutable Mutex mutex_;  // Taken after the host's lock.

@@ -19,7 +19,7 @@ struct Connection {
   Fd callee;
 };
 
-Result<Connection> call(const Node& from, const Node& to) {
+Result<Connection> call(const Node& from, const Node& to, const ConnectOptions& options = {}) {
   Fd listener;
   Connection connection;
   RETURN_IF_ERROR(to.space->visit([&] {
@@ -27,7 +27,8 @@ Result<Connection> call(const Node& from, const Node& to) {
     return ok();
   }));
   RETURN_IF_ERROR(from.space->visit([&] {
-    ASSIGN_OR_RETURN(connection.caller, connect_to(Endpoint::of_socket(listener), kPatience));
+    ASSIGN_OR_RETURN(connection.caller,
+                     connect_to(Endpoint::of_socket(listener), kPatience, options));
     return ok();
   }));
   wait_for(listener.get(), POLLIN, kPatience);
@@ -111,6 +112,15 @@ TEST_F(NetworkTest, DelaysBothWaysAndSurvivesLoss) {
   const auto [host, etcd] = call(network->destination(), network->etcd()).value();
   EXPECT_GE(carry(host, etcd, 8), 30ms);
   EXPECT_GE(carry(etcd, host, 8), 30ms);
+}
+
+TEST_F(NetworkTest, ACallThatIsRepeatedGetsThroughOnAPathThatIsLongerThanManyRepeats) {
+  if (::access("/dev/net/tun", W_OK) != 0 && errno == EACCES)
+    GTEST_SKIP() << "this user may not open /dev/net/tun";
+  const auto network = Network::build({.impairment = {400ms}}, 0s).value();
+  const auto [source, destination] =
+      call(network->source(), network->destination(), {.repeat_every = 20ms}).value();
+  EXPECT_GE(carry(source, destination, 8), 200ms);
 }
 
 }  // namespace

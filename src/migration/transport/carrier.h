@@ -12,6 +12,8 @@ namespace caravan {
 // Whatever carries one end's messages: a Link for the agent, a model of one for the simulator.
 class Carrier {
  public:
+  static constexpr Duration kCutOffAfter = 400ms;
+
   // Called from the streams' threads.
   struct Ports {
     std::function<bool(Lane, Message&)> produce;
@@ -32,6 +34,9 @@ class Carrier {
     uint64_t received;
   };
   virtual std::optional<Traffic> traffic() const { return std::nullopt; }
+  // Whether the path has been cut for a while. The link has not failed yet, but once the path is
+  // mended a new one would carry data sooner. Do not call this with a lock that the ports take.
+  virtual bool cut_off() const = 0;
   // Once this returns, the ports are not called again. It may be called more than once.
   virtual void close() = 0;
 };

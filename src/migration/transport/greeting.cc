@@ -6,6 +6,8 @@
 #include <future>
 #include <vector>
 
+#include "migration/transport/path.h"
+
 namespace caravan {
 namespace {
 
@@ -73,10 +75,9 @@ Status vet(const Caller& caller) {
 Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
                                       Duration patience) {
   hello.set_version(kWireVersion);
-  // A migration that is suspended dials afresh, and does not wait for TCP to try again.
-  constexpr Duration kRedialPatience = 250ms;
+  const ConnectOptions options{.repeat_every = 50ms, .congestion_control = kShortPathControl};
   ASSIGN_OR_RETURN(Fd socket,
-                   connect_to(peer.address, hello.attempt() > 0 ? kRedialPatience : patience));
+                   connect_to(peer.address, peer.connect_within.value_or(patience), options));
   ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
                    Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
   if (stream->peer_host().value_or(peer.host) != peer.host) {

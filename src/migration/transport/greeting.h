@@ -17,6 +17,7 @@ inline constexpr uint32_t kWireVersion = 5;
 struct Peer {
   std::string host;
   Endpoint address;
+  std::optional<Duration> connect_within;  // If a peer that is there is known to answer sooner.
 };
 
 // Opens one stream, and returns it once the peer has welcomed it.

@@ -50,6 +50,18 @@ void Link::run(Pump& pump) {
   });
 }
 
+// TCP's wait between tries doubles, so it sleeps through the end of a cut for up to as long again.
+// Only the kernel can tell a cut from a peer that stands still, which a new link would not cure.
+bool Link::cut_off() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(pumps_, [](const Pump& pump) {
+    if (pump.lane != Lane::kControl || pump.direction != Direction::kSend) return false;
+    const tcp_info info = info_of(pump.stream->fd());
+    return info.tcpi_retransmits > 0 &&
+           info.tcpi_last_ack_recv * 1ms > kCutOffAfter + 4 * info.tcpi_rtt * 1us;
+  });
+}
+
 void Link::close() {
   const MutexLock lock(mutex_);
   closed_ = true;
@@ -184,9 +196,9 @@ void Link::choose_width(const Pump& first) {
   sending_rate_.sample(bytes_sent_, now);
   sending_bytes_per_s_ = sending_rate_.per_second();
   const double for_processors = payload_rate_.per_second() / kStreamBytesPerS;
-  const double for_windows = sending_rate_.per_second() *
-                             to_seconds(shortest_round_trip(first.stream->fd())) /
-                             kStreamWindowBytes;
+  const double held_s =
+      to_seconds(shortest_round_trip(first.stream->fd())) * (lossy_path_ ? kRepairRoundTrips : 1);
+  const double for_windows = sending_rate_.per_second() * held_s / kStreamWindowBytes;
   width_ = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
                     bulk_senders_.load());
 }

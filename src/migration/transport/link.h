@@ -40,6 +40,7 @@ class Link final : public Carrier {
   }
   void set_bandwidth(uint64_t bits_per_s) override { pacer_.set_rate(bits_per_s, Clock::now()); }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
+  bool cut_off() const override;
   void close() override;
 
  private:
@@ -84,7 +85,7 @@ class Link final : public Carrier {
   RateMeter receiving_rate_{500ms};
   Instant width_chosen_at_{};
 
-  Mutex mutex_;
+  mutable Mutex mutex_;
   std::list<Pump> pumps_ GUARDED_BY(mutex_);
   bool started_ GUARDED_BY(mutex_) = false;
   bool closed_ GUARDED_BY(mutex_) = false;

@@ -4,18 +4,14 @@
 
 #include <cstdlib>
 #include <limits>
-#include <string_view>
 #include <utility>
+
+#include "base/socket.h"
 
 namespace caravan {
 namespace {
 
 constexpr Duration kRestartInterval = 9s;
-
-// If the system does not allow it, what the socket has will do.
-bool use_congestion_control(int socket, std::string_view name) {
-  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
-}
 
 uint64_t bbr_bytes_per_s(int socket) {
   tcp_bbr_info info{};
@@ -48,21 +44,19 @@ Outflow::Outflow(int socket) : socket_(socket), round_trip_(shortest_round_trip(
   const auto least_timeout_us =
       static_cast<int>(std::min<Duration>(20ms + 4 * round_trip_, 200ms) / 1us);
   ::setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &least_timeout_us, sizeof least_timeout_us);
-  // While the link is cut, the wait doubles with each try. This is the lowest cap that Linux takes.
+  // While the link is cut, the wait doubles with each try. Linux takes no cap under a second.
   constexpr int kRtoMaxOption = 44;
-  constexpr int kLongestTimeoutMs = 1000;
-  ::setsockopt(socket, IPPROTO_TCP, kRtoMaxOption, &kLongestTimeoutMs, sizeof kLongestTimeoutMs);
+  const auto most_timeout_ms = static_cast<int>((1s + 4 * round_trip_) / 1ms);
+  ::setsockopt(socket, IPPROTO_TCP, kRtoMaxOption, &most_timeout_ms, sizeof most_timeout_ms);
 
   if (round_trip_ < kShortPath) {
-    use_congestion_control(socket, "cubic");
-    look_for_loss_at_ = Clock::now();
+    use_congestion_control(socket, kShortPathControl);
   } else {
     use_bbr(Clock::now() - 3s);  // The connection is older than this is.
   }
 }
 
 void Outflow::use_bbr(Instant since) {
-  look_for_loss_at_ = kNever;
   if (use_congestion_control(socket_, "bbr")) restart_at_ = since + kRestartInterval;
 }
 
@@ -71,7 +65,7 @@ void Outflow::tend(Instant now, std::atomic<bool>& lossy_path) {
   if (now >= look_for_loss_at_) {
     look_for_loss_at_ = now + 50ms;
     if (losses_.look(info_of(socket_))) lossy_path = true;
-    if (lossy_path) use_bbr(now);
+    if (lossy_path && restart_at_ == kNever) use_bbr(now);
   }
   if (now >= restart_at_) {
     restart_bbr(std::max(kLeastBytesPerS, bbr_bytes_per_s(socket_) * 21 / 20), now);

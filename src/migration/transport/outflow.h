@@ -50,7 +50,7 @@ class Outflow {
   Duration round_trip_;
   int unsent_limit_ = 0;
   LossCounter losses_;
-  Instant look_for_loss_at_ = kNever;
+  Instant look_for_loss_at_{};
   Instant restart_at_ = kNever;
   Instant release_at_ = kNever;
   Instant clear_at_{};  // When nothing was last seen waiting.

@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <string_view>
 
 #include "base/clock.h"
 
@@ -13,6 +14,10 @@ namespace caravan {
 
 // Below this round trip, the danger to a link is its queue. Above it, it is loss.
 inline constexpr Duration kShortPath = 4ms;
+// Streams are dialled with this, since a socket that began with BBR keeps its costly pacing timer.
+inline constexpr std::string_view kShortPathControl = "cubic";
+// While a lost packet is sent again, all that follows it stays in both ends' buffers, for so long.
+inline constexpr double kRepairRoundTrips = 3.5;
 
 inline tcp_info info_of(int socket) {
   tcp_info info{};

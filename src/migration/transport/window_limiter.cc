@@ -12,6 +12,9 @@ namespace {
 // Enough to cover the gaps between acknowledgements.
 constexpr Duration kStandingQueue = 700us;
 constexpr Duration kLongQueue = 4ms;
+// More would be a long queue on a slow way back, where it holds up the other way's
+// acknowledgements.
+constexpr double kIdleWindowBytes = 24 << 10;
 constexpr double kMostWindowBytes = 16 << 20;
 
 // A sender that cannot fit a whole segment in the window waits for a timer, and the rate that the
@@ -94,14 +97,11 @@ void WindowLimiter::sample(Instant now) {
   if (info.tcpi_rcv_ooopack != std::exchange(out_of_order_, info.tcpi_rcv_ooopack))
     lossy_until_ = now + kPeakMemory;
 
-  // While a lost packet is sent again, all that follows it stays in the window.
-  const Duration path = now < lossy_until_ ? round_trip_ * 7 / 2 : round_trip_ * 5 / 4;
+  const double path_s = to_seconds(round_trip_) * (now < lossy_until_ ? kRepairRoundTrips : 1.25);
   const Duration inbound = gauge_.standing_inbound();
   const Duration outbound = gauge_.mean_outbound();
-  // A stream that yields can afford to be ready for a burst.
-  const double idle_bytes = (yielder_ ? 64 : 24) << 10;
-  double usual = std::clamp(peak_bytes_per_s_ * to_seconds(path + outbound + kStandingQueue),
-                            std::max(least_window_bytes_, idle_bytes), kMostWindowBytes);
+  double usual = std::clamp(peak_bytes_per_s_ * (path_s + to_seconds(outbound + kStandingQueue)),
+                            std::max(least_window_bytes_, kIdleWindowBytes), kMostWindowBytes);
   if (yielder_) {
     // Delay that comes and goes in both directions is no reason to yield.
     const bool moved_here = inbound >= std::max(kStandingQueue, outbound) / 2;

@@ -96,7 +96,7 @@ def test_a_late_cut_suspends_the_drain_and_what_has_landed_stays(drain, faults):
 
 @pytest.mark.parametrize("mode", ["postcopy", "auto"])
 def test_a_drain_outlives_one_cut_or_reset_after_another(rig, request, mode):
-    """A cut of 1 s ends the loans and not the link. One of 3.5 s ends both."""
+    """A cut of 1 s ends the loans. One of 3.5 s suspends the drain as well."""
     cuts = [("cut-hosts", 1), ("cut-destination-to-source", 3.5), ("cut-source-to-destination", 1)]
     with Drain(rig, MODES[mode], request.node.name, SLOW) as drain:
         source, destination = (drain.hosts[role].name for role in (SOURCE, DESTINATION))
@@ -117,6 +117,21 @@ def test_a_drain_outlives_one_cut_or_reset_after_another(rig, request, mode):
             go_on()
         assert_commits(drain, since)
         drain.finish()
+
+
+@pytest.mark.parametrize("flags", [(), ("--resume-within", "0")], ids=["default", "0"])
+def test_a_short_cut_ends_with_new_connections_unless_the_drain_may_not_resume(drain, flags):
+    """The old ones would sleep on for up to a second, since TCP has backed off."""
+    ends = [drain.hosts[role].name for role in (SOURCE, DESTINATION)]
+    run_until(drain, 0.2)
+    old = set(drain.rig.network.connections(*ends))
+    cut_at = drain.strike(FAULTS["cut-hosts"]).at
+    sleep_until(cut_at + 1)
+    drain.rig.heal()
+    wait_for(drain, lambda status: status["wire_bytes"] > 0.6 * status["footprint_bytes"])
+    assert old & set(drain.rig.network.connections(*ends)) == (old if flags else set())
+    assert_commits(drain, cut_at)
+    drain.finish()
 
 
 @pytest.mark.parametrize("stream", range(STREAMS))

@@ -117,6 +117,9 @@ void Oracle::delivered(const Crossing& crossing) {
   if (header.has_heartbeat()) return;
   Move& move = this->move(crossing.migration);
   for (const uint32_t guest : header.leave().guests()) move.members.at(guest).leave_heard = true;
+  // Until it heard this, the source may have gone on sending by a link that the destination had
+  // left.
+  if (header.has_resumed()) move.shares_sent = move.shares_landed;
   if (header.has_map() && move.share_delivered)
     world_.chronicle.reach("a share arrived before a map");
   move.share_delivered |= !header.frames().shares().empty();

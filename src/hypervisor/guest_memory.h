@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <span>
 
@@ -29,9 +28,7 @@ class PageReader {
   virtual void visit(absl::FunctionRef<void(size_t, PageView)> see) const = 0;
 
   void copy_to(std::span<std::byte> to) const {
-    visit([&](size_t i, PageView page) {
-      std::memcpy(&to[i * kPageBytes], page.data(), kPageBytes);
-    });
+    visit([&](size_t i, PageView page) { copy_page(page, &to[i * kPageBytes]); });
   }
 };
 

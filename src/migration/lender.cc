@@ -19,11 +19,6 @@ policy::Staging Lender::staging() const {
                             checkpoint_pages_);
 }
 
-void Lender::lend(GuestIndex guest, uint32_t loan) {
-  audit_.begin(guest, loan);
-  hashes_[guest].emplace(group_[guest]->memory().pages());
-}
-
 void Lender::end_audit(GuestIndex guest) {
   audit_.end(guest);
   digests_[guest] = {};
@@ -98,7 +93,8 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
 void Lender::apply_staged() {
   const Staged& checkpoint = *on_offer_;
   audit_.capture(checkpoint.guest, checkpoint.written);
-  for (const PageNumber page : checkpoint.written) (*hashes_[checkpoint.guest])[page] = 0;
+  for (const PageNumber page : checkpoint.written)
+    audit_.keep(checkpoint.guest, page, Audit::kUnknownHash);
   checkpoint.replacement->apply();
   staging_.grow_to(checkpoint_pages_);
   wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
@@ -120,10 +116,11 @@ void Lender::fill(std::span<Staged> checkpoints) {
     if (!checkpoint.replacement) continue;
     any_written |= !checkpoint.written.empty();
     std::vector<PageNumber> pages;
-    for (const uint32_t number : checkpoint.read) {
-      const PageNumber page{number};
-      if (const std::optional<uint64_t> hash = known_hash(checkpoint.guest, page)) {
-        checkpoint.held.add(page, *hash);
+    const std::vector<uint64_t> hashes = audit_.kept(checkpoint.guest, checkpoint.read);
+    for (size_t i = 0; i < hashes.size(); ++i) {
+      const PageNumber page{checkpoint.read[i]};
+      if (hashes[i] != Audit::kUnknownHash) {
+        checkpoint.held.add(page, hashes[i]);
       } else {
         pages.push_back(page);
         unknown.push_back({&checkpoint, page});
@@ -141,16 +138,8 @@ void Lender::fill(std::span<Staged> checkpoints) {
   });
   for (const Use& use : unknown) {
     use.checkpoint->held.add(use.page, use.hash);
-    if (wanted(*use.checkpoint)) (*hashes_[use.checkpoint->guest])[use.page] = use.hash;
+    if (wanted(*use.checkpoint)) audit_.keep(use.checkpoint->guest, use.page, use.hash);
   }
-}
-
-std::optional<uint64_t> Lender::known_hash(GuestIndex guest, PageNumber page) const {
-  if (const uint64_t hash = (*hashes_[guest])[page]; hash != 0) return hash;
-  const GuestMemory& memory = group_[guest]->memory();
-  const FramesLocked locked(host_.store());
-  const FrameId frame = memory.identify(page);
-  return frame == kPrivatePage ? std::nullopt : audit_.recall(frame);
 }
 
 Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {

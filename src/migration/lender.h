@@ -22,9 +22,8 @@ class Lender {
   Lender(Participant& source, const protocol::SourceProtocol& protocol, uint64_t audit_seed)
       : source_(source),
         protocol_(protocol),
-        audit_(host_, group_, audit_seed),
-        digests_(group_.size()),
-        hashes_(group_.size()) {}
+        audit_(host_, group_, audit_seed, Audit::Keeps::kHashes),
+        digests_(group_.size()) {}
 
   // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
   // lent. It releases the lock.
@@ -34,7 +33,7 @@ class Lender {
   // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
-  void lend(GuestIndex guest, uint32_t loan);
+  void lend(GuestIndex guest, uint32_t loan) { audit_.begin(guest, loan); }
   // The guest is on its way home, so its audit is void.
   void end_audit(GuestIndex guest);
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
@@ -53,7 +52,7 @@ class Lender {
   uint64_t checkpoint_bytes() const { return checkpoint_bytes_; }
   uint64_t checkpoints_applied() const { return applied_; }
   const std::vector<Mismatch>& mismatches() const { return mismatches_; }
-  auto take_tables() { return std::pair(std::move(audit_), std::move(hashes_)); }
+  Audit take_tables() { return std::move(audit_); }
 
  private:
   struct Staged {
@@ -81,7 +80,6 @@ class Lender {
   void offer_together(std::vector<Staged> checkpoints);
   // Copies the written pages in, and works out each `held`. It releases the lock.
   void fill(std::span<Staged> checkpoints);
-  std::optional<uint64_t> known_hash(GuestIndex guest, PageNumber page) const;
   void judge(GuestIndex guest);
   void report(const Mismatch& mismatch);
 
@@ -89,10 +87,8 @@ class Lender {
   const protocol::SourceProtocol& protocol_;
   Hypervisor& host_ = source_.host();
   const Group& group_ = source_.group();
-  Audit audit_;
+  Audit audit_;  // Only checkpoints change a lent guest here, so the hashes that it keeps hold.
   PerGuest<Digests> digests_;
-  // Only checkpoints change a lent guest's pages here, so each needs hashing once. 0 is unknown.
-  PerGuest<std::optional<SparseArray<PageNumber, uint64_t>>> hashes_;
   std::vector<Mismatch> mismatches_;  // The first of each guest.
 
   Reservation staging_{host_.store()};

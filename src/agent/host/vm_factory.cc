@@ -102,7 +102,7 @@ class VmBatch {
           origin.identify(static_cast<PageNumber>(to_range(seed, origin.pages())));
       host_.lock.unlocked([&] {
         if (wanted.from_origin()) {
-          std::ranges::copy(arena.read(model), frame.begin());
+          copy_page(arena.read(model), frame.data());
         } else {
           fill_with_noise(frame, seed);
         }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <span>
@@ -9,6 +10,10 @@
 #include "base/status.h"
 
 namespace caravan {
+
+// This calls the C library. GCC makes a loop over bytes of `std::ranges::copy`, and of a `memcpy`
+// of this size an instruction that takes half as long again over memory that is not in the cache.
+inline void copy_page(PageView from, std::byte* to) { std::copy_n(from.data(), kPageBytes, to); }
 
 // A host's physical memory, as the agent and every guest map it.
 //
@@ -34,6 +39,20 @@ class Arena {
   }
   MutablePageView write(FrameId frame) const {
     return MutablePageView(frames_.at(raw(frame) * kPageBytes), kPageBytes);
+  }
+
+  // Shows each frame in turn, with its place in the list. The processor does not read ahead from
+  // one page to the next, so this asks for the start of each in good time.
+  template <typename See>
+  void visit(std::span<const FrameId> frames, See see) const {
+    constexpr size_t kFramesAhead = 2;
+    constexpr size_t kStartBytes = 512;
+    constexpr size_t kLineBytes = 64;
+    for (size_t i = 0; i < frames.size(); ++i) {
+      const PageView later = read(frames[std::min(i + kFramesAhead, frames.size() - 1)]);
+      for (size_t at = 0; at < kStartBytes; at += kLineBytes) __builtin_prefetch(&later[at]);
+      see(i, read(frames[i]));
+    }
   }
 
   // Fills each frame with its page of `bytes`, and passes over those of the zero frame.

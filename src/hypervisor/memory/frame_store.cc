@@ -66,7 +66,8 @@ void FrameStore::recover(FrameId frame, bool audited) {
   if (audited) templates_.accept_claim(frame);
   if (records_[frame].references++ > 0) return;
   free_list_.remove(frame);
-  peak_ = ++used_;
+  used_ += 1;
+  peak_.set(used_);
 }
 
 void FrameStore::finish_recovery() {
@@ -114,7 +115,7 @@ void FrameStore::prefault_records(uint32_t count) const {
 }
 
 void FrameStore::note_peak() {
-  if (used_ + reserved_ > peak_) peak_ = used_ + reserved_;
+  if (used_ + reserved_ > peak_) peak_.set(used_ + reserved_);
 }
 
 void FrameStore::end_life(FrameId frame) {
@@ -126,7 +127,7 @@ void FrameStore::free_if_unused(FrameId frame) {
   if (in_use(frame)) return;
   end_life(frame);
   free_list_.put(frame);
-  --used_;
+  used_ -= 1;
 }
 
 bool Reservation::grow_to(uint64_t frames) {
@@ -143,7 +144,7 @@ void Reservation::shrink_to(uint64_t frames) {
   const FramesLocked locked(store_);
   if (frames >= frames_) return;
   store_.reserved_ -= frames_ - static_cast<uint32_t>(frames);
-  frames_ = static_cast<uint32_t>(frames);
+  frames_.set(static_cast<uint32_t>(frames));
 }
 
 std::optional<FrameId> Reservation::allocate(Fill fill) {
@@ -151,12 +152,12 @@ std::optional<FrameId> Reservation::allocate(Fill fill) {
   const std::optional<FreeList::Frame> taken = store_.free_list_.take();
   if (!taken) return std::nullopt;
   if (frames_ > 0) {
-    --frames_;
-    --store_.reserved_;
+    frames_ -= 1;
+    store_.reserved_ -= 1;
   }
-  ++store_.used_;
+  store_.used_ += 1;
   store_.note_peak();
-  ++allocated_;
+  allocated_ += 1;
 
   const FreeList::Frame frame = *taken;
   store_.records_[frame.id].references = 1;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -116,10 +115,9 @@ class FrameStore : public FramesMutex {
   FreeList free_list_ GUARDED_BY(frames_lock);
   SparseArray<FrameId, Record> records_ GUARDED_BY(frames_lock);
   const std::span<Record> record_slots_ = records_.slots();  // For prefetching and prefaulting.
-                                                             // These change only with the lock.
-  std::atomic<uint32_t> used_ = 0;
-  std::atomic<uint32_t> reserved_ = 0;
-  std::atomic<uint32_t> peak_ = 0;
+  FramesCount<uint32_t> used_;
+  FramesCount<uint32_t> reserved_;
+  FramesCount<uint32_t> peak_;
 };
 
 inline Status out_of_frames() { return error(Code::kResourceExhausted, "no frame is free"); }
@@ -150,8 +148,8 @@ class Reservation {
 
  private:
   FrameStore& store_;
-  std::atomic<uint32_t> frames_ = 0;
-  std::atomic<uint64_t> allocated_ = 0;
+  FramesCount<uint32_t> frames_;
+  FramesCount<uint64_t> allocated_;
 };
 
 // Pins, which are dropped when this is destroyed. That takes frames_lock.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 
@@ -40,6 +41,21 @@ class ABSL_SCOPED_LOCKABLE FramesLocked {
 
  private:
   std::mutex& mutex_;
+};
+
+// A count that changes only with frames_lock, and may be read without it. So it does without the
+// processor's atomic additions, which would cost more than the rest of allocating a frame.
+template <typename T>
+class FramesCount {
+ public:
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  operator T() const { return value_.load(std::memory_order_relaxed); }
+  void set(T value) REQUIRES(frames_lock) { value_.store(value, std::memory_order_relaxed); }
+  void operator+=(T more) REQUIRES(frames_lock) { set(*this + more); }
+  void operator-=(T less) REQUIRES(frames_lock) { set(*this - less); }
+
+ private:
+  std::atomic<T> value_ = 0;
 };
 
 }  // namespace caravan

@@ -1,7 +1,5 @@
 #include "hypervisor/simulated/address_space.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace caravan {
@@ -46,7 +44,7 @@ AddressSpace::Grant AddressSpace::allow_write(PageNumber page, Access access,
   const bool copy = access != Access::kReplace;
   const std::optional<FrameId> fresh = reservation.allocate(copy ? Fill::kAnything : Fill::kZeros);
   if (!fresh) return Grant::kNoFrame;
-  if (copy) std::ranges::copy(store_.arena().read(old.frame), store_.arena().write(*fresh).begin());
+  if (copy) copy_page(store_.arena().read(old.frame), store_.arena().write(*fresh).data());
   install(page, {*fresh, true});
   return Grant::kSplit;
 }

@@ -14,7 +14,7 @@ class Reader final : public PageReader {
   Pins& pins() { return pins_; }
 
   void visit(absl::FunctionRef<void(size_t, PageView)> see) const override {
-    for (size_t i = 0; i < pins_.size(); ++i) see(i, arena_.read(pins_[i]));
+    arena_.visit(pins_.frames(), see);
   }
 
  private:

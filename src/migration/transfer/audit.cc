@@ -5,10 +5,11 @@
 
 namespace caravan {
 
-Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed)
+Audit::Audit(Hypervisor& host, const Group& group, uint64_t seed, Keeps keeps)
     : host_(host),
       group_(group),
       seed_(seed),
+      keeps_(keeps),
       guests_(group.size()),
       remembered_(store_.capacity() + 1UL) {}
 
@@ -27,7 +28,10 @@ void Audit::clear(GuestIndex guest) {
 }
 
 void Audit::begin(GuestIndex guest, uint32_t loan) {
-  guests_[guest].loan = loan;
+  Guest& state = guests_[guest];
+  const MutexLock lock(state.mutex);
+  if (keeps_ == Keeps::kHashes) state.hashes.emplace(group_[guest]->memory().pages());
+  state.loan = loan;
   to_sweep_.push_back(guest);
   ++begun_;
 }
@@ -136,14 +140,15 @@ void Audit::claim(GuestIndex guest, Step& step) {
 
 // A page that changes meanwhile has been captured first, so what is found in it here is ignored.
 void Audit::capture(GuestIndex guest, const Step& step, Swept swept) {
-  const std::unique_ptr<PageReader> reader = group_[guest]->memory().read(step.private_pages);
+  std::unique_ptr<PageReader> reader = group_[guest]->memory().read(step.private_pages);
   std::vector<uint64_t> shared_hashes(step.shared_pages.size());
   std::vector<uint64_t> private_hashes(step.private_pages.size());
   host_.environment().preemptible([&] {
-    for (size_t i = 0; i < shared_hashes.size(); ++i)
-      shared_hashes[i] = hash(store_.arena().read(step.shared_frames[i]));
+    store_.arena().visit(step.shared_frames.frames(),
+                         [&](size_t i, PageView page) { shared_hashes[i] = hash(page); });
     reader->visit([&](size_t i, PageView page) { private_hashes[i] = hash(page); });
   });
+  reader.reset();  // `swept` could not make a page writable that was still pinned.
 
   Guest& state = guests_[guest];
   const MutexLock lock(state.mutex);
@@ -168,9 +173,24 @@ std::optional<uint64_t> Audit::recall(FrameId frame) const {
   return remembered.hash;
 }
 
+std::vector<uint64_t> Audit::kept(GuestIndex guest, std::span<const uint32_t> pages) const {
+  std::vector<uint64_t> hashes(pages.size());
+  const Guest& state = guests_[guest];
+  const MutexLock lock(state.mutex);
+  for (size_t i = 0; i < pages.size(); ++i) hashes[i] = state.hashes.value()[PageNumber{pages[i]}];
+  return hashes;
+}
+
+void Audit::keep(GuestIndex guest, PageNumber page, uint64_t hash) {
+  Guest& state = guests_[guest];
+  const MutexLock lock(state.mutex);
+  state.hashes.value()[page] = hash;
+}
+
 void Audit::Guest::record(PageNumber page, uint64_t hash) {
   if (!captured.insert(raw(page))) return;
   blocks[raw(page) / kBlockPages].add(page, hash);
+  if (hashes) (*hashes)[page] = hash;
   if (captured.count() == captured.size()) complete = true;
 }
 

@@ -34,7 +34,11 @@ class Audit {
  public:
   static constexpr uint32_t kBlockPages = 256;
 
-  Audit(Hypervisor& host, const Group& group, uint64_t seed);
+  // The source keeps each page's hash besides, to check checkpoints' reads by.
+  enum class Keeps { kDigests, kHashes };
+  static constexpr uint64_t kUnknownHash = 0;
+
+  Audit(Hypervisor& host, const Group& group, uint64_t seed, Keeps keeps = Keeps::kDigests);
 
   // Makes the guest's tables while it still runs, and not when it has stopped. It yields.
   void prepare(GuestIndex guest);
@@ -66,8 +70,10 @@ class Audit {
 
   // A page's hash, as a checkpoint's reads have it too. It needs no lock.
   uint64_t hash(PageView page) const { return hash_bytes(page, seed_); }
-  // That of a shared frame which a sweep has come across in this life of it.
-  std::optional<uint64_t> recall(FrameId frame) const REQUIRES(frames_lock);
+  // With Keeps::kHashes, once the guest has begun: each page's hash as it was captured, or as it
+  // was last given to `keep`. Whoever changes a page gives kUnknownHash, after capturing it.
+  std::vector<uint64_t> kept(GuestIndex guest, std::span<const uint32_t> pages) const;
+  void keep(GuestIndex guest, PageNumber page, uint64_t hash);
 
  private:
   struct Guest {
@@ -76,7 +82,8 @@ class Audit {
     mutable Mutex mutex;
     Bitmap captured GUARDED_BY(mutex);
     std::vector<Digest> blocks GUARDED_BY(mutex);
-    // These change only with the mutex, except that `begin` sets a `loan` that is 0.
+    std::optional<SparseArray<PageNumber, uint64_t>> hashes GUARDED_BY(mutex);
+    // These change only with the mutex.
     std::atomic<uint32_t> next_page = 0;
     std::atomic<bool> complete = false;
     std::atomic<uint32_t> loan = 0;
@@ -99,6 +106,8 @@ class Audit {
 
   void clear(GuestIndex guest);
   std::optional<GuestIndex> next_guest();
+  // The hash of a shared frame which a sweep has come across in this life of it.
+  std::optional<uint64_t> recall(FrameId frame) const REQUIRES(frames_lock);
   // These are thread-safe. The first takes the next pages that are present, which may be none.
   void claim(GuestIndex guest, Step& step);
   void capture(GuestIndex guest, const Step& step, Swept swept);
@@ -107,6 +116,7 @@ class Audit {
   FrameStore& store_ = host_.store();
   const Group& group_;
   const uint64_t seed_;
+  const Keeps keeps_;
   PerGuest<Guest> guests_;
   std::list<GuestIndex> to_sweep_;
   size_t begun_ = 0;

@@ -233,8 +233,9 @@ bool Sender::Batch::pack(Message& message) {
       pages.add(group[GuestIndex{list.guest()}]->memory(), to_pages(list.pages()));
     environment.preemptible([&] {
       message.payload.resize((shares_.size() + pages.size()) * kPageBytes);
-      for (size_t i = 0; i < shares_.size(); ++i)
-        std::ranges::copy(arena.read(shares_[i]), message.payload.pages(i, 1).begin());
+      arena.visit(shares_.frames(), [&](size_t i, PageView share) {
+        copy_page(share, message.payload.pages(i, 1).data());
+      });
       pages.copy_to(message.payload.pages(shares_.size(), pages.size()));
     });
     shares_.drop(shares_.size());

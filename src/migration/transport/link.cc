@@ -66,6 +66,7 @@ void Link::close() {
   const MutexLock lock(mutex_);
   closed_ = true;
   for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
+  for (Notifier& event : called_up_) event.close();
   for (const Pump& pump : pumps_) pump.stream->shut_down();
   for (Pump& pump : pumps_) {
     if (pump.thread.joinable()) pump.thread.join();
@@ -173,9 +174,13 @@ Link::Turn Link::wait_for_turn(const Pump& pump) {
   constexpr Duration kRecheck = 10ms;
   const bool bulk = pump.lane == Lane::kBulk;
   if (bulk && pump.rank == 0) choose_width(pump);
+  if (pump.rank >= width_) {
+    called_up_.at(pump.rank).wait(kKeepAliveInterval);
+    return Turn::kNotYet;
+  }
 
   const Duration debt = pacer_.debt(Clock::now()) - (bulk ? 0ms : kUrgentCredit);
-  if (pump.rank >= width_ || debt > kRecheck) {
+  if (debt > kRecheck) {
     std::this_thread::sleep_for(kRecheck);
     return Turn::kNotYet;
   }
@@ -199,8 +204,9 @@ void Link::choose_width(const Pump& first) {
   const double held_s =
       to_seconds(shortest_round_trip(first.stream->fd())) * (lossy_path_ ? kRepairRoundTrips : 1);
   const double for_windows = sending_rate_.per_second() * held_s / kStreamWindowBytes;
-  width_ = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
-                    bulk_senders_.load());
+  const size_t width = std::min(1 + static_cast<size_t>(std::max(for_processors, for_windows)),
+                                bulk_senders_.load());
+  for (size_t rank = width_.exchange(width); rank < width; ++rank) called_up_.at(rank).signal();
 }
 
 }  // namespace caravan

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <list>
 #include <memory>
@@ -77,6 +78,7 @@ class Link final : public Carrier {
 
   // How many of the bulk streams are in use. More of them than the link needs only add queueing.
   std::atomic<size_t> width_ = 1;
+  std::array<Notifier, kMaxBulkStreams> called_up_;  // The others sleep on these, by rank.
   std::atomic<size_t> bulk_senders_ = 0;
   std::atomic<uint64_t> payload_bytes_ = 0;  // Before compression.
   std::atomic<double> sending_bytes_per_s_ = 0;

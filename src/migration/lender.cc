@@ -116,11 +116,10 @@ void Lender::fill(std::span<Staged> checkpoints) {
     if (!checkpoint.replacement) continue;
     any_written |= !checkpoint.written.empty();
     std::vector<PageNumber> pages;
-    const std::vector<uint64_t> hashes = audit_.kept(checkpoint.guest, checkpoint.read);
-    for (size_t i = 0; i < hashes.size(); ++i) {
-      const PageNumber page{checkpoint.read[i]};
-      if (hashes[i] != Audit::kUnknownHash) {
-        checkpoint.held.add(page, hashes[i]);
+    for (const uint32_t number : checkpoint.read) {
+      const PageNumber page{number};
+      if (const uint64_t hash = audit_.kept(checkpoint.guest, page); hash != Audit::kUnknownHash) {
+        checkpoint.held.add(page, hash);
       } else {
         pages.push_back(page);
         unknown.push_back({&checkpoint, page});

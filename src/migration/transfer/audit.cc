@@ -173,24 +173,10 @@ std::optional<uint64_t> Audit::recall(FrameId frame) const {
   return remembered.hash;
 }
 
-std::vector<uint64_t> Audit::kept(GuestIndex guest, std::span<const uint32_t> pages) const {
-  std::vector<uint64_t> hashes(pages.size());
-  const Guest& state = guests_[guest];
-  const MutexLock lock(state.mutex);
-  for (size_t i = 0; i < pages.size(); ++i) hashes[i] = state.hashes.value()[PageNumber{pages[i]}];
-  return hashes;
-}
-
-void Audit::keep(GuestIndex guest, PageNumber page, uint64_t hash) {
-  Guest& state = guests_[guest];
-  const MutexLock lock(state.mutex);
-  state.hashes.value()[page] = hash;
-}
-
 void Audit::Guest::record(PageNumber page, uint64_t hash) {
   if (!captured.insert(raw(page))) return;
   blocks[raw(page) / kBlockPages].add(page, hash);
-  if (hashes) (*hashes)[page] = hash;
+  if (hashes) kept(page).store(hash, std::memory_order_relaxed);
   if (captured.count() == captured.size()) complete = true;
 }
 

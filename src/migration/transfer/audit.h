@@ -72,17 +72,22 @@ class Audit {
   uint64_t hash(PageView page) const { return hash_bytes(page, seed_); }
   // With Keeps::kHashes, once the guest has begun: each page's hash as it was captured, or as it
   // was last given to `keep`. Whoever changes a page gives kUnknownHash, after capturing it.
-  std::vector<uint64_t> kept(GuestIndex guest, std::span<const uint32_t> pages) const;
-  void keep(GuestIndex guest, PageNumber page, uint64_t hash);
+  uint64_t kept(GuestIndex guest, PageNumber page) const { return guests_[guest].kept(page); }
+  void keep(GuestIndex guest, PageNumber page, uint64_t hash) { guests_[guest].kept(page) = hash; }
 
  private:
   struct Guest {
     void record(PageNumber page, uint64_t hash) REQUIRES(mutex);
+    std::atomic_ref<uint64_t> kept(PageNumber page) const {
+      return std::atomic_ref(hashes.value().slots()[raw(page)]);
+    }
 
     mutable Mutex mutex;
     Bitmap captured GUARDED_BY(mutex);
     std::vector<Digest> blocks GUARDED_BY(mutex);
-    std::optional<SparseArray<PageNumber, uint64_t>> hashes GUARDED_BY(mutex);
+    // It is replaced with both the mutex and the host's lock, so that a reply, which waits for its
+    // checkpoint's reads to be checked, never waits for a sweep.
+    std::optional<SparseArray<PageNumber, uint64_t>> hashes;
     // These change only with the mutex.
     std::atomic<uint32_t> next_page = 0;
     std::atomic<bool> complete = false;

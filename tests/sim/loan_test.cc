@@ -12,6 +12,18 @@ class Loan : public Stage {
   const Names vms = make_guests(1);
 };
 
+TEST_F(Loan, APrivatePageThatHasBeenAuditedIsWrittenWithoutAFault) {
+  ASSERT_TRUE(write(vms[0], 0));
+  held = every(Kind::kLeave);
+  start(vms, Options::PRECOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+
+  const PageTable table = copy(vms[0], destination).region().page_table();
+  EXPECT_TRUE(table.get(PageNumber{0}).writable);
+  EXPECT_FALSE(table.get(PageNumber{1}).writable) << "it is the template's";
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
 TEST_F(Loan, ADestinationInDoubtThatLosesOneStreamTellsTheSourceAtOnce) {
   options.set_resume_within_ms(0);
   start(vms, Options::PRECOPY);

@@ -173,6 +173,13 @@ std::optional<uint64_t> Audit::recall(FrameId frame) const {
   return remembered.hash;
 }
 
+uint64_t Audit::kept(GuestIndex guest, PageNumber page) const {
+  const Guest& state = guests_[guest];
+  // If a page of the table were first touched by a read, the write that follows would have to
+  // interrupt every processor that runs one of the agent's threads.
+  return state.complete ? state.kept(page).load() : state.kept(page).fetch_or(0);
+}
+
 void Audit::Guest::record(PageNumber page, uint64_t hash) {
   if (!captured.insert(raw(page))) return;
   blocks[raw(page) / kBlockPages].add(page, hash);

@@ -72,7 +72,7 @@ class Audit {
   uint64_t hash(PageView page) const { return hash_bytes(page, seed_); }
   // With Keeps::kHashes, once the guest has begun: each page's hash as it was captured, or as it
   // was last given to `keep`. Whoever changes a page gives kUnknownHash, after capturing it.
-  uint64_t kept(GuestIndex guest, PageNumber page) const { return guests_[guest].kept(page); }
+  uint64_t kept(GuestIndex guest, PageNumber page) const;
   void keep(GuestIndex guest, PageNumber page, uint64_t hash) { guests_[guest].kept(page) = hash; }
 
  private:

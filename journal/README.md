@@ -29,6 +29,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |
 | [locks.md](locks.md) | Which lock guards what, how the compiler checks it, and page work without the host's lock |
 | [huge-pages.md](huge-pages.md) | How the destination touches its memory, and what it does before the first frame |
+| [processor-time.md](processor-time.md) | What a page costs the processors, and what limits an unshaped link |
 | [size.md](size.md) | How stalls are kept from growing with the guests |
 | [compression.md](compression.md) | Going below the floor on real memory |
 | [commit-each.md](commit-each.md) | Committing VMs as they arrive |

@@ -61,3 +61,9 @@ These are all that failed of a million at b284c63.
 - An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable.
 - The page filters only what it has: the last 200 migrations and 1,000 events.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
+
+## Processor time
+
+- Pages are still copied into a message and out of one, and checkpoints still carry sets of read pages, which only simulated guests can give.
+- On an unshaped link eight bulk streams were quicker than sixteen, and used a quarter less of the destination's processors. That was not tried with TLS, so the limit stays.
+- A drain takes some 0.2 s to reach its first frame, and as long again to reach full speed. That is a third of an unshaped drain at scale 1/16.

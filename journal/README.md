@@ -24,6 +24,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [credit.md](credit.md) | How lent guests are slowed when checkpoints fall behind |
 | [policy.md](policy.md) | How the policy is kept apart, and held to its outcomes in simulated time |
 | [both-ways.md](both-ways.md) | Why the way there idled when the way back was slow or busy, and what a cut costs |
+| [bad-links.md](bad-links.md) | Dialling through a cut, more streams on a lossy path, and why a narrow way back slowed the way there |
 | [way-back.md](way-back.md) | How the way back is measured, and how many guests are lent and when |
 | [queues.md](queues.md) | How a link is kept full and its queue empty |
 | [fast-links.md](fast-links.md) | One lock, at 25 Gbit/s |

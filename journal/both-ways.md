@@ -82,7 +82,7 @@ to BBR for good. But that first packet waits for TCP's timer, which doubles with
 lasts about 1.5 s. Linux 6.15 can cap the timer at 1 s and no lower. With the cap, a pre-copy survived a cut
 of 1.9 s that aborted it before, but not one of 2 s. Only a new connection can do better. Moving
 `TCP_USER_TIMEOUT` along during the cut would shorten the timer too, but a thread that was late would lose the
-connection, so we did not build that.
+connection, so we did not build that. The source now [dials a new one](bad-links.md#what-a-cut-costs).
 
 ## What went wrong on the way
 

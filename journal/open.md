@@ -68,3 +68,10 @@ These are all that failed of a million at b284c63.
 - On an unshaped link eight bulk streams were quicker than sixteen, and used a quarter less of the destination's processors. That was not tried with TLS, so the limit stays.
 - A drain takes some 0.2 s to reach its first frame, and as long again to reach full speed. That is a third of an unshaped drain at scale 1/16.
 - Messages of at most 128 pages are quicker on fast links than the 512 that `kMostBatchPages` allows, and stall guests less.
+
+## Bad links
+
+- A cut of 5 s costs 1.5 s more than its length, against a goal of 1 s. That is what the guests [wrote meanwhile](bad-links.md#what-a-cut-costs).
+- With `--resume-within` under 3 s, a link that is cut off is not replaced, so it may sleep for a second after the cut.
+- At 12 ms with 1% loss, guests stall for 160 ms, since checkpoints have one stream. A path that only reorders is not taken for lossy, and we have not measured one.
+- The simulated wire has neither acknowledgements nor TCP's back-off.

@@ -19,16 +19,11 @@ ControlBlock& control_of(const Vm& vm) { return SimulatedGuest::of(vm).region().
 
 class Puppet final : public GuestProcess {
  public:
-  explicit Puppet(ControlBlock& control) : control_(control) {}
-
   void ring() override {}
   void kill() override {}
   bool dying() const override { return false; }
   int pid() const override { return 1; }
   Endpoint address() const override { return Endpoint::unpack(1); }
-
- private:
-  ControlBlock& control_;
 };
 
 }  // namespace
@@ -57,7 +52,7 @@ Victim::Victim(World& world, uint32_t capacity)
 Result<std::unique_ptr<GuestProcess>> Victim::start_process(const std::shared_ptr<Vm>& vm) {
   world_.yield();
   control_of(*vm).booted = true;
-  return std::make_unique<Puppet>(control_of(*vm));
+  return std::make_unique<Puppet>();
 }
 
 std::shared_ptr<Vm> Victim::add_guest(const std::string& name) {

@@ -58,8 +58,6 @@ class Trial {
     // How much of that wait it spent without memory, and without memory or with leave.
     Duration starved{};
     Duration excused{};
-    uint64_t steps = 0;
-    Duration without_steps{};
   };
 
   Status populate();
@@ -135,30 +133,14 @@ void Trial::note_wait(Guest& guest) {
   const Duration wait = world_.scheduler.now() - guest.asked_at;
   guest.stall = std::max(guest.stall, wait);
   raise(figures_.stall_with_memory_ms, wait - guest.starved);
-  raise(figures_.still_by_clients_ms, wait - guest.excused);
+  raise(figures_.standstill_ms, wait - guest.excused);
 }
 
 void Trial::watch(Guest& guest, Duration passed) {
-  const WorkloadSpec& spec = guest.life.spec;
-  const bool starved = std::ranges::any_of(world_.machines, [&](Machine& machine) {
-    const auto& vms = machine.agent().hypervisor().vms();
-    const auto found = vms.find(spec.name);
-    return found != vms.end() && found->second->waiting_for_memory();
-  });
+  const bool starved = std::ranges::any_of(guest.life.copies, &Copy::waits_for_memory);
   const bool excused = starved || (guest.member != nullptr && guest.member->leave_stands);
   if (starved) guest.starved += passed;
   if (excused) guest.excused += passed;
-
-  const double rate = spec.reads_per_s + spec.writes_per_s;
-  const bool idle = rate == 0 || (spec.max_steps > 0 && guest.life.steps >= spec.max_steps);
-  const bool stepped = std::exchange(guest.steps, guest.life.steps) != guest.life.steps;
-  if (stepped || (idle && std::ranges::any_of(guest.life.copies, &Copy::may_execute))) {
-    guest.without_steps = 0s;
-  } else if (!excused) {
-    guest.without_steps += passed;
-    const double gap = idle ? 0 : 1 / std::max(spec.reads_per_s, spec.writes_per_s);
-    raise(figures_.still_by_steps_ms, guest.without_steps - from_seconds(gap));
-  }
 }
 
 // Until it ends, or its time is up. The longer it has lasted, the less exact the watch need be.

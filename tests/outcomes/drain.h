@@ -49,11 +49,8 @@ struct Figures {
   double median_stall_ms = 0;
   double reported_stall_ms = 0;     // The migration's own `stall_ms.max`.
   double stall_with_memory_ms = 0;  // The worst, less the time for which the host had no frame.
-  // The longest that a guest stood still as P10 counts it: before leave, and not for lack of
-  // memory.
-  double still_by_clients_ms = 0;
-  double still_by_steps_ms = 0;
-  double work_kept = 0;  // Steps done over steps due, for the guest that kept least.
+  double standstill_ms = 0;  // And less the time for which the guest had leave, as P10 counts it.
+  double work_kept = 0;      // Steps done over steps due, for the guest that kept least.
   double guest_seconds_on_loan = 0;
   uint64_t bytes_there = 0;
   uint64_t bytes_back = 0;

@@ -79,12 +79,10 @@ std::vector<Complaint> judge(const Drain& drain, const Figures& figures) {
       complaints.push_back({Kind::kNoCommit, reason});
   }
 
-  if (std::max(figures.still_by_clients_ms, figures.still_by_steps_ms) >
-      std::max(kLongestStopMs, max_stall_ms(drain))) {
+  // The oracle watches the guests' own steps.
+  if (figures.standstill_ms > std::max(kLongestStopMs, max_stall_ms(drain)))
     complaints.push_back(
-        {Kind::kStandstill, fmt::format("{:.0f} ms by clients, {:.0f} by steps",
-                                        figures.still_by_clients_ms, figures.still_by_steps_ms)});
-  }
+        {Kind::kStandstill, fmt::format("a client waited {:.0f} ms", figures.standstill_ms)});
 
   const double reported = figures.reported_stall_ms;
   const auto misreported = [&](Kind kind, double seen) {

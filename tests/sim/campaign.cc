@@ -10,6 +10,7 @@
 
 #include "base/file.h"
 #include "base/fixed_string.h"
+#include "sim/random_planner.h"
 #include "sim/story.h"
 
 namespace caravan::sim {
@@ -84,7 +85,7 @@ struct Report {
   FixedString<7000> paths;  // One a line.
 };
 
-[[noreturn]] void play(uint64_t seed, bool trace, Report& report) {
+[[noreturn]] void play(const Campaign& campaign, uint64_t seed, Report& report) {
   constexpr rlim_t kMostProcessorSeconds = 120;  // Against a loop that never blocks.
   constexpr rlimit kLimit{kMostProcessorSeconds, kMostProcessorSeconds + 1};
   ::setrlimit(RLIMIT_CPU, &kLimit);
@@ -94,7 +95,11 @@ struct Report {
     report.violation = violation.substr(0, 1000);
     std::_Exit(0);
   };
-  World world(seed, {trace, fail});
+  World world(seed, {campaign.trace, fail});
+  if (campaign.random_planner) {
+    plant_random_planner(world.dice);
+    world.settles_within = 24h;  // It may take a minute for each page. Standstill sees to that.
+  }
   play_story(world);
   report.digest = world.scheduler.digest();
   report.paths = fmt::format("{}", fmt::join(world.chronicle.paths(), "\n"));
@@ -133,7 +138,7 @@ Campaign::Findings Campaign::run() const {
       free_reports.pop_back();
       const pid_t child = ::fork();
       CHECK(child >= 0);
-      if (child == 0) play(next, trace, *report);
+      if (child == 0) play(*this, next, *report);
       running[child] = {next++, report};
     } else if (!running.empty()) {
       int ending = 0;

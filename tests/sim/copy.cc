@@ -21,6 +21,12 @@ bool Copy::may_execute() const {
          machine_.now() < block.lease_end.load();
 }
 
+bool Copy::waits_for_memory() const {
+  if (!may_execute() || !machine_.agent().serving()) return false;
+  const std::shared_ptr<Vm> vm = machine_.agent().hypervisor().find(name_);
+  return vm && vm->waiting_for_memory();
+}
+
 void Copy::ring() {
   rung_ = true;
   doorbell_.wake_one();

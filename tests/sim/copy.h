@@ -42,6 +42,7 @@ class Copy {
   bool is(Standing standing) const { return alive() && metadata().standing == standing; }
   // Whether anything but its own timing keeps it from executing at this moment.
   bool may_execute() const;
+  bool waits_for_memory() const;  // And for nothing else.
 
   void ring();
   void kill();

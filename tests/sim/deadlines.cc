@@ -117,6 +117,7 @@ void Deadlines::patrol() {
     world_.reports.inspect_agents();
     world_.reports.inspect_registry();
   }
+  world_.standstill.patrol();
   bans_on_leave_.clear();
   for (const Move& move : world_.oracle.moves()) watch_move(move);
   for (Machine& machine : world_.machines) {

@@ -9,7 +9,6 @@
 namespace caravan::sim {
 namespace {
 
-constexpr Duration kSettleWithin = 2min;  // The slowest link needs much of it for a whole drain.
 constexpr Duration kInterval = 50ms;
 
 // Empty if nothing is.
@@ -61,7 +60,7 @@ void settle(World& world) {
     resolve_quarantines(world);
     return find_unsettled(world).empty();
   };
-  if (!world.await(settled, kSettleWithin, kInterval)) {
+  if (!world.await(settled, world.settles_within, kInterval)) {
     world.chronicle.violation("things do not settle: {}", find_unsettled(world));
   }
 }

@@ -68,6 +68,10 @@ bool Life::whole_on(const Machine& machine, Time time) const {
   });
 }
 
+bool Life::free_since(Time time) const {
+  return last_free_at >= time || std::ranges::any_of(copies, &Copy::may_execute);
+}
+
 Copy& Life::latest_on(const Machine& machine) const {
   const auto found = std::find_if(copies.rbegin(), copies.rend(),
                                   [&](Copy* copy) { return &copy->machine() == &machine; });

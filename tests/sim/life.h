@@ -37,6 +37,7 @@ struct Life {
   std::string find_difference(const Copy& copy) const;
   Copy* copy_that_is(Standing standing) const;
   bool whole_on(const Machine& machine, Time time) const;
+  bool free_since(Time time) const;  // To execute, at any moment from then until now.
   bool deleted() const { return !promised && !record; }
   Copy& latest_on(const Machine& machine) const;  // There must have been one.
 
@@ -57,6 +58,7 @@ struct Life {
   // Its memory is compared whenever another copy takes over, or the same one in another standing.
   std::pair<const Copy*, Standing> last_compared{};
   uint64_t steps = 0;  // When it last executed.
+  Time last_free_at{};
 
   std::string revived_on;  // The host where an operator has ordered that.
   bool erased = false;     // It has had a record, and lost it.

@@ -44,6 +44,7 @@ void Oracle::copy_ran(Copy& copy, bool executed) {
   }
   const std::pair<const Copy*, Standing> now(&copy, copy.metadata().standing);
   if (std::exchange(life.last_compared, now) != now) check_takeover(life, copy);
+  life.last_free_at = world_.scheduler.now();
   life.steps = copy.control().cpu.steps;
 }
 

@@ -44,7 +44,9 @@ void Reports::inspect_agents() {
     for (const auto& outbound : move.outbounds()) {
       const api::Migration status = outbound->status();
       hear(move, "the source", status);
-      if (status.id() == move.id && is_final(status)) end(move, status);
+      if (status.id() != move.id || !is_final(status)) continue;
+      if (!move.started_by->process().dead) world_.standstill.check_report(move, status);
+      end(move, status);
     }
   }
   for (Machine& machine : world_.machines) {

@@ -11,6 +11,7 @@
 #include "sim/oracle.h"
 #include "sim/reports.h"
 #include "sim/scheduler.h"
+#include "sim/standstill.h"
 
 namespace caravan::sim {
 
@@ -31,6 +32,8 @@ struct World {
   // In a calm world no thread is held up in the middle of its work. That is for measuring, since
   // hold-ups are what brings out races.
   bool calm = false;
+  // Once the faults are over. The slowest link needs much of it for a whole drain.
+  Duration settles_within = 2min;
 
   Scheduler scheduler;
   Dice& dice = scheduler.dice();
@@ -41,6 +44,7 @@ struct World {
   Oracle oracle{*this};
   Custody custody{*this};
   Reports reports{*this};
+  Standstill standstill{*this};
   Deadlines deadlines{*this};
 };
 

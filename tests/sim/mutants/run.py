@@ -21,7 +21,6 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PROJECT = HERE.parents[2]
-SEEDS = 10_000  # As in CI.
 
 
 class Failure(Exception):
@@ -71,11 +70,15 @@ def planted(edits, tree):
 # case and what to say of it, or None.
 
 
+@dataclass
 class Seeds:
+    seeds: int  # As in CI.
+    flags: tuple = ()
     program = "simulate"
 
     def first_failure(self, tree, jobs, only=None):
-        choice = [f"--from={only}", "--seeds=1"] if only else [f"--seeds={SEEDS}"]
+        choice = [f"--from={only}", "--seeds=1"] if only else [f"--seeds={self.seeds}"]
+        choice += self.flags
         run = output_of(
             tree / "build/test/simulate", *choice, f"--jobs={jobs}", "--most-failures=1"
         )
@@ -97,7 +100,8 @@ class Tests:
 
 
 JUDGES = {
-    "seeds": Seeds(),
+    "seeds": Seeds(10_000),
+    "random-planner": Seeds(1500, ("--random-planner",)),
     "scripted": Tests("sim_test", "tests/sim"),
     "exploration": Tests("explore_test", "tests/explore"),
     "outcomes": Tests("outcomes_test", "tests/outcomes"),

@@ -1,0 +1,165 @@
+#include "sim/standstill.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "sim/world.h"
+
+namespace caravan::sim {
+namespace {
+
+constexpr Duration kLongestStop = 5s;
+// The source gives up after a minute. It looks more often, and so finds lows that this does not.
+constexpr Duration kLongestWithoutProgress = 150s;
+constexpr Duration kProgressUnwatchedFor = 5s;  // Counting pages is costly.
+// News of a stop may be a lease old.
+constexpr Duration kReportLag = 2s;
+
+// Not for lack of a frame: nothing but the source's agent can be keeping it from running.
+bool up_to_the_source(const Move& move, const Move::Member& member) {
+  const Copy& home = member.life->latest_on(*move.source);
+  const auto frozen = [](Copy* copy) { return copy->alive() && !copy->process().running(); };
+  return member.life->move == &move && member.fate <= Move::Fate::kAborted &&
+         move.source->healthy() && !move.source->agent().deaf_to_guests && home.alive() &&
+         !home.metadata().paused && std::ranges::none_of(member.life->copies, frozen) &&
+         std::ranges::none_of(member.life->copies, &Copy::waits_for_memory);
+}
+
+// The guests that have no leave yet, and the pages that the destination lacks of them.
+size_t count_left(const Move& move) {
+  size_t left = 0;
+  for (const Move::Member& member : move.members) {
+    if (member.fate > Move::Fate::kAborted) continue;
+    const Copy* const there = member.life->copy_that_is(Standing::kArriving);
+    left += 1;
+    for (uint32_t page = 0; page < member.frames.size(); ++page)
+      left += there != nullptr && there->arena().absent(there->frame(page)) ? 1 : 0;
+  }
+  return left;
+}
+
+}  // namespace
+
+Standstill::Standstill(World& world) : world_(world) { world.network.taps.push_back(this); }
+
+// One that was given leave may wait for etcd, even if the destination has given up since.
+bool Standstill::in_doubt(const Move& move, const Move::Member& member) {
+  return member.leave_stands || (!member.round.empty() && !watches_[move.id].leaves.empty() &&
+                                 !world_.etcd.reliable_for(move.source->name()));
+}
+
+void Standstill::patrol() {
+  const Duration passed =
+      world_.scheduler.now() - std::exchange(patrolled_at_, world_.scheduler.now());
+  for (const Move& move : world_.oracle.moves()) {
+    // An agent that takes over has the deadlines of P4.
+    if (move.ending || move.started_by->process().dead) continue;
+    Watch& watch = watches_[move.id];
+    watch.guests.resize(move.members.size(), {.ran_at = patrolled_at_});
+    for (size_t i = 0; i < move.members.size(); ++i) {
+      watch_steps(move, move.members[i], watch.guests[i]);
+      const Duration stop = watch_gates(move, move.members[i], watch.guests[i]);
+      if (stop <= watch.longest_stop) continue;
+      watch.longest_stop = stop;
+      watch.stopped_longest = move.members[i].life->spec.name;
+    }
+    watch_progress(move, watch, passed);
+
+    if (!move.source->healthy()) watch.source_held_at = patrolled_at_;
+    if (watch.longest_stop <= watch.reported_stop + kReportLag ||
+        patrolled_at_ - watch.source_held_at < kReportLag)
+      continue;
+    watch.reported_stop = from_seconds(move.outbounds().at(0)->status().stall_ms().max() / 1e3);
+    if (watch.longest_stop * 0.9 > watch.reported_stop + kReportLag) {
+      world_.chronicle.violation("P9: {} reports a stall of {} while {} has stood for {}", move.id,
+                                 format_duration(watch.reported_stop), watch.stopped_longest,
+                                 format_duration(watch.longest_stop));
+    }
+  }
+}
+
+void Standstill::watch_steps(const Move& move, const Move::Member& member, Guest& guest) {
+  const Life& life = *member.life;
+  const Time now = world_.scheduler.now();
+  const double rate = std::max(life.spec.reads_per_s, life.spec.writes_per_s);
+  const bool idle = rate == 0 || (life.spec.max_steps > 0 && life.steps >= life.spec.max_steps);
+  const bool stepped = std::exchange(guest.steps, life.steps) != life.steps;
+  if (stepped || (idle && life.free_since(guest.ran_at + 1ns)) || in_doubt(move, member) ||
+      !up_to_the_source(move, member))
+    guest.ran_at = now;
+
+  const Duration still = now - guest.ran_at - (idle ? 0s : from_seconds(1 / rate));
+  if (still > kLongestStop * 0.8) world_.chronicle.reach("a guest stood still for nearly too long");
+  if (still > std::max<Duration>(kLongestStop, move.options.max_stall_us() * 1us)) {
+    world_.chronicle.violation("P10: {} has stood still for {} in {}, without leave",
+                               life.spec.name, format_duration(still), move.id);
+  }
+}
+
+// For how long the migration has surely stopped it by now.
+Duration Standstill::watch_gates(const Move& move, const Move::Member& member, Guest& guest) const {
+  const Life& life = *member.life;
+  const Time now = world_.scheduler.now();
+  const Copy& home = life.latest_on(*move.source);
+  const bool away =
+      life.move == &move && home.is(Standing::kLent) && member.taken_over_by == nullptr;
+  if (!away || home.metadata().paused || life.free_since(guest.stopped_at.value_or(now))) {
+    guest.stopped_at.reset();
+    return 0s;
+  }
+  guest.stopped_at = guest.stopped_at.value_or(now);
+  return now - *guest.stopped_at;
+}
+
+void Standstill::check_report(const Move& move, const api::Migration& status) {
+  const Watch& watch = watches_[move.id];
+  const Duration stop = watch.longest_stop;
+  const Duration reported = from_seconds(status.stall_ms().max() / 1e3);
+  if (stop * 0.9 > reported + 2 * kTickInterval) {
+    world_.chronicle.violation("P9: {} ends with a stall of {}, but {} stood for {}", move.id,
+                               format_duration(reported), watch.stopped_longest,
+                               format_duration(stop));
+  }
+}
+
+void Standstill::sent(const Crossing& crossing) {
+  if (crossing.header.has_leave())
+    watches_[crossing.migration].leaves.insert(crossing.header.leave().round());
+}
+
+void Standstill::delivered(const Crossing& crossing) {
+  if (!crossing.header.has_frames() && !crossing.header.has_declined()) return;
+  Watch& watch = watches_[crossing.migration];
+  if (crossing.header.has_declined()) watch.leaves.erase(crossing.header.declined().round());
+  bool news = false;
+  for (const uint32_t share : crossing.header.frames().shares())
+    news |= watch.shares_landed.insert(share).second;
+  for (const wire::Pages& list : crossing.header.frames().private_pages()) {
+    for (const uint32_t page : list.pages())
+      news |= watch.pages_landed.emplace(list.guest(), page).second;
+  }
+  if (!news) return;
+  watch.least_left = SIZE_MAX;
+  watch.without_progress = 0s;
+}
+
+// A cut ends it by `--resume-within`, and it may wait for etcd for ever.
+void Standstill::watch_progress(const Move& move, Watch& watch, Duration passed) {
+  const Circuit* const circuit = world_.network.circuit_of(move.id);
+  if (circuit == nullptr || circuit->severed()) return;
+  watch.without_progress += passed;
+  if (!world_.etcd.reliable_for(move.source->name()) ||
+      !world_.etcd.reliable_for(move.destination->name()))
+    watch.without_progress = 0s;
+  if (watch.without_progress < kProgressUnwatchedFor) return;
+
+  if (const size_t left = count_left(move); left < watch.least_left) {
+    watch.least_left = left;
+    watch.without_progress = kProgressUnwatchedFor;
+  } else if (watch.without_progress > kLongestWithoutProgress) {
+    world_.chronicle.violation("P10: {} has come no nearer to its end for {}", move.id,
+                               format_duration(kLongestWithoutProgress));
+  }
+}
+
+}  // namespace caravan::sim

@@ -206,10 +206,13 @@ void Deadlines::watch_move(const Move& move) {
     };
     return std::ranges::none_of(member->life->copies, runs);
   };
-  if (std::ranges::all_of(away, silent) && !has_stuck_guest(move) &&
-      has_lasted(move.id + " stalls", kResumeWithin, circuit->faults())) {
+  if (!std::ranges::all_of(away, silent) || has_stuck_guest(move)) return;
+  const Duration limit = std::max<Duration>(kResumeWithin, move.options.max_stall_us() * 1us);
+  bool one_throughout = false;  // Guests that take turns each have their own stop.
+  for (const Move::Member* const member : away)
+    one_throughout |= has_lasted(member->life->spec.name + " runs nowhere", limit);
+  if (has_lasted(move.id + " stalls", limit, circuit->faults()) && one_throughout)
     world_.chronicle.violation("P4: the guests of {} run nowhere", move.id);
-  }
 }
 
 void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, bool unwanted) {

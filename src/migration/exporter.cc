@@ -207,7 +207,11 @@ void Exporter::end_dry_run_if_due() {
 policy::Guests Exporter::due(bool may_hand_over) {
   if (!in<Copying>() || !linked()) return {};
   situation_.may_hand_over = may_hand_over;
-  return planner_.due(situation_);
+  policy::Guests due = planner_.due(situation_);
+  std::erase_if(due, [&](GuestIndex guest) {
+    return !guests_[guest].brake.lets_go(*group_[guest], source_.now());
+  });
+  return due;
 }
 
 void Exporter::follow(GuestIndex guest) {

@@ -213,6 +213,16 @@ Instant Destination::stopped_since(GuestIndex guest) const {
                   borrower_->holding_since(guest).value_or(now()));
 }
 
+// The source may believe that it runs here, and it does not.
+bool Destination::down(GuestIndex guest) const {
+  using namespace destination_loan;
+  const auto& loan = protocol_.loan(guest);
+  if (const auto* arriving = std::get_if<Arriving>(&loan)) return arriving->loans > 0;
+  if (is<Awaited, Resident>(loan)) return false;
+  return !is<Borrowed>(loan) || !group()[guest]->runnable() ||
+         now() > protocol_.state().facts.lease_end;
+}
+
 void Destination::tally(wire::Tally& tally) {
   if (importer_) importer_->tally(tally);
   if (!borrower_) return;
@@ -220,6 +230,7 @@ void Destination::tally(wire::Tally& tally) {
   tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
   for (const GuestIndex guest : group().indexes()) {
     const bool borrowed = is<destination_loan::Borrowed>(protocol_.loan(guest));
+    if (down(guest)) tally.add_guests_down(raw(guest));
     const Duration wait = std::max(borrower_->longest_hold(guest),
                                    borrowed ? now() - stopped_since(guest) : Duration{});
     if (wait <= longest_waits_[guest]) continue;

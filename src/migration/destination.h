@@ -78,6 +78,7 @@ class Destination final : public Participant, public Reclaimable {
   void report_overdue();
   void tally(wire::Tally& tally);
   Instant stopped_since(GuestIndex guest) const;
+  bool down(GuestIndex guest) const;
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);

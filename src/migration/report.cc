@@ -87,17 +87,21 @@ void Report::hear(const wire::Header& header) {
   if (header.has_word()) note(header.word().tally());
   if (header.has_heartbeat()) {
     note(header.heartbeat().tally());
-    note_silence();
+    note_stops_on_loan();
+    note_down(header.heartbeat().tally());
     heard_at_ = source_.now() - source_.unanswered_for() + source_.round_trip();
   }
   if (header.has_running() && header.running().guest() < state_.loans.size() &&
-      runs_on_loan(GuestIndex{header.running().guest()}))
+      runs_on_loan(GuestIndex{header.running().guest()})) {
     stalls_.run(GuestIndex{header.running().guest()}, source_.now());
+    down_since_.erase(GuestIndex{header.running().guest()});
+  }
   if (header.has_returned() && header.returned().written().guest() < state_.loans.size()) {
     const GuestIndex guest{header.returned().written().guest()};
     const Duration before = std::min<uint64_t>(header.returned().stopped_for_us(), 1h / 1us) * 1us;
     if (is<Lent, Recalling>(protocol_.loan(guest)))
-      stalls_.stop(guest, source_.now() - source_.round_trip() / 2 - before);
+      stalls_.stop(guest, std::min(last_ran_on_loan(guest),
+                                   source_.now() - source_.round_trip() / 2 - before));
   }
 }
 
@@ -106,12 +110,26 @@ bool Report::runs_on_loan(GuestIndex guest) const {
   return lent != nullptr && !lent->standing_until;
 }
 
-// A lent guest answers nobody while the link does not work both ways.
-void Report::note_silence() {
-  const Duration silence = source_.now() - heard_at_;
-  if (silence < kNoticeableSilence) return;
+void Report::note_down(const wire::Tally& tally) {
+  std::map<GuestIndex, Instant> down;
+  for (const uint32_t number : tally.guests_down()) {
+    const GuestIndex guest{number};
+    if (number < state_.loans.size() && runs_on_loan(guest)) down[guest] = last_ran_on_loan(guest);
+  }
+  down_since_ = std::move(down);
+}
+
+// A lent guest answers nobody while it is down, or while the link does not work both ways.
+Instant Report::last_ran_on_loan(GuestIndex guest) const {
+  if (const auto down = down_since_.find(guest); down != down_since_.end()) return down->second;
+  return source_.now() - heard_at_ >= kNoticeableSilence ? heard_at_ : source_.now();
+}
+
+void Report::note_stops_on_loan() {
+  const Instant now = source_.now();
+  if (down_since_.empty() && now - heard_at_ < kNoticeableSilence) return;
   for (const GuestIndex guest : source_.group().indexes()) {
-    if (runs_on_loan(guest)) stalls_.note(guest, silence);
+    if (runs_on_loan(guest)) stalls_.note(guest, now - last_ran_on_loan(guest));
   }
 }
 
@@ -119,10 +137,10 @@ void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
   const bool was_on_loan = std::exchange(on_loan_[guest], runs_on_loan(guest)) != 0;
   if (runs_on_loan(guest)) return;
-  // One that moves with the link in order has run throughout.
-  const bool silent = source_.now() - heard_at_ >= kNoticeableSilence;
-  stalls_.stop(guest, was_on_loan && silent ? heard_at_ : source_.now());
-  if (is<Home, Reconciling, Gone>(loan)) stalls_.run(guest, source_.now());
+  stalls_.stop(guest, was_on_loan ? last_ran_on_loan(guest) : source_.now());
+  down_since_.erase(guest);
+  if (is<Home, Reconciling, Gone>(loan) && !source_.group()[guest]->metadata().quarantined)
+    stalls_.run(guest, source_.now());
 }
 
 bool Report::excused() const {
@@ -162,7 +180,7 @@ void Report::note_mismatches() {
 }
 
 void Report::tick() {
-  note_silence();
+  note_stops_on_loan();
   reverse_rate_.sample(source_.bytes_received(), source_.now());
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {

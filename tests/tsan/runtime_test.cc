@@ -79,7 +79,7 @@ TEST(ThreadSanitizerTest, IsQuietAboutHandlersThatLock) {
 
 TEST(ThreadSanitizerTest, ReportsHandlersThatRace) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_DEATH(record_calls(std::nullopt, std::nullopt, false), "data race.*DeleteTemplate");
+  EXPECT_DEATH(record_calls(nullptr, nullptr, false), "data race.*DeleteTemplate");
 }
 
 }  // namespace

@@ -96,3 +96,34 @@ At `d3c40a5`, 906 trials with 8.5 million requests found seven broken promises:
 
 At `64ff5e0`, 384 trials with 5.0 million requests found no lost write. They did find that a suspended migration's frames did not give way to
 another drain, that a destination waited 30 s after a cancel, and that a restart of the source took back a final status. All three were mended by `72d7f76`.
+
+## An independent reading of the tests that changed after `f70948f`
+
+Somebody who had written none of them read every change to an existing fault test or judge, and asked whether it is as strict as what it replaced, given the promises
+as they now stand. These had become weaker without cause. All are strict again, and the system passed them unchanged: 5,000 seeds, the scripted tests and the whole exploration.
+
+| what | how it had become weaker | now |
+| --- | --- | --- |
+| The simulator's judge of P9 | Anybody but the agent that drove a migration could count a VM as committed although the destination's word said nothing of it. | The report must also name it in `missing_vms`, which makes the exit code 1. The planted bug `missing-guest-not-named` shows that this is checked. |
+| Its deadlines of P4 (430a3b8) | Every `Resumed` that was sent restarted them, on the ground that no link can be made across a fault. But a destination answers a call whose way back is cut. | Only a link without a fault restarts them. |
+| The exploration's judge | A source never had to finish if its destination was dead. | It is excused only if it has also lost a copy, and keeps none waiting. That wait has no end, and is in [open.md](open.md). |
+| The exploration's endings | An abort in etcd and an abort without it had become one ending, so either could go unexplored. | Both must be reached. |
+| The contest of modes, and two tests of its harness | A drain that never ended had been an error. It had become a figure that nobody looked at, so a fixed mode that hung was only left out of the comparison. | It is an error. |
+| `Loan.NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound` | Its guest's private pages were halved in c35f487. | It has its old workload. |
+| `Planner.LendsWhatTheWayBackCarries` | A row was replaced that still holds. | It has both. |
+
+These were found to be as strict as before, or stricter:
+
+- **P3.** The rule of the word replaces every excuse for a loss, in the simulator and in the exploration. b5ddd00 only finds the right migration for a copy.
+- **P4.** A stall counts anew from the leave, where P10 hands over to P4. A leave that is said again on a new link is excused only until the next handover.
+- **P5.** A destination may keep a copy only while it is whole, in quarantine, and without the source's word. Section P5 of the promises says so.
+- **P6 (430a3b8).** A resident may wait while a list is held back. That is looser than the old judge, but P6 lets a resident wait from leave on, and the judge still bounds the wait wherever the source can act.
+- **P7 (e219f5a).** Only shares that never landed are forgiven, and the destination's own count of shares that landed twice must still be zero.
+- **P8 in the fault suite.** One more ending is allowed, in which the one VM that died while its name was on its way to etcd runs on the source. The rule of the word demands that, and the VM used to be lost.
+- **`vms_arriving`.** The checks that counted a host's copies now add it to `vms`, which gives the old figure.
+- **`Outage.*`.** They now meet guests that are really on loan, and allow 1 s where they allowed 5.
+- **Planted bugs.** Two have moved from the seeds to scripted tests, and are still caught.
+- **The protocol's and the gauge's tables in b16eac2** follow the new rules row for row.
+
+One test shows less than it did. `Planner.KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver` is now told for how long the migration has been stuck, so it no longer shows
+that the wait ends. Only a whole drain can, and the reading found one that did not end: its guests split a page now and then, and each split counted as progress.

@@ -94,12 +94,13 @@ std::set<std::string> explore(Scope scope) {
 using testing::IsSupersetOf;
 
 TEST(Exploration, OneGuest) {
-  EXPECT_THAT(explore({.guests = 1,
-                       .start = Start::kReady,
-                       .faults = 2,
-                       .writes = 1,
-                       .parts_stand_still = false}),
-              IsSupersetOf({"committed", "taken back", "aborted", "quarantined"}));
+  EXPECT_THAT(
+      explore({.guests = 1,
+               .start = Start::kReady,
+               .faults = 2,
+               .writes = 1,
+               .parts_stand_still = false}),
+      IsSupersetOf({"committed", "taken back", "aborted in etcd", "aborted alone", "quarantined"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {
@@ -115,17 +116,19 @@ TEST(Exploration, TwoGuestsThatCommitEach) {
 
 TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
-              IsSupersetOf({"committed", "taken back", "aborted", "quarantined"}));
+              IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
 }
 
 TEST(Exploration, TheCommitOfTwoGuests) {
-  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 3}),
-              IsSupersetOf({"committed", "parted", "taken back", "aborted", "quarantined"}));
+  EXPECT_THAT(
+      explore({.guests = 2, .start = Start::kAudited, .faults = 3}),
+      IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
 }
 
 TEST(Exploration, TheCommitOfTwoRounds) {
-  EXPECT_THAT(explore({.guests = 2, .commit_each = true, .start = Start::kAudited, .faults = 2}),
-              IsSupersetOf({"committed", "parted", "taken back", "aborted", "quarantined"}));
+  EXPECT_THAT(
+      explore({.guests = 2, .commit_each = true, .start = Start::kAudited, .faults = 2}),
+      IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
 }
 
 }  // namespace

@@ -115,7 +115,11 @@ void World::judge_need_of_operator() {
 // A host that has died may be gone for good.
 const char* World::unsettled() const {
   if (!finished(destination_)) return "the destination never finishes";
-  if (!finished(source_) && destination_.life == Life::kUp) return "the source never finishes";
+  // A source that has lost all of a round leaves the outcome to the destination, which may have it.
+  const bool defers = destination_.life == Life::kDead &&
+                      std::ranges::any_of(source_.copies, &Copy::killed) &&
+                      std::ranges::none_of(source_.copies, &Copy::awaits_outcome);
+  if (!finished(source_) && !defers) return "the source never finishes";
   for (const Part host : {Part::kSource, Part::kDestination}) {
     for (const GuestIndex guest : terms_->all_guests()) {
       const Copy& copy = copy_on(host, guest);
@@ -148,7 +152,8 @@ std::string World::ending() const {
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
     return "committed";
   if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
-  return "aborted";
+  if (any([](const Keys& keys) { return keys.outcome.has_value(); })) return "aborted in etcd";
+  return "aborted alone";
 }
 
 }  // namespace caravan::explore

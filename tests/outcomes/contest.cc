@@ -98,6 +98,9 @@ Result<Contest> hold_contest(uint64_t seed) {
                                       {Options::RELAY, &contest.relay}}) {
     drain.options.set_mode(mode);
     ASSIGN_OR_RETURN(*figures, measure(drain));
+    if (!figures->ended)
+      return error(Code::kDeadlineExceeded, "{}: {}", Options::Mode_Name(mode),
+                   figures->to_string());
   }
   return contest;
 }

@@ -106,18 +106,24 @@ TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {
   EXPECT_LE(figures.worst_stall_ms, 300);
 }
 
+Figures measure_to_the_end(const Drain& drain) {
+  const Figures figures = measure(drain).value();
+  EXPECT_TRUE(figures.ended) << figures.to_string();
+  return figures;
+}
+
 TEST(OutcomeHarness, GivesTheSameFiguresEveryTime) {
   const Drain drain = drain_of("lumenfield", 1.0 / 4096);
-  EXPECT_EQ(measure(drain).value().to_string(), measure(drain).value().to_string());
+  EXPECT_EQ(measure_to_the_end(drain).to_string(), measure_to_the_end(drain).to_string());
 }
 
 TEST(OutcomeHarness, DelaysRepliesOnlyWhileTheWayBackIsFull) {
   Drain drain = drain_of("lumenfield", 1.0 / 4096);
   drain.options.set_mode(Options::POSTCOPY);
-  EXPECT_LT(measure(drain).value().median_stall_ms, 20);
+  EXPECT_LT(measure_to_the_end(drain).median_stall_ms, 20);
   // What is queued at that rate would take seconds, unless it too speeds up again.
   drain.weather.changes = {{50ms, {1000, 0.1}}, {150ms, {}}};
-  EXPECT_NEAR(measure(drain).value().median_stall_ms, 110, 20);
+  EXPECT_NEAR(measure_to_the_end(drain).median_stall_ms, 110, 20);
 }
 
 TEST(OutcomeHarness, AddsOutagesToTheFloor) {

@@ -139,9 +139,10 @@ bool Deadlines::has_lasted(const std::string& state, Duration limit, uint32_t fa
 
 void Deadlines::sent(const Crossing& crossing) {
   const auto ban = bans_on_leave_.find(crossing.migration);
-  if (crossing.header.has_resumed()) {
-    relinked_.insert(crossing.migration);
-    // No link can be made across a fault, so any that this one meets is another.
+  if (crossing.header.has_resumed()) relinked_.insert(crossing.migration);
+  // Any fault that a sound new link meets is another. One that is dialled through a fault, such as
+  // a cut of the way back, restarts no deadline.
+  if (crossing.header.has_resumed() && !world_.network.circuit_of(crossing.migration)->severed()) {
     for (auto& [state, watch] : watches_) {
       if (state.find(crossing.migration) != std::string::npos) watch.faults = 0;
     }

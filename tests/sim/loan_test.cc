@@ -116,8 +116,8 @@ TEST_F(Loan, HeartbeatsThatWereLongOnTheWayAreNoSignOfLife) {
 }
 
 TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
-  const std::string busy = make_guests(1, 0.25).front();  // Its copy must fit in a lease's slack.
-  Machine& full = world.add_machine(image.pages + image.pages / 4);
+  const std::string busy = make_guests(1, 0.5).front();
+  Machine& full = world.add_machine(image.pages + image.pages / 2);
   options.set_commit_each(true);
   held = [](const Crossing& crossing) { return !crossing.header.frames().private_pages().empty(); };
   start({vms[0], busy}, Options::PRECOPY, &full);

@@ -24,7 +24,9 @@ std::string_view find_falsehood(const api::Migration& status, const Move& move,
   if (among(status.quarantined_vms(), member))
     return member.fate >= Fate::kListed ? "" : "is in quarantine, with nothing settled";
   // Only the agent that drove it knows whether a word came over the link, before the one in etcd.
-  const bool may_have_run = member.fate == Fate::kUnvouched && !member.ceded && !first_hand;
+  // Anybody else must at least say that the guest is missing.
+  const bool may_have_run = member.fate == Fate::kUnvouched && !member.ceded && !first_hand &&
+                            among(status.missing_vms(), member);
   if (listed && member.fate != Fate::kArrived && !may_have_run)
     return "is listed, though the destination has not taken it over";
   if (!is_final(status)) return "";

@@ -40,6 +40,7 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
       {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
       {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
       {"a busy one", situation({writing(500), writing(600), lent(8000)}), guests({0})},
+      {"a trickle", situation({writing(1)}), {}, {7}},
       {"a starved one", situation({writing(9)}), {}, {3}},
   };
   for (auto [what, now, expected, back] : kCases) {

@@ -84,11 +84,18 @@ void Standstill::watch_steps(const Move& move, const Move::Member& member, Guest
   const double rate = std::max(life.spec.reads_per_s, life.spec.writes_per_s);
   const bool idle = rate == 0 || (life.spec.max_steps > 0 && life.steps >= life.spec.max_steps);
   const bool stepped = std::exchange(guest.steps, life.steps) != life.steps;
-  if (stepped || (idle && life.free_since(guest.ran_at + 1ns)) || in_doubt(move, member) ||
-      !up_to_the_source(move, member))
-    guest.ran_at = now;
+  // Between steps that are far apart, short stops would add up to one that never was.
+  const bool slow = rate < 1;
+  const auto unhindered = [](const Copy* copy) {
+    const ControlBlock& control = copy->control();
+    return copy->may_execute() && control.pages_dirtied < control.dirty_limit &&
+           control.workload_faults.count == 0;
+  };
+  const bool ran = stepped || (idle ? life.free_since(guest.ran_at + 1ns)
+                                    : slow && std::ranges::any_of(life.copies, unhindered));
+  if (ran || in_doubt(move, member) || !up_to_the_source(move, member)) guest.ran_at = now;
 
-  const Duration still = now - guest.ran_at - (idle ? 0s : from_seconds(1 / rate));
+  const Duration still = now - guest.ran_at - (idle || slow ? 0s : from_seconds(1 / rate));
   if (still > kLongestStop * 0.8) world_.chronicle.reach("a guest stood still for nearly too long");
   if (still > std::max<Duration>(kLongestStop, move.options.max_stall_us() * 1us)) {
     world_.chronicle.violation("P10: {} has stood still for {} in {}, without leave",

@@ -90,9 +90,10 @@ class Seeds:
 class Tests:
     program: str
     folder: str
+    names: str = "."
 
     def first_failure(self, tree, jobs, only=None):
-        choice = ["-R", f"^{re.escape(only)}$"] if only else ["-E", "^Simulation"]
+        choice = ["-R", f"^{re.escape(only)}$"] if only else ["-R", self.names, "-E", "^Simulation"]
         folder = tree / "build" / self.folder
         run = output_of("ctest", "--test-dir", folder, *choice, f"-j{jobs}", "--stop-on-failure")
         found = re.search(r"^\s+\d+ - (\S+)", run.stdout, re.MULTILINE)
@@ -104,6 +105,7 @@ JUDGES = {
     "random-planner": Seeds(1500, ("--random-planner",)),
     "scripted": Tests("sim_test", "tests/sim"),
     "exploration": Tests("explore_test", "tests/explore"),
+    "any-policy": Tests("explore_test", "tests/explore", "^AnyPolicy"),
     "outcomes": Tests("outcomes_test", "tests/outcomes"),
 }
 

@@ -8,8 +8,10 @@
 
 #include <iostream>
 
+#include "migration/protocol/timing.h"
 #include "outcomes/contest.h"
 #include "outcomes/drain.h"
+#include "outcomes/verdict.h"
 
 namespace caravan::sim {
 namespace {
@@ -96,6 +98,42 @@ TEST_P(Default, IsNoWorseThanTheBestFixedMode) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Default, testing::Range<uint64_t>(1, 9));
+
+Figures judged(const Drain& drain) {
+  const Figures figures = measure(drain).value();
+  for (const Complaint& complaint : judge(drain, figures)) ADD_FAILURE() << complaint.to_string();
+  return figures;
+}
+
+Drain quiet_drain() {
+  return {.scenario =
+              load_scenario(CARAVAN_SOURCE_DIR "/tests/outcomes/scenarios/quiet.toml").value()};
+}
+
+TEST(QuietGuests, CommitOverARoundTripOfASecond) {
+  Drain drain = quiet_drain();
+  drain.weather.round_trip = 1s;
+  EXPECT_EQ(judged(drain).state, api::Migration::COMMITTED);
+}
+
+TEST(QuietGuests, StayAtHomeIfThePathDropsLargePackets) {
+  for (const Options::Mode mode : {Options::AUTO, Options::POSTCOPY}) {
+    Drain drain = quiet_drain();
+    drain.weather.largest_packet = 1400;
+    drain.options.set_mode(mode);
+    const Figures figures = judged(drain);
+    EXPECT_EQ(figures.state, api::Migration::ABORTED);
+    EXPECT_LE(figures.seconds, to_seconds(kDefaultResumeWithin + 3 * kSilenceLimit));
+  }
+}
+
+TEST(QuietGuests, DoNotWaitForAWayBackThatIsIdle) {
+  Drain drain = quiet_drain();
+  drain.scenario.sets.front().count = 50;
+  drain.options.set_bandwidth_bits_per_s(8'000'000);
+  drain.clients.think_time.reset();
+  EXPECT_LE(judged(drain).over_floor, 1.1);
+}
 
 TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {
   Drain drain = drain_of("lumenfield", 1.0 / 256);

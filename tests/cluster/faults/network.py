@@ -92,6 +92,11 @@ class Network:
         pairs = ", ".join(f"{sender} . {receiver}" for sender, receiver in directions)
         self._filter(f"ip saddr . ip daddr {{ {pairs} }}", "drop")
 
+    def drop_packets_over(self, size, one, other):
+        """Between two nodes, as a tunnel does whose MTU nobody was told."""
+        pairs = f"{self.ip[one]} . {self.ip[other]}, {self.ip[other]} . {self.ip[one]}"
+        self._filter(f"ip saddr . ip daddr {{ {pairs} }} meta length > {size}", "drop")
+
     def connections(self, caller, callee):
         """The local ports of the TCP connections that one node has to another."""
         listing = output_of(*self.nodes[caller].prefix, "ss", "-Htn", "dst", self.ip[callee])

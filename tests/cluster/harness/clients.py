@@ -49,6 +49,8 @@ class Writer(threading.Thread):
         self.acknowledged = {}  # (page, offset): bytes
         self.broken_requests = 0
         self.last_acknowledged_sent_at = 0.0  # On time.monotonic().
+        self.longest_silence_s = 0.0  # Between two acknowledgements.
+        self._acknowledged_at = time.monotonic()
         self.stopping = threading.Event()
         self.failure = None
 
@@ -73,6 +75,8 @@ class Writer(threading.Thread):
             return
         self.acknowledged[place] = value
         self.last_acknowledged_sent_at = sent_at
+        before, self._acknowledged_at = self._acknowledged_at, time.monotonic()
+        self.longest_silence_s = max(self.longest_silence_s, self._acknowledged_at - before)
 
     def lost_writes(self, address):
         reader = GuestClient(address)

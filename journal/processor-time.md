@@ -53,3 +53,20 @@ Larger messages had helped while all work on pages needed the host's lock ([fast
 do not stay in a processor's own cache between the two copies, and that a guest's last pages wait behind sixteen such messages. A quicker start
 would lengthen the queue on slow links. Eight streams might not be enough for TLS on slower processors, and we did not try that. Sending
 from frames and receiving into them was not built: with TLS, which is the default, it would save one copy in three on each host, and need pins in the transport.
+
+## Against e3a8a32
+
+These are three alternating runs each on that machine, of e3a8a32 and of e306375 with messages of at most 128 pages. A cell has all three runs in their order.
+The first two of e3a8a32, `unshaped` and `25g`, were the first on a fresh machine, and probably met memory that had never been touched.
+
+| case | build | time | worst stall, ms | source's cores | destination's |
+| --- | --- | --- | --- | --- | --- |
+| `unshaped` | e3a8a32 | 1.56, 1.25, 1.28 s | 34, 22, 13 | 4.7, 7.2, 7.7 | 11.3, 8.3, 7.2 |
+| | new | 1.20, 1.21, 1.17 s | 14, 18, 13 | 6.4, 6.2, 6.7 | 6.4, 6.2, 7.0 |
+| `25g` | e3a8a32 | 1.545, 1.142, 1.160 floors | 48, 24, 32 | 4.7, 6.5, 6.8 | 14.7, 6.3, 6.9 |
+| | new | 1.177, 1.176, 1.215 | 22, 16, 25 | 5.6, 5.9, 5.8 | 5.9, 5.9, 7.0 |
+| `10g` | e3a8a32 | 1.047, 1.048, 1.048 floors | 20, 20, 22 | 2.3, 2.5, 2.5 | 2.3, 2.3, 2.4 |
+| | new | 1.064, 1.069, 1.062 | 17, 17, 20 | 2.2, 2.4, 2.3 | 2.3, 2.4, 2.3 |
+
+So the stalls are shorter, but `10g` and `25g` take some 2% longer, with no more bytes sent. We have not found where that time goes, nor whether the smaller
+messages have a part in it.

@@ -38,10 +38,10 @@ def drain(tmp_path):
     return run
 
 
-def test_a_full_source_whose_link_dips_as_its_guests_stop(drain):
-    # However the drain is timed, one of the dips meets its end.
-    dips = "there=200kbit,at=500ms,for=7s,every=7500ms"
-    drain("256KiB", BUSY | {"count": 4}, "--mbit", 10, "--source-free", "400KiB", "--weather", dips)
+def test_a_full_source_whose_link_dips_below_what_its_guests_write(drain):
+    guests = BUSY | {"count": 6, "writes_per_s": 500, "zipf": 0}
+    dip = "there=300kbit,at=50%,for=20s"
+    drain("512KiB", guests, "--mbit", 10, "--source-free", "448KiB", "--weather", dip)
 
 
 def test_a_post_copy_at_the_lowest_bandwidth(drain):

@@ -76,3 +76,11 @@ These are all that failed of a million at b284c63.
 - With `--resume-within` under 3 s, a link that is cut off is not replaced, so it may sleep for a second after the cut.
 - At 12 ms with 1% loss, guests stall for 160 ms, since checkpoints have one stream. A path that only reorders is not taken for lossy, and we have not measured one.
 - The simulated wire has neither acknowledgements nor TCP's back-off.
+
+## The whole range
+
+- A drain whose link is cut before its first connection is up is refused after 3 s. It does not wait for `--resume-within` (`bench/range`, seeds 5 and 10).
+- With `--commit each`, 160 guests on 4 Mbit/s abort within seconds, because a lease runs out as a round is to commit (`bench/range`, seed 22).
+- With round trips of 370 to 700 ms, real drains take 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). We have not looked for the cause.
+- At 2af3ea6, 12 guests whose link fell from 20 to 2 Mbit/s took 183 s for a floor of 28 s. Once little was left, the link's gauge read up to 14 times its rate, and the guests were lent and came home again and again.
+- No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration. The range has been run for hundreds of draws, not thousands.

@@ -4,7 +4,7 @@ import json
 import socket
 
 import pytest
-from harness import BAD_INPUT, REFUSED, SCENARIOS, fetch, wait_until
+from harness import BAD_INPUT, REFUSED, SCENARIOS, apply_herd, fetch, wait_until
 from harness.certificates import age
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -52,8 +52,11 @@ def browser(tmp_path):
         assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
 
 
-def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, herd, web, browser):
-    id = cluster.begin_slow_drain("--mode", "relay", bandwidth="8mbit")
+def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, web, browser):
+    cluster.add_hosts("a", "b")
+    herd = apply_herd(cluster, size="8MiB")
+    # On a link of half this rate, nobody would be lent before the end.
+    id = cluster.begin_slow_drain("--mode", "relay", bandwidth="16mbit")
     browser.open(web.address)
     browser.wait_for(".host", "0 VMs + 8")
     assert browser.texts(".stats dt + dd")[:2] == ["2", "8"]

@@ -19,10 +19,10 @@ def flip_a_bit(host, frames):
             store.write(bytes([data[1000] ^ 1]))
 
 
-def begin_drain_of_readers(cluster, *flags):
+def begin_drain_of_readers(cluster, *flags, bandwidth="20mbit"):
     cluster.add_hosts("a", "b", memory="32MiB")
     apply_herd(cluster, writes_per_s=0)
-    return cluster.begin_slow_drain(*flags, bandwidth="20mbit")
+    return cluster.begin_slow_drain(*flags, bandwidth=bandwidth)
 
 
 def assert_audit_aborts(cluster, id):
@@ -35,11 +35,12 @@ def assert_audit_aborts(cluster, id):
 @pytest.mark.sanitize
 @pytest.mark.parametrize("victim", "ab")
 def test_one_bit_of_one_frame_that_precopy_has_sent(cluster, victim):
-    id = begin_drain_of_readers(cluster, "--mode", "precopy")
+    id = begin_drain_of_readers(cluster, "--mode", "precopy", bandwidth="2mbit")
     a, b = (frames_in(cluster.hosts[host]) for host in "ab")
     sent = min(set(a.values()) & set(b.values()))
     frames = {"a": a, "b": b}[victim]
     flip_a_bit(cluster.hosts[victim], {at: data for at, data in frames.items() if data == sent})
+    cluster.cli("migration", "set", id, "--bandwidth", "20mbit")  # Only now may it get to the end.
     assert_audit_aborts(cluster, id)
 
 

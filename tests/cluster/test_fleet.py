@@ -150,8 +150,7 @@ def test_doubled_up_vms_are_parted_though_every_runner_dies_in_a_move(cluster, f
     runner = fleet.roll("--bandwidth", "3mbit")
     seen = set()
     for _ in range(3):  # Two drains, and the refill.
-        wait_until(lambda: fleet.wait_for_drain()["id"] not in seen, "the next move")
-        seen.add(fleet.wait_for_drain()["id"])
+        seen.add(fleet.wait_for_drain(other_than=seen)["id"])
         runner.kill()
         runner = fleet.start("resume")
     fleet.wait_for("done")

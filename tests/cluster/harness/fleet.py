@@ -67,12 +67,17 @@ class Fleet:
     def wait_for(self, state):
         wait_until(lambda: self.status()["state"] == state, f"the roll to be {state}")
 
-    def wait_for_drain(self, site=""):
-        def copying():
-            drains = self.cluster.cli("migration", "list")
-            return [d for d in drains if d["state"] == "copying" and d["source"].startswith(site)]
+    def wait_for_drain(self, site="", other_than=()):
+        def under_way():
+            return [
+                drain
+                for drain in self.cluster.cli("migration", "list")
+                if drain["state"] in ("copying", "lent")
+                and drain["source"].startswith(site)
+                and drain["id"] not in other_than
+            ]
 
-        return wait_until(copying, "a drain")[0]
+        return wait_until(under_way, "a drain")[0]
 
     def hosts_that_are(self, state):
         return {h["name"] for h in self.cluster.cli("host", "list") if h["state"] == state}

@@ -35,7 +35,7 @@ def main():
 
     add(machine.certs, hosts=int, etcd_addresses=str)
     add(machine.etcd, member=int, directory=Path)
-    add(machine.hosts, numbers=numbers, ip=str, directory=Path, guests=50, site_size=50)
+    add(machine.hosts, numbers=numbers, ip=str, directory=Path, guests=50, site_size=50, seed=1)
     add(machine.usage, directory=Path)
     add(machine.kill, role=str, directory=Path)
     add(machine.kill_leader, member=int, directory=Path)

@@ -20,6 +20,8 @@ from common import (
 )
 
 SCENARIO = """
+seed = {seed}
+
 [[template]]
 name = "web"
 size = "{size}"
@@ -44,7 +46,10 @@ def certs(hosts, etcd_addresses):
 
 
 def etcd(member, directory):
-    """Starts one of the members in $CARAVAN_ETCD, counted from 0."""
+    """Starts one of the members in $CARAVAN_ETCD, counted from 0.
+
+    The last one waits for a quorum, and turns on access control as docs/etcd.md says.
+    """
     ip, port = etcd_members()[member]
     peers = [f"https://{ip}:{port + 1}" for ip, port in etcd_members()]
     flags = {
@@ -67,9 +72,16 @@ def etcd(member, directory):
     _start(
         ["etcd", *(f"--{flag}={value}" for flag, value in flags.items())], directory / f"e{member}"
     )
+    if member < len(peers) - 1:
+        return None
+    deadline = time.monotonic() + 60
+    while "error" in caravan("host", "list", check=False):
+        assert time.monotonic() < deadline, f"see {directory}/e{member}/log"
+        time.sleep(0.2)
+    return {"hosts_admitted": len(caravan("etcd", "secure")["hosts"])}
 
 
-def hosts(numbers, ip, directory, guests, site_size):
+def hosts(numbers, ip, directory, guests, site_size, seed):
     """Starts these hosts. Every fifth is a spare, and none has room for two hosts' guests."""
     size = TEMPLATE_PAGES * 4096
     for number in numbers:
@@ -91,7 +103,7 @@ def hosts(numbers, ip, directory, guests, site_size):
     def populate(number, spare):
         name = host_name(number)
         scenario = directory / name / "scenario.toml"
-        scenario.write_text(SCENARIO.format(size=size, host=name, guests=guests))
+        scenario.write_text(SCENARIO.format(seed=seed, size=size, host=name, guests=guests))
         caravan("scenario", "apply", scenario, "--source", name, "--destination", host_name(spare))
 
     spares = itertools.cycle(number for number in numbers if number % SPARE_EVERY == 0)

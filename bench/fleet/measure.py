@@ -1,6 +1,8 @@
 """Measurements of the whole fleet, from the operator's machine."""
 
+import os
 import re
+import subprocess
 import time
 from collections import Counter
 
@@ -89,6 +91,7 @@ def audit(vms):
                 f"{name} uses {host['frames_used']}, reserves {host['frames_reserved']}"
             )
     return {
+        "access_control": _etcd_refuses(hosts[0]["name"]),
         "hosts": Counter(host["state"] for host in hosts),
         "vms": Counter(vm["state"] for vm in listed),
         "problems": len(problems),
@@ -102,6 +105,15 @@ def _timed(*words, **options):
     return time.monotonic() - start, answer
 
 
+def _etcd_refuses(host):
+    """Whether etcd keeps a host's certificate from a key that is not Caravan's."""
+    certs = os.environ["CARAVAN_CERTS"]
+    command = ["etcdctl", "get", "/outside", f"--endpoints={os.environ['CARAVAN_ETCD']}"]
+    command += [f"--cacert={certs}/ca.crt"]
+    command += [f"--cert={certs}/host-{host}.crt", f"--key={certs}/host-{host}.key"]
+    return "permission denied" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
 def _etcd_requests():
     pages = (etcd_metrics(*member) for member in etcd_members())
     pattern = re.compile(r"^grpc_server_msg_received_total\S+ (\S+)$", re.MULTILINE)
@@ -112,6 +124,9 @@ def _drain_figures(drains):
     return {
         "drain_s": spread(drain["seconds"] for drain in drains),
         "drain_s_per_mib": spread(d["seconds"] / d["footprint_bytes"] * 2**20 for d in drains),
+        "stall_ms": spread(drain["stall_ms"]["max"] for drain in drains),
+        "pages_moved": sum(len(drain["vms"]) for drain in drains) * TEMPLATE_PAGES,
+        "pages_verified": sum(drain["pages_verified"] for drain in drains),
     }
 
 

@@ -81,11 +81,10 @@ def write(numbers, until):
 
 async def _write(clients, until):
     await asyncio.gather(*(client.write_until(until) for client in clients))
-    vms = in_parallel(lambda client: caravan("vm", "show", client.name), clients)
-    survivors = []
-    for client, vm in zip(clients, vms):
-        client.address = vm["address"]
-        survivors += [client] if vm["state"] != "lost" else []
+    vms = {vm["name"]: vm for vm in caravan("vm", "list", "--live")}
+    survivors = [client for client in clients if vms[client.name]["state"] != "lost"]
+    for client in survivors:
+        client.address = vms[client.name]["address"]
     return {
         "vms": len(clients),
         "survivors": len(survivors),

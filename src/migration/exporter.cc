@@ -233,6 +233,7 @@ void Exporter::hand_over(GuestIndex guest) {
   note_backlog(guest);
   situation_.guests[guest].left_at = source_.now();
   head_start_due_ = policy::gives_head_start(source_.round_trip());
+  source_.wake(Duty::kSendBulk);  // It had nothing to send while this guest was stopping.
 }
 
 void Exporter::send_stale() {

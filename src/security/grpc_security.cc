@@ -1,6 +1,7 @@
 #include "security/grpc_security.h"
 
 #include <absl/base/internal/sysinfo.h>
+#include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
@@ -23,14 +24,16 @@ constexpr Duration kPingTimeout = 3s;
 
 constexpr int in_ms(Duration duration) { return static_cast<int>(duration / 1ms); }
 
-// These settings are in the environment alone, which is safe to change only before there are
-// threads.
+// These settings are the whole process's, and are safe to change only before there are threads.
 [[gnu::constructor]] void configure_grpc() {
   // While a client is not waiting in a call, say because a dump's reader is slow, gRPC looks at its
   // sockets only every 5 s, and would take an unread answer to a ping for a dead peer.
   ::setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "250", 0);
   // Resolve names as every other program on the host does. The default, c-ares, also leaks.
   ::setenv("GRPC_DNS_RESOLVER", "native", 0);
+  // Debian's Abseil is a debug build, in which each of gRPC's locks takes one lock of the whole
+  // process as well, to look for cycles.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 }
 
 // gRPC 1.51 allows TLS 1.2 and has no setting against it, and a process-wide one would cut us off

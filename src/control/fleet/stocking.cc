@@ -1,6 +1,7 @@
 #include "control/fleet/stocking.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/ids.h"
 #include "control/client/hosts.h"
@@ -24,6 +25,15 @@ bool saves_time(const StockOrder& order, const api::Template& whole, uint64_t fr
       static_cast<double>(frames_spared * kPageBytes) * 8 / assumed_bits_per_s(order.options);
   const double making_s = static_cast<double>(whole.pages() * kPageBytes) / kGeneratedBytesPerS;
   return sending_s > making_s + (order.spare_waits ? 0 : kFetchSeconds);
+}
+
+const api::Template* find_held(const Fleet& fleet, const std::string& name) {
+  for (const api::Host& host : fleet | std::views::values) {
+    for (const api::Template& image : host.templates()) {
+      if (image.held() && image.name() == name) return &image;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -114,10 +124,9 @@ std::unique_ptr<Stocking> Stocker::before_drain(const api::Roll& roll, const api
 
 std::optional<StockOrder> Stocker::promising(StockOrder order) const {
   if (!fleet_.contains(order.spare)) return std::nullopt;
-  for (const auto& [name, host] : fleet_) {
-    for (const api::Template& image : host.templates()) {
-      if (image.held()) order.catalogue.try_emplace(image.name(), image);
-    }
+  for (const api::Template& used : fleet_.at(order.source).templates()) {
+    if (const api::Template* const whole = find_held(fleet_, used.name()))
+      order.catalogue.try_emplace(used.name(), *whole);
   }
   const api::Census group = estimate_footprint(fleet_.at(order.source));
   if (worth_stocking(order, group, fleet_.at(order.spare)).empty()) return std::nullopt;

@@ -22,7 +22,7 @@ struct StockOrder {
   std::string spare;
   bool spare_waits = false;  // The drain is not due yet, so their link has time to spare.
   api::MigrationOptions options;
-  std::map<std::string, api::Template> catalogue;  // A whole copy of each that the fleet holds.
+  std::map<std::string, api::Template> catalogue;  // A whole copy of each of the source's.
 };
 
 // This does no I/O. `group` is the source's survey.

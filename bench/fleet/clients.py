@@ -82,7 +82,8 @@ def write(numbers, until):
 async def _write(clients, until):
     await asyncio.gather(*(client.write_until(until) for client in clients))
     vms = {vm["name"]: vm for vm in caravan("vm", "list", "--live")}
-    survivors = [client for client in clients if vms[client.name]["state"] != "lost"]
+    dead = {host["name"] for host in caravan("host", "list") if host["state"] == "unreachable"}
+    survivors = [client for client in clients if vms[client.name]["host"] not in dead]
     for client in survivors:
         client.address = vms[client.name]["address"]
     return {

@@ -70,7 +70,7 @@ def commits(directory):
 
 
 def audit(vms):
-    """Checks that each VM has one owner or is lost with its host, and that no frame has leaked."""
+    """Checks that each VM runs once, or is unknown on a dead host, and that no frame has leaked."""
     hosts = caravan("host", "list", "--live")
     alive = {host["name"]: host for host in hosts if host["state"] != "unreachable"}
     listed = caravan("vm", "list", "--live")
@@ -79,7 +79,7 @@ def audit(vms):
     problems += [
         f"{vm['name']} is {vm['state']} on {vm['host']}"
         for vm in listed
-        if vm["state"] != ("running" if vm["host"] in alive else "lost")
+        if vm["state"] != ("running" if vm["host"] in alive else "unknown")
     ]
     checks = in_parallel(lambda name: caravan("host", "check", name, check=False), alive)
     for (name, host), check in zip(alive.items(), checks):

@@ -69,6 +69,26 @@ Left alone:
 - A source's 3 s of patience with its peer start before it has opened the migration in etcd. One drain
   that began during a 3 s election was aborted as "nothing was heard", and the roll tried it again.
 
+## With access control
+
+At 9e1d064 the minute's wait for an idle way back had gone, and yet two rolls took 108 and 122 s. The median drain
+was as quick as ever, and the slowest took 25 s for the same bytes.
+
+- **A lost wake-up.** We first blamed machines that had noisy neighbours, but slow drains also ran between quiet ones. The
+  sockets' counters showed 0.2 s of sending, which is one guest, and then 0.45 s of nothing, again and again. While a relay's guest
+  stops, the bulk lane has nothing to send, and sleeps. Only the head start woke it, and there is none on a path of over 1.5 ms,
+  which these were now and then. Busy guests hid it, because a page that goes stale wakes the lane too. Every handover
+  now wakes it (3262115), and the slowest of 2,400 drains took 11.9 s.
+- **What is left is between the drains.** Eight drains and two hooks need 90 s. In the roll of 104.6 s, a wave's drains ended
+  within about a second of each other. The runner began the next ones 0.7 to 1.5 s later, and they took another 0.4 to 0.6 s
+  to start. Each of its steps makes several calls to etcd in turn, just as etcd applies the wave's commits. We did
+  not establish how that time divides, nor how much of it access control adds.
+- **Two guesses that did not show in the roll.** The runner walked the whole fleet for each upcoming drain's templates (c027cc5), and
+  Debian's Abseil searched for deadlocks at each of gRPC's locks (4f462be). Both were in the runner's profile, and
+  both are gone. The one roll since took 102.1 s, which is within the spread of the two before.
+
+Next we would take the runner's events and its reading of all hosts, which now includes their rosters, out of the step that starts drains.
+
 ## Why drains in a roll seemed slow
 
 On one busy machine they were 22–39% slower than lone ones. On machines with processors to spare they

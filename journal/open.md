@@ -6,6 +6,12 @@
 - If two groups bring the same page of a template to a host at the same time, only one of the two frames is indexed.
 - While a host has no agent, the frames of copies that have ended stay in its arena if any VM is left there, or if the arena is in a file. P5 says so.
 
+## A thousand hosts
+
+- A roll of 1,000 hosts takes 101 to 105 s where the goal is 100 s, its drains are 84 to 86% busy where the goal is 90%, and its commits' p99 reaches 155 ms ([fleet.md](fleet.md#with-access-control)).
+- No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
+- In three of five rolls a few drains stalled a guest for half a second. Where we looked, they shared a machine and a moment; we did not find the cause.
+
 ## Rolls and rules
 
 - A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
@@ -47,7 +53,7 @@ These are all that failed of a million at b284c63.
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
 - A dry run ends for a real migration, but for its second or so it still holds its VMs against `vm pause`, `vm delete` and another dry run.
-- `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. The figures in `bench/fleet.md` predate the rosters.
+- `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. Its figure in `bench/fleet.md` predates the rosters.
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
 - Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.

@@ -1,6 +1,15 @@
+#include <cstdio>
+#include <cstdlib>
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 #include "cli/command.h"
 
-int main(int argc, char** argv) {
+namespace {
+
+int run(int argc, char** argv) {
   caravan::Program program;
   add_cluster_commands(program);
   add_certs_commands(program);
@@ -19,4 +28,17 @@ int main(int argc, char** argv) {
   add_help_command(program);
   add_complete_command(program);
   return program.run(argc, argv);
+}
+
+}  // namespace
+
+// Threads of gRPC may still be in a handshake with a slow host, so the exit handlers must not run:
+// OpenSSL's would free what those threads use.
+int main(int argc, char** argv) {
+  const int code = run(argc, argv);
+  std::fflush(nullptr);
+#ifdef __SANITIZE_ADDRESS__
+  __lsan_do_leak_check();
+#endif
+  std::_Exit(code);
 }

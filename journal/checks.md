@@ -127,3 +127,12 @@ These were found to be as strict as before, or stricter:
 
 One test shows less than it did. `Planner.KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver` is now told for how long the migration has been stuck, so it no longer shows
 that the wait ends. Only a whole drain can, and the reading found one that did not end: its guests split a page now and then, and each split counted as progress.
+
+A second look, at `66547a4`, found no judge that excuses a loss, and three tests that ask for less than they did, each with a cause:
+
+- `test_clients.py` lets a client be sent home and back once for each recall that the source has logged. So it no longer notices a needless recall, but no promise forbids one.
+- `test_page.py` drains twice the memory at twice the rate, because `--mode relay` no longer lends early under a `--bandwidth` of some 10 Mbit/s. That is a change in the system, which the test had noticed.
+- The simulator's watch for a group that runs nowhere now needs one guest that stands throughout (4591458). The judge of P10 times each guest by itself, which is stricter.
+
+The changes to `test_audit.py` and `test_fleet.py` remove races and keep every assertion, and the fleet's benchmark now passes over fewer VMs than it did (cec2388).
+The judge of P10 takes any page that lands for the first time for progress, so the seeds cannot find a drain that only splits keep alive.

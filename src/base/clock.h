@@ -42,4 +42,9 @@ constexpr Duration from_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
+struct Span {
+  Instant since{};
+  Instant until{};
+};
+
 }  // namespace caravan

@@ -15,10 +15,11 @@ Duration max_stall_of(const auto& message) {
 
 }  // namespace
 
-Borrower::Borrower(Participant& destination, const wire::Offer& offer)
+Borrower::Borrower(Participant& destination, const Importer& importer)
     : destination_(destination),
-      max_stall_(max_stall_of(offer)),
-      audit_seed_(offer.audit_seed()),
+      importer_(importer),
+      max_stall_(max_stall_of(importer.offer())),
+      audit_seed_(importer.offer().audit_seed()),
       guests_(group_.size()) {}
 
 void Borrower::hear(const wire::Heartbeat& heartbeat) {
@@ -44,6 +45,12 @@ bool Borrower::can_borrow() const {
   return policy::allows_loan(checkpoint_pages_) && group_.lendable();
 }
 
+void Borrower::note_handover(GuestIndex guest, Instant stopped_at) {
+  const Instant now = destination_.now();
+  guests_[guest].handover = {std::clamp(stopped_at, now - kSilenceLimit, now),
+                             now + destination_.slowest_round_trip()};
+}
+
 void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   const Vm& vm = *group_[guest];
   vm.output().hold();
@@ -53,7 +60,6 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   state.dirtied_at_checkpoint = state.dirtied_at_acknowledgement = vm.memory().pages_dirtied();
   state.steps_at_checkpoint = vm.execution().steps();
   state.loan = loan;
-  state.borrowed_at = destination_.now();
   state.last = state.repeat = false;
   lent_.push_back(guest);
   share_credit();
@@ -193,7 +199,7 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   }
   pages.add(vm.memory(), taken.written);
   const std::optional<Instant> awaited_since =
-      vm.output().waiting() ? std::optional(reply_awaited_since(state)) : std::nullopt;
+      vm.output().waiting() ? std::optional(reply_awaited_since(guest)) : std::nullopt;
   vm.output().seal();
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
@@ -213,12 +219,14 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   return ok();
 }
 
-// A client that the source has just sent on has been waiting since the guest stopped there.
-Instant Borrower::reply_awaited_since(Guest& state) const {
-  const std::optional<Instant> borrowed_at = std::exchange(state.borrowed_at, std::nullopt);
-  const Duration round_trip = destination_.round_trip();
-  const bool sent_on = borrowed_at && *state.due_at - *borrowed_at < round_trip;
-  return sent_on ? *borrowed_at - round_trip / 2 : *state.due_at;
+// Its client may have waited for a page just before, and before that for the handover.
+Instant Borrower::reply_awaited_since(GuestIndex guest) {
+  Instant since = *guests_[guest].due_at;
+  for (const Span before :
+       {importer_.last_wait(guest), std::exchange(guests_[guest].handover, {})}) {
+    if (since <= before.until + 1ms) since = std::min(since, before.since);
+  }
+  return since;
 }
 
 void Borrower::release(GuestIndex guest, uint64_t number) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "migration/brake.h"
+#include "migration/importer.h"
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
 #include "migration/transfer/page_readers.h"
@@ -17,7 +18,7 @@ namespace caravan {
 // The Credit says how far they may write ahead of that.
 class Borrower {
  public:
-  Borrower(Participant& destination, const wire::Offer& offer);
+  Borrower(Participant& destination, const Importer& importer);
 
   // The source measures the way back. It says what it has found, and may ask for padding.
   void hear(const wire::Heartbeat& heartbeat);
@@ -27,6 +28,8 @@ class Borrower {
   void set_limit(uint32_t checkpoint_pages);
   bool can_borrow() const;
   // Sets up a guest that is about to run on loan.
+  // Call it first, with the time at which the guest stopped on the source.
+  void note_handover(GuestIndex guest, Instant stopped_at);
   void borrow(GuestIndex guest, uint32_t loan);
 
   // Puts the guest in line for a checkpoint if it needs one.
@@ -86,7 +89,7 @@ class Borrower {
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     Duration longest_hold{};
-    std::optional<Instant> borrowed_at;  // Until its first reply.
+    Span handover;  // Until its clients can have come here, and before its first reply.
     std::vector<PageNumber> rolled_back;
     Brake brake;
   };
@@ -95,13 +98,14 @@ class Borrower {
   bool pack_padding(Message& message);
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
-  Instant reply_awaited_since(Guest& state) const;
+  Instant reply_awaited_since(GuestIndex guest);
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 
   Participant& destination_;
+  const Importer& importer_;
   Hypervisor& host_ = destination_.host();
   const Group& group_ = destination_.group();
   Duration max_stall_;

@@ -77,9 +77,9 @@ Status Destination::on_offer(const wire::Offer& offer) {
 bool Destination::work() {
   if (!importer_) return false;
   // While frames are still being freed, the figures would be those of a moment ago.
-  constexpr Duration kPatience = 2s;
+  constexpr Duration kDismantlingWait = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
-    if (host().dismantling() && now() - offered_at_ <= kPatience) return false;
+    if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
     tell(Offered{});
     pending_ = importer_->link();
   }
@@ -129,7 +129,7 @@ Status Destination::create_guests() {
     (*vm)->set_paused(offered.paused());
     send_clients_home(index_of(**vm));
   }
-  borrower_.emplace(*this, offer);
+  borrower_.emplace(*this, *importer_);
   tell(Admitted{});
   return ok();
 }
@@ -144,6 +144,7 @@ Status Destination::on_handover(const wire::Handover& handover) {
     }
     if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
+    borrower_->note_handover(guest, Instant{Duration(handed.stopped_ns())});
     tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
   wake(Duty::kWork);
@@ -277,8 +278,8 @@ void Destination::carry_out(const Send& sent) {
   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
     for (const PageNumber page : borrower_->rolled_back(returned->guest))
       header.mutable_returned()->mutable_written()->add_pages(raw(page));
-    if (const auto stopped = stopped_at_.extract(returned->guest))
-      header.mutable_returned()->set_stopped_for_us((now() - stopped.mapped()) / 1us);
+    if (const auto stopped = stopped_at_.find(returned->guest); stopped != stopped_at_.end())
+      header.mutable_returned()->set_stopped_for_us((now() - stopped->second) / 1us);
   }
   if (header.has_word()) tally(*header.mutable_word()->mutable_tally());
 }
@@ -289,6 +290,7 @@ void Destination::carry_out(Borrow borrow) {
   if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
   vm.output().redirect(std::nullopt);
   held_still_.erase(borrow.guest);
+  stopped_at_.erase(borrow.guest);
   vm.start();
 }
 

@@ -113,7 +113,7 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
   PerGuest<Duration> longest_waits_;          // As tallied over this link.
-  std::map<GuestIndex, Instant> stopped_at_;  // Of those that are being returned.
+  std::map<GuestIndex, Instant> stopped_at_;  // From the end of one loan to the next.
   uint64_t frames_given_up_ = 0;              // Those that were idle when it gave way.
 };
 

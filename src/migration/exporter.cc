@@ -51,7 +51,9 @@ void Exporter::send_offer() {
   situation_.max_stall = max_stall();
   if (!group_.lendable() ||
       policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
-    if (const Status fits = planner_.check_stop(situation_); !fits.ok())
+    const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
+                                              : "these VMs cannot be lent";
+    if (const Status fits = planner_.check_stop(situation_, why); !fits.ok())
       return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
   }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
@@ -219,12 +221,6 @@ void Exporter::follow(GuestIndex guest) {
       paused_ ? policy::Place::kReturning : place_of(protocol_.loan(guest));
   const auto* const home = std::get_if<protocol::source_loan::Home>(&protocol_.loan(guest));
   situation_.guests[guest].rests = home != nullptr && source_.now() < home->rests_until;
-}
-
-int64_t Exporter::work_left() const {
-  auto left = static_cast<int64_t>(sender_.frames_left());
-  for (const auto& vm : group_) left -= static_cast<int64_t>(vm->splits());
-  return left;
 }
 
 void Exporter::hand_over(GuestIndex guest) {

@@ -59,9 +59,6 @@ class Exporter {
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
-  // The frames that are left to send, less the frames that guests have split. Those add to
-  // the work, but only so many can, so they are no reason to doubt that it ends.
-  int64_t work_left() const;
   std::string obstacle() const { return planner_.obstacle(situation_); }
   const Sender& sender() const { return sender_; }
   policy::Guests waiting() const { return planner_.waiting(situation_); }

@@ -43,6 +43,7 @@ class Importer {
   // Says how far the copy had come when the last link was lost.
   void describe(wire::Resumed& resumed) const;
   // Since when the guest has waited for a page, if it does.
+  Span last_wait(GuestIndex guest) const { return fetcher_.last_wait(guest); }
   std::optional<Instant> waiting_since(GuestIndex guest) const {
     return fetcher_.waiting_since(guest);
   }

@@ -34,6 +34,10 @@ class Liveness {
     slowest_ = std::max(slowest_ - slowest_ / kHeartbeatsRemembered, taken);
   }
 
+  // About what its clock shows. Nothing but a report may go by that.
+  int64_t peer_ns(Instant now) const {
+    return std::min(peer_sent_ns_, int64_t{1} << 62) + (now - heard_at_ + round_trip() / 2).count();
+  }
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }

@@ -77,10 +77,12 @@ class Participant : public GuestObserver {
   const protocol::Terms& terms() const { return terms_; }
   Instant now() const { return host_.environment().now(); }
   Duration round_trip() const { return liveness_.round_trip(); }
+  Duration slowest_round_trip() const { return liveness_.slowest_round_trip(); }
   Duration lease() const {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
+  int64_t peer_ns() const { return liveness_.peer_ns(now()); }
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
 

@@ -76,7 +76,7 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       lender_(lender),
       heard_(std::move(start)),
       stalls_(source.group().size()),
-      on_loan_(source.group().size()) {
+      ran_on_loan_at_(source.group().size()) {
   for (const auto& vm : source.group())
     heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
 }
@@ -88,20 +88,19 @@ void Report::hear(const wire::Header& header) {
   if (header.has_heartbeat()) {
     note(header.heartbeat().tally());
     note_stops_on_loan();
-    note_down(header.heartbeat().tally());
-    heard_at_ = source_.now() - source_.unanswered_for() + source_.round_trip();
+    note_running(header.heartbeat().tally());
   }
   if (header.has_running() && header.running().guest() < state_.loans.size() &&
       runs_on_loan(GuestIndex{header.running().guest()})) {
     stalls_.run(GuestIndex{header.running().guest()}, source_.now());
-    down_since_.erase(GuestIndex{header.running().guest()});
+    ran_on_loan_at_[GuestIndex{header.running().guest()}] = source_.now();
   }
   if (header.has_returned() && header.returned().written().guest() < state_.loans.size()) {
     const GuestIndex guest{header.returned().written().guest()};
     const Duration before = std::min<uint64_t>(header.returned().stopped_for_us(), 1h / 1us) * 1us;
-    if (is<Lent, Recalling>(protocol_.loan(guest)))
-      stalls_.stop(guest, std::min(last_ran_on_loan(guest),
-                                   source_.now() - source_.round_trip() / 2 - before));
+    const Instant since = source_.now() - source_.round_trip() / 2 - before;
+    runs_on_loan(guest) ? stalls_.stop(guest, std::min(last_ran(guest), since))
+                        : stalls_.backdate(guest, since);
   }
 }
 
@@ -110,37 +109,43 @@ bool Report::runs_on_loan(GuestIndex guest) const {
   return lent != nullptr && !lent->standing_until;
 }
 
-void Report::note_down(const wire::Tally& tally) {
-  std::map<GuestIndex, Instant> down;
-  for (const uint32_t number : tally.guests_down()) {
-    const GuestIndex guest{number};
-    if (number < state_.loans.size() && runs_on_loan(guest)) down[guest] = last_ran_on_loan(guest);
+// A lent guest answers nobody while it is down, or while the link does not work both ways.
+void Report::note_running(const wire::Tally& tally) {
+  const Instant both_ways_at = source_.now() - source_.unanswered_for() + source_.round_trip();
+  for (const GuestIndex guest : source_.group().indexes()) {
+    std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
+    if (ran_at && std::ranges::count(tally.guests_down(), raw(guest)) == 0)
+      ran_at = std::max(*ran_at, both_ways_at);
   }
-  down_since_ = std::move(down);
 }
 
-// A lent guest answers nobody while it is down, or while the link does not work both ways.
-Instant Report::last_ran_on_loan(GuestIndex guest) const {
-  if (const auto down = down_since_.find(guest); down != down_since_.end()) return down->second;
-  return source_.now() - heard_at_ >= kNoticeableSilence ? heard_at_ : source_.now();
+Instant Report::last_ran(GuestIndex guest) const {
+  const Instant at = ran_on_loan_at_[guest].value_or(source_.now());
+  return source_.now() - at >= kNoticeableSilence ? at : source_.now();
 }
 
 void Report::note_stops_on_loan() {
-  const Instant now = source_.now();
-  if (down_since_.empty() && now - heard_at_ < kNoticeableSilence) return;
   for (const GuestIndex guest : source_.group().indexes()) {
-    if (runs_on_loan(guest)) stalls_.note(guest, now - last_ran_on_loan(guest));
+    const Instant since = last_ran(guest);
+    if (source_.now() - since >= kNoticeableSilence) stalls_.note(guest, source_.now() - since);
   }
 }
 
 void Report::follow(GuestIndex guest) {
-  const source_loan::State& loan = protocol_.loan(guest);
-  const bool was_on_loan = std::exchange(on_loan_[guest], runs_on_loan(guest)) != 0;
-  if (runs_on_loan(guest)) return;
-  stalls_.stop(guest, was_on_loan ? last_ran_on_loan(guest) : source_.now());
-  down_since_.erase(guest);
-  if (is<Home, Reconciling, Gone>(loan) && !source_.group()[guest]->metadata().quarantined)
-    stalls_.run(guest, source_.now());
+  std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
+  if (runs_on_loan(guest)) {
+    ran_at = ran_at.value_or(source_.now());
+    return;
+  }
+  const bool runs = is<Home, Reconciling, Gone>(protocol_.loan(guest)) &&
+                    !source_.group()[guest]->metadata().quarantined;
+  if (ran_at || !runs) stalls_.stop(guest, last_ran(guest));
+  ran_at.reset();
+  if (runs) stalls_.run(guest, source_.now());
+}
+
+uint32_t Report::count_on_loan() const {
+  return std::ranges::count_if(ran_on_loan_at_, [](const auto& at) { return at.has_value(); });
 }
 
 bool Report::excused() const {
@@ -221,7 +226,7 @@ Migration::State Report::phase_of_copy() const {
   if (!is<source_copy::SendingMaps, source_copy::Copying>(state_.copy)) return Migration::ADMITTING;
   if (count<Lent, Gone>() == state_.loans.size() && exporter_.sender().frames_left() == 0)
     return Migration::AUDITING;
-  return exporter_.lends() && count<Lent>() > 0 ? Migration::LENT : Migration::COPYING;
+  return count_on_loan() > 0 ? Migration::LENT : Migration::COPYING;
 }
 
 std::string Report::reason_for_waiting() const {
@@ -250,7 +255,7 @@ Migration Report::status() const {
   status.set_reverse_wire_bytes(source_.bytes_received());
   status.set_round_trip_ms(to_milliseconds(source_.round_trip()));
   status.set_checkpoints(lender_.checkpoints_applied());
-  if (exporter_.lends()) status.set_vms_lent(count<Lent>());
+  status.set_vms_lent(count_on_loan());
   status.set_reverse_rate_bytes_per_s(static_cast<uint64_t>(reverse_rate_.per_second()));
   exporter_.describe(status);
   if (status.state() == Migration::SUSPENDED) {

@@ -48,10 +48,11 @@ class Report {
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
-  void note_down(const wire::Tally& tally);
+  void note_running(const wire::Tally& tally);
   void note_stops_on_loan();
-  Instant last_ran_on_loan(GuestIndex guest) const;
+  Instant last_ran(GuestIndex guest) const;
   bool runs_on_loan(GuestIndex guest) const;
+  uint32_t count_on_loan() const;
 
   const Participant& source_;
   const protocol::SourceProtocol& protocol_;
@@ -60,9 +61,7 @@ class Report {
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.
   Stalls stalls_;
-  PerGuest<char> on_loan_;                    // As last followed.
-  Instant heard_at_{};                        // When the link was last known to work both ways.
-  std::map<GuestIndex, Instant> down_since_;  // Of those that the last heartbeat named.
+  PerGuest<std::optional<Instant>> ran_on_loan_at_;  // As last known, for those that are on loan.
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;

@@ -159,7 +159,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
 
 // Besides its pages, each guest has to pass its audit, and to move.
 Remaining Source::remaining() const {
-  int64_t left = exporter_.work_left();
+  auto left = static_cast<int64_t>(exporter_.sender().frames_left());
   for (const GuestIndex guest : group().indexes()) {
     if (!is<source_loan::Gone>(protocol_.loan(guest))) left += lender_.audited(guest) ? 1 : 2;
   }
@@ -173,8 +173,13 @@ void Source::guest_signalled(Vm& vm) {
 void Source::hand_over_due() {
   const Readiness ready = readiness_for_handover(protocol_, now());
   const bool on_loan = exporter_.lends();
-  for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
-    tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
+  // Small guests can be ready one after another with nothing to send in between.
+  size_t before = 0;
+  do {
+    before = pausing_.size();
+    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
+      tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
+  } while (pausing_.size() > before);
   Guests paused;
   for (const auto& [guest, stop] : pausing_) {
     if (group()[guest]->stopped()) paused.push_back(guest);
@@ -243,6 +248,7 @@ void Source::carry_out(HandOver handover) {
   handed.set_state(vm.execution().save_state());
   handed.set_loan(handover.loan);
   handed.set_on_loan(handover.on_loan);
+  handed.set_stopped_ns(peer_ns());
 }
 
 void Source::carry_out(Redirect redirect) {

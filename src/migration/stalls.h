@@ -20,8 +20,13 @@ class Stalls {
     stopped_at = std::min(stopped_at.value_or(since), since);
   }
   void run(GuestIndex guest, Instant now) {
+    if (guests_[guest].stopped_at) guests_[guest].ran_at = now;
     if (const auto since = std::exchange(guests_[guest].stopped_at, std::nullopt))
       note(guest, now - *since);
+  }
+  // Its last stop, which may be over, turns out to have begun as early as this.
+  void backdate(GuestIndex guest, Instant since) {
+    guests_[guest].stopped_at ? stop(guest, since) : note(guest, guests_[guest].ran_at - since);
   }
   // A stop that was measured elsewhere.
   void note(GuestIndex guest, Duration stop) {
@@ -42,6 +47,7 @@ class Stalls {
  private:
   struct Guest {
     std::optional<Instant> stopped_at;
+    Instant ran_at{};
     Duration longest{};
   };
 

@@ -13,7 +13,4 @@ inline constexpr int kHottest = kHeats - 1;
 
 using PagesByHeat = std::array<uint32_t, kHeats>;
 
-// About how many harvests have found a page of this heat dirty.
-constexpr double writes_at(int heat) { return 0.75 * (1 << heat); }
-
 }  // namespace caravan

@@ -32,14 +32,6 @@ std::optional<int> coldest_heat(const Situation& now, const Guests& guests) {
   return std::nullopt;
 }
 
-// Whether even the coldest pages that are left would mostly be written again before the handover.
-bool copying_is_futile(const Situation& now, const Guests& wave) {
-  const int heat = coldest_heat(now, wave).value_or(0);
-  if (heat == 0) return false;
-  const double writes_per_s = writes_at(heat) / to_seconds(now.watched);
-  return writes_per_s * backlog_of(now, wave) > now.link.pages_per_s;
-}
-
 // While a guest waits, each frame that it splits is one more to send. The order that makes the
 // fewest takes first whoever splits most for the time that it holds up the others.
 GuestIndex most_pressing(const Situation& now, const Guests& guests) {
@@ -61,7 +53,7 @@ std::string advice_on_stop(const Situation& now, Duration stop) {
   return fmt::format(
       "without a loan the VMs would stand still for about {}, and they may for {}; allow that with "
       "--max-stall {}s",
-      format_duration(stop), format_duration(std::max<Duration>(now.max_stall, 5s)),
+      format_duration(stop), format_duration(std::max(now.max_stall, kLongestStop)),
       (2 * stop) / 1s + 1);
 }
 
@@ -93,15 +85,9 @@ Guests lendable(const Situation& now, const Guests& guests) {
   if (loans(now) < Loans::kLong) return {};
   Guests lightest = guests;
   sort_lightest_first(now, lightest);
-  double room = kLendableLoad * capacity(now) - writes_of(now, now.at(Place::kAway));
-  if (writes_of(now, guests) <= room) return lightest;
-
-  const double fair_per_page = now.link.pages_per_s / static_cast<double>(now.footprint);
-  std::erase_if(lightest, [&](GuestIndex guest) {
-    const double writes = now.guests[guest].writes_per_s;
-    const double fair = fair_per_page * now.guests[guest].backlog;
-    return writes > kMostAppetite * fair || (room -= writes) < 0;
-  });
+  double room = kLendableLoad * capacity(now) - writes_of(now, now.departed());
+  std::erase_if(lightest,
+                [&](GuestIndex guest) { return (room -= now.guests[guest].writes_per_s) < 0; });
   return lightest;
 }
 
@@ -109,7 +95,7 @@ Guests excess(const Situation& now) {
   Guests lent = now.at(Place::kAway);
   if (loans(now) < Loans::kLong) return lent;
   double load = writes_of(now, lent);
-  if (load <= capacity(now)) return {};
+  if (load <= kUnbearableLoad * capacity(now)) return {};
   sort_lightest_first(now, lent);
   Guests heaviest;
   for (; !lent.empty() && load > kLendableLoad * capacity(now); lent.pop_back()) {
@@ -128,7 +114,7 @@ Duration stop_time(const Situation& now, const Guests& guests) {
   const double to_send = now.shares_left + backlog_of(now, guests);
   const double to_audit =
       std::min(now.total(&GuestFigures::pages, guests), static_cast<double>(now.footprint));
-  return from_seconds((to_send > 0 ? to_send / now.link.pages_per_s : 0) +
+  return from_seconds((to_send > 0 ? to_send / (kSureShare * now.link.pages_per_s) : 0) +
                       to_audit / kAuditPagesPerS) +
          2 * now.round_trip;
 }
@@ -171,7 +157,10 @@ Guests Planner::recalls(const Situation& now) {
 
 void Planner::take_step(const Situation& now) {
   const double rate = std::min(now.link.pages_per_s, now.back.pages_per_s);
-  if (rate > 2 * rate_at_step_) step_ = Step::kLend;
+  const bool had_stepped = step_ != Step::kLend;
+  // With little left to send, a burst would pass for a fast link.
+  const bool busy = backlog_of(now, now.guests.all()) > rate * to_seconds(kDeliveryWindow);
+  if (busy && rate > 2 * rate_at_step_) step_ = Step::kLend;
   const Step before = step_;
   const bool watched = !wave_.empty() && coldest_heat(now, wave_) != 0 && now.may_hand_over;
   if (watched && convergence_.set_back(backlog_of(now, wave_), now.pages_sent, now.watched,
@@ -182,7 +171,7 @@ void Planner::take_step(const Situation& now) {
   const bool failed = last_wave_left_ && std::ranges::any_of(now.guests, &GuestFigures::rests);
   if (failed || now.stuck_for > kStuckUntilSlowed) step_ = std::max(step_, Step::kSlow);
   if (now.stuck_for > kStuckUntilStopped) step_ = Step::kStop;
-  if (step_ != before) rate_at_step_ = rate;
+  if (step_ != before) rate_at_step_ = std::min(rate, had_stepped ? rate_at_step_ : rate);
 }
 
 void Planner::choose_mode(const Situation& now) {
@@ -248,7 +237,7 @@ Guests Planner::due(const Situation& now) {
 
   // A guest is better off at home than waiting its turn for the link.
   Guests due;
-  double ahead = backlog_of(now, now.at(Place::kAway));
+  double ahead = backlog_of(now, now.departed());
   for (const GuestIndex guest : ready_) {
     if (now.guests[guest].rests) break;
     if (!at_once && lends(now) && ahead > negligible_pages(now)) break;
@@ -267,10 +256,10 @@ bool Planner::wave_is_ready(const Situation& now) const {
   if (must_converge(now))
     return step_ == Step::kFetch || (step_ == Step::kStop && (set_back_ || !lends(now)));
 
-  const bool wasteful = resends > kWasteForFaults * now.link.pages_per_s;
+  const bool wasteful = resends > kWasteForLoan * now.link.pages_per_s;
   if (!affordable(now, wave_)) return set_back_;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(now.footprint)) return true;
-  return set_back_ || coldest_heat(now, wave_) == kHottest || copying_is_futile(now, wave_);
+  return set_back_ || coldest_heat(now, wave_) == kHottest;
 }
 
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
@@ -298,7 +287,7 @@ bool Planner::lends(const Situation& now) const {
 // Those that stand still together are the whole group, or else the one whose turn it is.
 Guests Planner::next_to_stop(const Situation& now) const {
   if (!commit_each_) return now.guests.all();
-  Guests guests = now.at(Place::kAway);
+  Guests guests = now.departed();
   guests.insert(guests.end(), wave_.begin(), wave_.end());
   guests.insert(guests.end(), ready_.begin(), ready_.end());
   return guests;
@@ -308,15 +297,15 @@ bool Planner::can_stop(const Situation& now) const {
   return stop_time(now, next_to_stop(now)) < longest_stop(now.max_stall);
 }
 
-Status Planner::check_stop(const Situation& now) const {
+Status Planner::check_stop(const Situation& now, std::string_view why_not_lent) const {
   Guests guests = now.guests.all();
   if (commit_each_)
     guests = {
         std::ranges::max(guests, {}, [&](GuestIndex guest) { return now.guests[guest].pages; })};
   const Duration stop = stop_time(now, guests);
   if (stop < longest_stop(now.max_stall)) return ok();
-  return error(Code::kFailedPrecondition, "the source has no frames to spare for a loan, and {}{}",
-               advice_on_stop(now, stop), commit_each_ ? "" : ", or use --commit each");
+  return error(Code::kFailedPrecondition, "{}, and {}{}", why_not_lent, advice_on_stop(now, stop),
+               commit_each_ ? "" : ", or use --commit each");
 }
 
 std::string Planner::obstacle(const Situation& now) const {
@@ -324,13 +313,14 @@ std::string Planner::obstacle(const Situation& now) const {
   const auto rate = [](double pages_per_s) {
     return format_frames(static_cast<uint64_t>(pages_per_s));
   };
-  return fmt::format(
-      "the VMs write {} a second, the link carries {} there and {} back with a round trip of {}, "
-      "and {}, or allow more --bandwidth, or pause the busiest VMs",
-      rate(writes_of(now, now.guests.all())), rate(now.link.pages_per_s),
-      rate(now.back.pages_per_s), format_duration(now.round_trip),
-      advice_on_stop(now,
-                     std::max(stop_time(now, next_to_stop(now)), longest_stop(now.max_stall))));
+  const std::string link = fmt::format(
+      "the link carries {} a second there and {} back, with a round trip of {}",
+      rate(now.link.pages_per_s), rate(now.back.pages_per_s), format_duration(now.round_trip));
+  if (!now.may_hand_over) return link + ", and answers come too late for a handover";
+  const Duration stop = stop_time(now, next_to_stop(now));
+  return fmt::format("{}, and the VMs write {}; pause the busiest, or allow more --bandwidth{}",
+                     link, rate(writes_of(now, now.guests.all())),
+                     can_stop(now) ? " or --max-stall" : "; " + advice_on_stop(now, stop));
 }
 
 PageSources Planner::next_pages(const Situation& now, size_t room) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "migration/policy/convergence.h"
@@ -84,7 +85,7 @@ class Planner {
   // What keeps it from ending, and what would help.
   std::string obstacle(const Situation& now) const;
   // For guests that cannot be lent: fails if the audit alone would stop them for too long.
-  Status check_stop(const Situation& now) const;
+  Status check_stop(const Situation& now, std::string_view why_not_lent) const;
 
  private:
   enum class Step {

@@ -36,10 +36,9 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
   } kCases[] = {
       {"all fit", situation({writing(5000), writing(3000, 1)}), guests({1, 0})},
       {"the lightest", situation({writing(5000), writing(3000), writing(4000)}), guests({1, 2})},
-      {"small and greedy", situation({writing(6000), writing(3000, 1000)}), guests({0})},
       {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
       {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
-      {"a busy one", situation({writing(500), writing(600), lent(8000)}), guests({0})},
+      {"a busy one", situation({writing(500), writing(600), lent(9500)}), guests({0})},
       {"a trickle", situation({writing(1)}), {}, {7}},
       {"a starved one", situation({writing(9)}), {}, {3}},
   };
@@ -92,15 +91,14 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
       {"next to nothing is left", Options::PRECOPY, {.by_heat = {50}}, true},
       {"more than that", Options::PRECOPY, {.by_heat = {51}}, false},
       {"a harvest's worth", Options::PRECOPY, {.by_heat = {79}, .resends_per_s = 8000}, true},
-      {"wasteful and short", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 90}, true},
-      {"wasteful but long", Options::RELAY, {.by_heat = {3600}, .resends_per_s = 90}, false},
-      {"short but thrifty", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 70}, false},
+      {"wasteful and short", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 210}, true},
+      {"wasteful but long", Options::RELAY, {.by_heat = {3600}, .resends_per_s = 210}, false},
+      {"short but thrifty", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 190}, false},
       {"only the hottest", Options::RELAY, {.by_heat = {0, 0, 0, 0, 0, 0, 900}}, true},
       {"warm pages", Options::RELAY, {.by_heat = {0, 9000}}, false},
-      {"futile", Options::RELAY, {.by_heat = {0, 0, 0, 0, 9000}, .writes_per_s = 1e6}, true},
-      {"futile, with too much work at stake",
+      {"the hottest, with too much work at stake",
        Options::RELAY,
-       {.by_heat = {0, 0, 0, 0, 40'000}, .writes_per_s = 1e6},
+       {.by_heat = {0, 0, 0, 0, 0, 0, 40'000}, .writes_per_s = 1e6},
        false},
   };
   for (const auto& [what, mode, guest, due, shares] : kCases) {
@@ -148,9 +146,9 @@ TEST(Planner, RecallsTheHeaviestGuestsWhileThatSavesWork) {
     Staging staging = Staging::kAmple;
     uint32_t backlog = 25'000;
   } kCases[] = {
-      {"they just fit", 6000, {}},
-      {"they do not", 5900, guests({1})},
-      {"few do", 3000, guests({1, 2})},
+      {"they can just bear it", 4800, {}},
+      {"they cannot", 4700, guests({1})},
+      {"few fit", 2900, guests({1, 2})},
       {"the end is near", 3000, {}, Staging::kAmple, 2000},
       {"frames run low", 10'000, guests({0, 1, 2}), Staging::kDwindling},
   };
@@ -231,10 +229,11 @@ TEST(Planner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   now.footprint = 18'000'000;
   now.staging = Staging::kNone;
   Planner planner = planner_for(Options::AUTO);
-  EXPECT_THAT(message_of(planner.check_stop(now)), testing::HasSubstr("--max-stall 25s"));
+  EXPECT_THAT(message_of(planner.check_stop(now, "no loan")),
+              testing::HasSubstr("--max-stall 25s"));
   EXPECT_EQ(plan(planner, now), Guests{});
   now.max_stall = 25s;
-  EXPECT_TRUE(planner.check_stop(now).ok());
+  EXPECT_TRUE(planner.check_stop(now, "no loan").ok());
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 

@@ -59,8 +59,8 @@ uint32_t ReturnGauge::probe(double writes_per_s, double there_pages_per_s, Insta
   // A probe slows the way there, whose acknowledgements it holds up. So there is none while the way
   // back is about as fast as that, and they grow rarer for as long as they find nothing new.
   const bool lacking =
-      std::min(writes_per_s / kLendableLoad, kLendableLoad * there_pages_per_s) > pages_per_s_;
-  const bool news = std::abs(pages_per_s_ - before_probe_) > (1 - kLendableLoad) * pages_per_s_;
+      std::min(writes_per_s / kAboutAsFast, kAboutAsFast * there_pages_per_s) > pages_per_s_;
+  const bool news = std::abs(pages_per_s_ - before_probe_) > (1 - kAboutAsFast) * pages_per_s_;
   const Duration interval = kProbeTimesBetweenProbes * probe_time() * (news ? 1 : backoff_);
   if (lacking && (!probed_at_ || now > *probed_at_ + interval)) {
     backoff_ = std::min(news ? 2 : 2 * backoff_, kProbeTimesBetweenProbes);

@@ -84,6 +84,11 @@ struct Situation {
   Guests at(Place place) const {
     return guests.where([&](const GuestFigures& guest) { return guest.place == place; });
   }
+  Guests departed() const {
+    return guests.where([](const GuestFigures& guest) {
+      return guest.place == Place::kLeaving || guest.place == Place::kAway;
+    });
+  }
   // A figure, added up over some guests.
   template <typename T>
   double total(T GuestFigures::*figure, const Guests& among) const {

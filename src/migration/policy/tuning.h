@@ -55,6 +55,8 @@ inline constexpr double kProbeGain = 2;
 inline constexpr Duration kReturnProbeTime = 80ms;
 inline constexpr int kReturnRampRoundTrips = 6;
 inline constexpr int kProbeTimesBetweenProbes = 12;
+// Two rates are the same to it if one is this share of the other.
+inline constexpr double kAboutAsFast = 0.88;
 // Checkpoints may wait behind one message of padding, so a tick's worth is cut into this many.
 inline constexpr uint32_t kPaddingMessages = 20;
 // The cost of a loan is taken to be 1 until well over this many pages have shown it.
@@ -63,11 +65,12 @@ inline constexpr double kCostPriorPages = 300;
 
 // ---- Waves and loans. Plain numbers are shares of the link's rate.
 
-// Resending less than this is not worth a loan, or within one wave, not worth faults.
+// Resending less than this is not worth a loan, or the faults of an early handover.
 inline constexpr double kWasteForLoan = 0.02;
-inline constexpr double kWasteForFaults = 0.008;
-// What lent guests may write in all. The rest of the way back keeps its queue short.
-inline constexpr double kLendableLoad = 0.88;
+// What lent guests may write in all, as a share of the way back, and when some are recalled. A few
+// per cent too much cost them as much of their work, and save sending far more twice.
+inline constexpr double kLendableLoad = 1.03;
+inline constexpr double kUnbearableLoad = 1.25;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
 inline constexpr double kLeastReturnPagesPerS = 300;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.
@@ -76,9 +79,6 @@ inline constexpr int kReviewsBeforeRecall = 5;
 // The way back is *starved* if it cannot carry a page for each guest that writes in this time,
 // which is the least that replies need.
 inline constexpr Duration kStarvedTime = 250ms;
-// If not every guest can be lent, one may take this many times its fair part of the way back.
-// A heavier one would be slowed for the whole migration, for almost no gain.
-inline constexpr double kMostAppetite = 4;
 // How long a guest may run with pages missing, as a share of the whole migration.
 inline constexpr double kCrawlShare = 0.035;
 // Guests are promised 95% of their work, or 80% if they outrun the link so many times. While more

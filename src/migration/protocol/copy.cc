@@ -58,6 +58,11 @@ Next on(Copying state, const Remaining& remaining, Turn& turn) {
     const Duration making_up = std::min(passed, headway.for_making_up);
     headway.for_making_up -= making_up;
     headway.give_up_at += passed + making_up;
+  } else if (!headway.since_setback && headway.give_up_at - turn.now < kPatience - kSetbackTime) {
+    headway.since_setback = remaining.left;
+  } else if (headway.since_setback && remaining.left < *headway.since_setback) {
+    headway.since_setback = remaining.left;
+    headway.give_up_at = turn.now + kPatience;
   } else if (turn.now > headway.give_up_at && !turn.facts.trouble) {
     turn.give_up("it came no nearer to its end for {}: {}", format_duration(kPatience),
                  remaining.obstacle);

@@ -27,6 +27,9 @@ struct Headway {
   Instant give_up_at{};
   Instant seen_at{};
   Duration for_making_up{};  // A cut is allowed its length, and as much again while this lasts.
+  // A setback may leave more to do than a minute can undo. So there is one second mark, which is
+  // set when the policy has had time to answer, and is gone once the first is beaten.
+  std::optional<int64_t> since_setback{};
 };
 
 struct Surveying {};

@@ -107,8 +107,8 @@ State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
   turn.raise(LoanEnded{guest});
   const bool never_ran = state.standing_until && !state.has_leave;
   if (never_ran && turn.now >= *state.standing_until) {
-    // The next stop may well be as long, so it makes up for this one first.
-    return Reconciling{state.loan, resume(guest, turn) + 2 * longest_stop(turn.facts.max_stall)};
+    // The next stop may well be as long, so it makes up for some of this one first.
+    return Reconciling{state.loan, resume(guest, turn) + 2 * longest_stop(kLongestStop)};
   }
   if (never_ran || turn.now >= turn.facts.lease_end)
     return Reconciling{state.loan, resume(guest, turn)};

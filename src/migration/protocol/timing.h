@@ -46,14 +46,17 @@ static_assert(2 * kLongestPathForLoans + 2 * kLeaseSlack < kLongestLease);
 // P10: until it has leave, no guest is kept from running for longer than this. One that is handed
 // over without a loan is resumed when its time is up, and one that is slowed may write a page this
 // often.
+inline constexpr Duration kLongestStop = 5s;
 constexpr Duration longest_stop(Duration max_stall) {
-  return std::max<Duration>(5s, max_stall) - 2 * kLeaseSlack;
+  return std::max(kLongestStop, max_stall) - 2 * kLeaseSlack;
 }
 inline constexpr Duration kSlowestWrite = 2500ms;
 // A guest that has come home runs for this long before it can be stopped again.
 inline constexpr Duration kRest = 200ms;
 // P10: a migration that has come no nearer to its end for this long is given up.
 inline constexpr Duration kPatience = 1min;
+// After this long without progress, what has been lost is written off, once.
+inline constexpr Duration kSetbackTime = 15s;
 
 // How long a migration waits for a new link, unless the operator says otherwise.
 inline constexpr Duration kDefaultResumeWithin = 30s;

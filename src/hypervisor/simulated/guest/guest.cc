@@ -73,6 +73,8 @@ Guest::Effects Guest::run(Instant now) {
 
 void Guest::agent_died(Instant now) {
   Instant exit_at = control_.exit_at;
+  // Only a migration slows a resident, and none outlives its agent.
+  if (exit_at == kNever) control_.dirty_limit = ControlBlock::kUnlimited;
   if (exit_at == kNever || control_.retired) return;
   // What the next agent has written meanwhile stands.
   control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));

@@ -169,7 +169,8 @@ void Planner::take_step(const Situation& now) {
     if (must_converge(now) && step_ < Step::kFetch) step_ = Step{raw(step_) + 1};
   }
   const bool failed = last_wave_left_ && std::ranges::any_of(now.guests, &GuestFigures::rests);
-  if (failed || now.stuck_for > kStuckUntilSlowed) step_ = std::max(step_, Step::kSlow);
+  if (failed) step_ = std::max(step_, Step::kSlow);
+  if (now.stuck_for > kStuckUntilSlowed) step_ = std::max(step_, Step::kSlower);
   if (now.stuck_for > kStuckUntilStopped) step_ = Step::kStop;
   if (step_ != before) rate_at_step_ = std::min(rate, had_stepped ? rate_at_step_ : rate);
 }
@@ -328,6 +329,11 @@ PageSources Planner::next_pages(const Situation& now, size_t room) {
   PageSources sources = policy::next_pages(now, wave_, room, /*follow_fault=*/!followed_fault_);
   followed_fault_ = std::ranges::any_of(
       sources, [](const PageSource& source) { return std::holds_alternative<Fault>(source); });
+  // The hottest pages come back as fast as they go, and the first guest's would keep out all
+  // others.
+  const auto* const last = sources.empty() ? nullptr : std::get_if<PrivatePages>(&sources.back());
+  if (last != nullptr && last->heat == kHottest && !wave_.empty())
+    std::ranges::rotate(wave_, wave_.begin() + 1);
   return sources;
 }
 

@@ -118,7 +118,8 @@ inline constexpr double kAuditPagesPerS = 1.5e6;
 // One holds what the link carries in this time, so that a choice is never far from the wire.
 inline constexpr Duration kBatchTime = 1ms;
 inline constexpr size_t kLeastBatchPages = 4;
-inline constexpr size_t kMostBatchPages = 512;
+// A larger one would leave the processor's cache between its two copies, and make faults wait.
+inline constexpr size_t kMostBatchPages = 128;
 // Heartbeats and receipts wait behind the pages that go by the control lane.
 inline constexpr size_t kMostControlPages = 24;
 // On a longer path the control lane's connection, which is mostly idle, takes many round trips over

@@ -74,7 +74,6 @@ These are all that failed of a million at b284c63.
 - Pages are still copied into a message and out of one, and checkpoints still carry sets of read pages, which only simulated guests can give.
 - On an unshaped link eight bulk streams were quicker than sixteen, and used a quarter less of the destination's processors. That was not tried with TLS, so the limit stays.
 - A drain takes some 0.2 s to reach its first frame, and as long again to reach full speed. That is a third of an unshaped drain at scale 1/16.
-- Messages of at most 128 pages are quicker on fast links than the 512 that `kMostBatchPages` allows, and stall guests less.
 
 ## Bad links
 

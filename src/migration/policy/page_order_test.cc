@@ -66,7 +66,7 @@ TEST(PageOrder, SizesMessagesByTheLink) {
     double pages_per_s;
     size_t bulk;
     size_t control;
-  } kCases[] = {{0, 4, 4}, {12'500, 12, 12}, {30'500, 30, 24}, {760'000, 512, 24}};
+  } kCases[] = {{0, 4, 4}, {12'500, 12, 12}, {30'500, 30, 24}, {760'000, 128, 24}};
   for (const auto& [pages_per_s, bulk, control] : kCases) {
     EXPECT_EQ(bulk_pages(pages_per_s), bulk) << pages_per_s;
     EXPECT_EQ(control_pages(pages_per_s), control) << pages_per_s;

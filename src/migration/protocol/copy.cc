@@ -59,10 +59,10 @@ Next on(Copying state, const Remaining& remaining, Turn& turn) {
     headway.for_making_up -= making_up;
     headway.give_up_at += passed + making_up;
   } else if (!headway.since_setback && headway.give_up_at - turn.now < kPatience - kSetbackTime) {
-    headway.since_setback = remaining.left;
-  } else if (headway.since_setback && remaining.left < *headway.since_setback) {
-    headway.since_setback = remaining.left;
-    headway.give_up_at = turn.now + kPatience;
+    headway.since_setback = {remaining.left, turn.now};
+  } else if (headway.since_setback && remaining.left < headway.since_setback->left) {
+    headway.give_up_at += std::min<Duration>(turn.now - headway.since_setback->at, kSteadyFall);
+    headway.since_setback = {remaining.left, turn.now};
   } else if (turn.now > headway.give_up_at && !turn.facts.trouble) {
     turn.give_up("it came no nearer to its end for {}: {}", format_duration(kPatience),
                  remaining.obstacle);

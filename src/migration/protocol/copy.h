@@ -23,13 +23,18 @@ namespace source_copy {
 
 // Progress is a new low-water mark of what is left to do. A new link, loan or plan is none.
 struct Headway {
+  struct Mark {
+    int64_t left = 0;
+    Instant at{};
+  };
+
   int64_t least_left = 0;
   Instant give_up_at{};
   Instant seen_at{};
   Duration for_making_up{};  // A cut is allowed its length, and as much again while this lasts.
   // A setback may leave more to do than a minute can undo. So there is one second mark, which is
-  // set when the policy has had time to answer, and is gone once the first is beaten.
-  std::optional<int64_t> since_setback{};
+  // set when the policy has had time to answer. The clock stands while that keeps falling.
+  std::optional<Mark> since_setback{};
 };
 
 struct Surveying {};

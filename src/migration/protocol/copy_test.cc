@@ -67,17 +67,17 @@ TEST(DestinationCopy, Rules) {
 TEST(SourceCopy, GivesUpWithoutProgress) {
   using namespace source_copy;
   const auto with = [](Headway headway) { return Copying{.headway = headway}; };
-  const Headway stuck{100, at(9s), at(9s), 500ms, 100};
+  const Headway stuck{100, at(9s), at(9s), 500ms, {{100, at(1s)}}};
   const Headway set_back{100, at(50s), at(9s)};
-  const Headway recovering{100, at(50s), at(9s), 0s, 300};
+  const Headway recovering{100, at(50s), at(9s), 0s, {{300, at(9s)}}};
   EXPECT_EQ("", failures<State>({
       {Copying{}, Remaining{100}, "Copying(no no - Headway(100 70000ms 10000ms 30000ms -))"},
       {with(stuck), Remaining{99}, "Copying(no no - Headway(99 70000ms 10000ms 30000ms -))"},
-      {with(stuck), Remaining{100}, "Copying(no no - Headway(100 9000ms 10000ms 500ms 100)), !GiveUp(aborted)"},
-      {with(stuck), Remaining{200}, "Copying(no no - Headway(100 10500ms 10000ms 0ms 100))", kSuspended},
-      {with(set_back), Remaining{300}, "Copying(no no - Headway(100 50000ms 10000ms 0ms 300))"},
-      {with(recovering), Remaining{400}, "Copying(no no - Headway(100 50000ms 10000ms 0ms 300))"},
-      {with(recovering), Remaining{299}, "Copying(no no - Headway(100 70000ms 10000ms 0ms 299))"},
+      {with(stuck), Remaining{100}, "Copying(no no - Headway(100 9000ms 10000ms 500ms Mark(100 1000ms))), !GiveUp(aborted)"},
+      {with(stuck), Remaining{200}, "Copying(no no - Headway(100 10500ms 10000ms 0ms Mark(100 1000ms)))", kSuspended},
+      {with(set_back), Remaining{300}, "Copying(no no - Headway(100 50000ms 10000ms 0ms Mark(300 10000ms)))"},
+      {with(recovering), Remaining{400}, "Copying(no no - Headway(100 50000ms 10000ms 0ms Mark(300 9000ms)))"},
+      {with(recovering), Remaining{299}, "Copying(no no - Headway(100 50500ms 10000ms 0ms Mark(299 10000ms)))"},
       {with(stuck), Reconnected{}, ""},
       {with(stuck), Excused{}, "Copying(no no - -)"},
   }, {.resume_within = 30s}));

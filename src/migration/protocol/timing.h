@@ -55,8 +55,10 @@ inline constexpr Duration kSlowestWrite = 2500ms;
 inline constexpr Duration kRest = 200ms;
 // P10: a migration that has come no nearer to its end for this long is given up.
 inline constexpr Duration kPatience = 1min;
-// After this long without progress, what has been lost is written off, once.
+// After this long without progress it has had a setback, and is making up for that for as long as
+// what is left falls at least this often.
 inline constexpr Duration kSetbackTime = 15s;
+inline constexpr Duration kSteadyFall = 500ms;
 
 // How long a migration waits for a new link, unless the operator says otherwise.
 inline constexpr Duration kDefaultResumeWithin = 30s;

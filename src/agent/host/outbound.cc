@@ -24,6 +24,15 @@ size_t bulk_streams_for(const records::Migration& record) {
   return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
 }
 
+// Until the end, a VM that the destination has not vouched for may yet prove to have a copy here.
+// So it is too early to call it missing, and without that warning it must not be called committed.
+void withhold_missing(api::Migration& status) {
+  auto& committed = *status.mutable_committed_vms();
+  for (const std::string& name : status.missing_vms())
+    committed.erase(std::remove(committed.begin(), committed.end(), name), committed.end());
+  status.clear_missing_vms();
+}
+
 }  // namespace
 
 Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
@@ -183,7 +192,7 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
         std::ssize(copies) > status.quarantined_vms_size())
       status.set_state(api::Migration::UNCONFIRMED);
   }
-  if (!is_final(status)) status.clear_missing_vms();
+  if (!is_final(status)) withhold_missing(status);
   const MutexLock lock(mutex_);
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());

@@ -38,6 +38,7 @@ These are all that failed of a million at b284c63.
 - 300781858: a guest without a loan stays stopped for over 5 s on a source that has neither a link nor etcd. The source seems to be rightly in doubt, with a leave
   that never reached the wire, which the judge does not count. That has not been confirmed.
 - 300049344 and 300797002: a destination asks twice for one frame. 300454296: a source sends a share twice.
+  One cause of asking twice has been mended since: a request that was still unsent when its guest went home. These seeds now take other paths, so we do not know that it was theirs.
 
 ## Reports and records around the commit
 
@@ -45,6 +46,7 @@ These are all that failed of a million at b284c63.
   `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. It does not model `vm revive` either.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
 - `quarantined_vms` goes on naming a VM that an operator has revived or discarded. It does not name the destination's quarantined copies; the reason and `host show` do.
+- When the source cannot be asked, a client's report from etcd lists among `committed_vms` a VM that the destination's word left out, and does not call it missing. It never says `committed` of such a migration.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
 - If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
 - `vm revive --force` past a destination that is only frozen, with the list of arrivals already in its hands, leaves the VM running on both hosts. That host logs it, but does not stop its copy.

@@ -6,18 +6,28 @@ namespace caravan {
 
 void Fetcher::wait(GuestIndex guest, PageNumber page, Instant now) {
   const FrameId identity = group_[guest]->memory().identify(page);
-  bool requested = false;
+  bool covered = false;
   for (const Waiter& waiter : waiters_) {
     if (waiter.identity != identity) continue;
     if (waiter.guest == guest && waiter.page == page) return;
-    requested |= identity != kPrivatePage;
+    covered |= waiter.covered && identity != kPrivatePage;
   }
-  if (!requested) {
-    add_page(*unsent_.mutable_pages(), guest, page);
-    ++requests_;
-  }
-  waiters_.push_back({guest, page, identity, now});
+  waiters_.push_back({guest, page, identity, now, covered});
   ++faults_;
+}
+
+bool Fetcher::has_requests() const { return !std::ranges::all_of(waiters_, &Waiter::covered); }
+
+wire::Fetch Fetcher::take_requests() {
+  wire::Fetch fetch;
+  for (Waiter& asker : waiters_) {
+    if (std::exchange(asker.covered, true)) continue;
+    add_page(*fetch.mutable_pages(), asker.guest, asker.page);
+    ++requests_;
+    if (asker.identity == kPrivatePage) continue;
+    for (Waiter& other : waiters_) other.covered |= other.identity == asker.identity;
+  }
+  return fetch;
 }
 
 std::vector<GuestIndex> Fetcher::landed(Instant now) {
@@ -34,7 +44,7 @@ std::vector<GuestIndex> Fetcher::landed(Instant now) {
 }
 
 void Fetcher::forget(GuestIndex guest) {
-  // Another guest may be counting on its request, which is answered all the same.
+  // Another guest may be counting on a request that it has sent, which is answered all the same.
   std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.guest == guest; });
 }
 

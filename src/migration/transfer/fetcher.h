@@ -15,12 +15,12 @@ class Fetcher {
   explicit Fetcher(const Group& group) : group_(group) {}
 
   void wait(GuestIndex guest, PageNumber page, Instant now);
-  bool has_requests() const { return !unsent_.pages().empty(); }
-  wire::Fetch take_requests() { return std::exchange(unsent_, {}); }
+  bool has_requests() const;
+  wire::Fetch take_requests();
 
   // Call it after pages have landed. Returns the guests that waited for them.
   std::vector<GuestIndex> landed(Instant now);
-  // The guest waits for nothing any more.
+  // The guest waits for nothing any more, so nothing more is asked for on its behalf.
   void forget(GuestIndex guest);
 
   std::optional<Instant> waiting_since(GuestIndex guest) const;
@@ -36,12 +36,12 @@ class Fetcher {
     PageNumber page;
     FrameId identity;
     Instant since;
+    bool covered;  // Its frame has been asked for.
   };
 
   const Group& group_;
   std::vector<Waiter> waiters_;  // Few, since a guest stops at its fault.
   std::map<GuestIndex, Span> last_waits_;
-  wire::Fetch unsent_;
   uint64_t faults_ = 0;
   uint64_t requests_ = 0;
   Histogram latency_;

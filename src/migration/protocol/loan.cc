@@ -30,8 +30,9 @@ Instant resume(GuestIndex guest, Turn& turn) {
 
 // The way out.
 
+// Trouble cannot end a migration while an earlier round is in doubt, but nobody sets out after it.
 Next on(Home state, Due due, GuestIndex guest, Turn& turn) {
-  if (turn.now < state.rests_until) return kStay;
+  if (turn.now < state.rests_until || turn.facts.trouble) return kStay;
   turn.order(Pause{guest});
   return Pausing{state.loans + 1, due.on_loan, turn.now + kStuckLimit};
 }
@@ -54,7 +55,7 @@ Next on(const Lent& state, Running, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next on(Pausing state, const In<Wanted, LinkLost, Ended> auto&, GuestIndex guest, Turn& turn) {
+Next on(Pausing state, const In<Wanted, LinkLost, GiveUp, Ended> auto&, GuestIndex guest, Turn& turn) {
   return Home{state.loan - 1, resume(guest, turn)};
 }
 

@@ -17,6 +17,7 @@ TEST(SourceLoan, TheWayOut) {
       {Home{}, Due{kA}, "Pausing(1 yes 20000ms), Pause(0)"},
       {Home{1}, Due{kA, false}, "Pausing(2 no 20000ms), Pause(0)"},
       {Home{1, at(11s)}, Due{kA}, ""},
+      {Home{1}, Due{kA}, "", kTroubled},
       {Reconciling{1}, Due{kA}, ""},
       {pausing, Tick{}, ""},
       {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
@@ -28,6 +29,7 @@ TEST(SourceLoan, TheWayOut) {
 
       {pausing, Wanted{kA}, "Home(1 10200ms), Resume(0)"},
       {pausing, LinkLost{}, "Home(1 10200ms), Resume(0)"},
+      {pausing, GiveUp{}, "Home(1 10200ms), Resume(0)"},
       {pausing, Ended{}, "Home(1 10200ms), Resume(0)"},
       {Home{1}, Paused{kA}, ""},
 

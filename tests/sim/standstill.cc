@@ -1,6 +1,7 @@
 #include "sim/standstill.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/units.h"
 #include "sim/world.h"
@@ -25,15 +26,24 @@ bool up_to_the_source(const Move& move, const Move::Member& member) {
          std::ranges::none_of(member.life->copies, &Copy::waits_for_memory);
 }
 
+// A page that the guest has since written at home is still to be sent, whatever is there.
+bool lacks(const Copy& there, const Copy& home, uint32_t page) {
+  if (there.arena().absent(there.frame(page))) return true;
+  return home.is(Standing::kResident) &&
+         std::memcmp(there.arena().read(there.frame(page)).data(),
+                     home.arena().read(home.frame(page)).data(), kPageBytes) != 0;
+}
+
 // The guests that have no leave yet, and the pages that the destination lacks of them.
 size_t count_left(const Move& move) {
   size_t left = 0;
   for (const Move::Member& member : move.members) {
     if (member.fate > Move::Fate::kAborted) continue;
     const Copy* const there = member.life->copy_that_is(Standing::kArriving);
+    const Copy& home = member.life->latest_on(*move.source);
     left += 1;
     for (uint32_t page = 0; page < member.frames.size(); ++page)
-      left += there != nullptr && there->arena().absent(there->frame(page)) ? 1 : 0;
+      left += there != nullptr && lacks(*there, home, page) ? 1 : 0;
   }
   return left;
 }

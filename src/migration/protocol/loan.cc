@@ -55,7 +55,8 @@ Next on(const Lent& state, Running, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next on(Pausing state, const In<Wanted, LinkLost, GiveUp, Ended> auto&, GuestIndex guest, Turn& turn) {
+Next on(Pausing state, const In<Wanted, LinkLost, GiveUp, Ended> auto&, GuestIndex guest,
+        Turn& turn) {
   return Home{state.loan - 1, resume(guest, turn)};
 }
 

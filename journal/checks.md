@@ -136,3 +136,5 @@ A second look, at `66547a4`, found no judge that excuses a loss, and three tests
 
 The changes to `test_audit.py` and `test_fleet.py` remove races and keep every assertion, and the fleet's benchmark now passes over fewer VMs than it did (cec2388).
 The judge of P10 takes any page that lands for the first time for progress, so the seeds cannot find a drain that only splits keep alive.
+Since e49b909 it counts a page that has been overwritten at home as still to be sent. That is what "left to do" means, and its limit is the same.
+`QuietGuests.DoNotKeepAStuckDrainGoingByTheirSplits` and `ALateSetback.*` hold the two drains that the reading found. Both fail at `66547a4`, and pass since ebef43e.

@@ -116,6 +116,14 @@ TEST(QuietGuests, CommitOverARoundTripOfASecond) {
   EXPECT_EQ(judged(drain).state, api::Migration::COMMITTED);
 }
 
+TEST(QuietGuests, DoNotKeepAStuckDrainGoingByTheirSplits) {
+  Drain drain = quiet_drain();
+  drain.weather.round_trip = 1400ms;  // Too long for any handover.
+  drain.limit = 2 * kPatience;
+  drain.clients.think_time.reset();
+  EXPECT_EQ(measure(drain).value().state, api::Migration::ABORTED);
+}
+
 TEST(QuietGuests, StayAtHomeIfThePathDropsLargePackets) {
   for (const Options::Mode mode : {Options::AUTO, Options::POSTCOPY}) {
     Drain drain = quiet_drain();
@@ -133,6 +141,26 @@ TEST(QuietGuests, DoNotWaitForAWayBackThatIsIdle) {
   drain.options.set_bandwidth_bits_per_s(8'000'000);
   drain.clients.think_time.reset();
   EXPECT_LE(judged(drain).over_floor, 1.1);
+}
+
+TEST(ALateSetback, IsMadeUpForThoughThatTakesMinutes) {
+  constexpr const char* kScenario = R"(
+    template = [{name = "base", size = "32MiB", on_destination = true}]
+    [[guests]]
+    name = "even"
+    count = 4
+    template = "base"
+    private_fraction = 0.9
+    writes_per_s = 200
+    reads_per_s = 1
+    zipf = 0
+    cow_fraction = 0
+  )";
+  Drain drain{.scenario = parse_scenario(kScenario, {}).value(),
+              .weather = {.rates = {100, 100}, .changes = {{9s, {3, 3}}}}};
+  drain.clients.think_time.reset();
+  const Figures figures = measure(drain).value();
+  EXPECT_EQ(figures.state, api::Migration::COMMITTED) << figures.to_string();
 }
 
 TEST(AFullSource, RecallsItsGuestsBeforeTheyWaitForFrames) {

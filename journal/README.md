@@ -46,6 +46,7 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [events.md](events.md) | How a fleet's events are kept in order with no central process |
 | [exploration.md](exploration.md) | How the commit is judged with three and four faults, and why the word does not come before the list |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
+| [endings.md](endings.md) | How every drain ends and no guest stands still, and what was taken out of the planner |
 | [range.md](range.md) | How P10 and the reported stall are judged: in every seed, under a random planner, and over the whole range of links |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |

@@ -89,5 +89,16 @@ These are all that failed of a million at b284c63.
 - A drain whose link is cut before its first connection is up is refused after 3 s. It does not wait for `--resume-within` (`bench/range`, seeds 5 and 10).
 - With `--commit each`, 160 guests on 4 Mbit/s abort within seconds, because a lease runs out as a round is to commit (`bench/range`, seed 22).
 - With round trips of 370 to 700 ms, real drains take 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). We have not looked for the cause.
-- At 2af3ea6, 12 guests whose link fell from 20 to 2 Mbit/s took 183 s for a floor of 28 s. Once little was left, the link's gauge read up to 14 times its rate, and the guests were lent and came home again and again.
 - No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration. The range has been run for hundreds of draws, not thousands.
+
+## Endings
+
+- On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
+- Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
+- A slowed guest takes no step while its agent is frozen. The limit is lifted if the agent dies, and no test shows that.
+- Only the copying is watched for progress. A survey, an offer or the sending of maps can wait for ever on a peer whose heartbeats go on.
+- `stall_ms` is an upper bound when the source is cut off just after leave: it counts the whole cut, although the guests may be running on the destination.
+- A paused migration whose link is cut twice, with nothing landing in between, has one `--resume-within` for both cuts.
+- The reason for a plain partition also mentions the MTU.
+- `Lent::standing_until` serves for three different waits, and would read better as two fields.
+- The planner is not much smaller than it was ([endings.md](endings.md)).

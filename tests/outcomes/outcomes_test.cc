@@ -11,6 +11,7 @@
 #include "migration/protocol/timing.h"
 #include "outcomes/contest.h"
 #include "outcomes/drain.h"
+#include "outcomes/range.h"
 #include "outcomes/verdict.h"
 
 namespace caravan::sim {
@@ -98,6 +99,15 @@ TEST_P(Default, IsNoWorseThanTheBestFixedMode) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Default, testing::Range<uint64_t>(1, 9));
+
+class Range : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Range, EveryModeKeepsEveryPromise) {
+  const Survey survey = survey_range(GetParam(), 1, 1);
+  EXPECT_TRUE(survey.failures.empty()) << survey.to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Range, testing::Range<uint64_t>(1, 31));
 
 Figures judged(const Drain& drain) {
   const Figures figures = measure(drain).value();

@@ -95,7 +95,7 @@ These are all that failed of a million at b284c63.
 
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
-- A slowed guest takes no step while its agent is frozen. The limit is lifted if the agent dies, and no test shows that.
+- A slowed guest takes no step while its agent is frozen.
 - Only the copying is watched for progress. A survey, an offer or the sending of maps can wait for ever on a peer whose heartbeats go on.
 - `stall_ms` is an upper bound when the source is cut off just after leave: it counts the whole cut, although the guests may be running on the destination.
 - A paused migration whose link is cut twice, with nothing landing in between, has one `--resume-within` for both cuts.

@@ -201,6 +201,16 @@ TEST(Guest, WaitsAtTheDirtyLimitAndRingsOnceForEach) {
   }
 }
 
+TEST(Guest, IsNoLongerSlowedOnceItsAgentHasDied) {
+  Rig rig("cow_fraction=0 zipf=0");
+  rig.start();
+  rig.control.dirty_limit = 410;
+  for (int i = 0; i < 100; ++i, rig.now += 1ms) rig.run();
+  rig.guest->agent_died(rig.now);
+  for (int i = 0; i < 100; ++i, rig.now += 1ms) rig.run();
+  EXPECT_GT(rig.control.pages_dirtied, 410);
+}
+
 TEST(Guest, HoldsEachReplyUntilItsOwnCheckpointIsAcknowledged) {
   Rig rig(kIdle);
   rig.start();

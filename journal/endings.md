@@ -64,3 +64,18 @@ much smaller planner is missed.
 
 The first case also showed that a wave's hottest pages were always sent from its first guest. On a slow link that guest's client pages took all
 of it, and the others' never went. Guests now take turns.
+
+## The whole range
+
+We ran 2,991 fresh draws in all four modes, on separate machines, with the policy of ebef43e. Of those, 1,423 lay inside the target. Nine more draws were cut off for time.
+
+| verdict | draws that fail it |
+| --- | --- |
+| A guest stands still for too long | 0, where 15 of 1,183 did before a stop allowed for time at the brake |
+| No progress for 150 s | 1, outside the target |
+| Still going when the judge stopped watching | 11, all outside the target |
+| Inside the target, and no commit | 7: three were cut before their first connection, and four during a round of the commit |
+| The default is over 2% slower than a fixed mode | 22 |
+| The reported stall is too high, or too low | 71, 46 |
+
+Of 144,000 fresh seeds of the same code, 22 failed, and none lost a copy. Fifteen showed the wrong report that 9ca6dd8 mends, and [open.md](open.md#endings) has the others.

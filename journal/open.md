@@ -89,10 +89,15 @@ These are all that failed of a million at b284c63.
 - A drain whose link is cut before its first connection is up is refused after 3 s. It does not wait for `--resume-within` (`bench/range`, seeds 5 and 10).
 - With `--commit each`, 160 guests on 4 Mbit/s abort within seconds, because a lease runs out as a round is to commit (`bench/range`, seed 22).
 - With round trips of 370 to 700 ms, real drains take 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). We have not looked for the cause.
-- No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration. The range has been run for hundreds of draws, not thousands.
+- No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
 
 ## Endings
 
+- A path whose round trip grows by over 250 ms in mid-drain can never be dialled again, so a cut then ends in an abort. `Outbound::dial` goes by the first dial's time.
+- Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.
+- A cut that strikes a round of the commit can abort the drain, where it should only suspend it (range seeds 5108, 5466, 6272 and 7595). No VM is lost.
+- On links of a few Mbit/s a drain can creep on by small new lows for minutes, with its guests slowed (range seeds 5895, 7180, 7300 and 7863).
+- Seeds 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 report too short a stall, and in 400091605 a guest that is paused as its host freezes is not as the operator was told. They were run just before ebef43e, and have not been looked into.
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
 - A slowed guest takes no step while its agent is frozen.

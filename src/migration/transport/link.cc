@@ -52,14 +52,16 @@ void Link::run(Pump& pump) {
 
 // TCP's wait between tries doubles, so it sleeps through the end of a cut for up to as long again.
 // Only the kernel can tell a cut from a peer that stands still, which a new link would not cure.
+// A link that was cut off stays so: each stream sleeps by itself, and one that wakes proves little.
 bool Link::cut_off() const {
   const MutexLock lock(mutex_);
-  return std::ranges::any_of(pumps_, [](const Pump& pump) {
+  was_cut_off_ |= std::ranges::any_of(pumps_, [](const Pump& pump) {
     if (pump.lane != Lane::kControl || pump.direction != Direction::kSend) return false;
     const tcp_info info = info_of(pump.stream->fd());
     return info.tcpi_retransmits > 0 &&
            info.tcpi_last_ack_recv * 1ms > kCutOffAfter + 4 * info.tcpi_rtt * 1us;
   });
+  return was_cut_off_;
 }
 
 void Link::close() {

@@ -91,6 +91,7 @@ class Link final : public Carrier {
   std::list<Pump> pumps_ GUARDED_BY(mutex_);
   bool started_ GUARDED_BY(mutex_) = false;
   bool closed_ GUARDED_BY(mutex_) = false;
+  mutable bool was_cut_off_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace caravan

@@ -219,7 +219,12 @@ class Trial:
             for role, host in drain.hosts.items()
             if self._any(lambda fault: role == fault.mutes or role in fault.deprives)
         }
+        # A VM that died on the destination is unknown there until the source has taken it back.
+        died_there = self._any(lambda fault: fault.lethal and fault.victim == DESTINATION)
+        between = (drain.victim, drain.hosts[DESTINATION].name) if died_there else None
         for vm in (vm for _, listing in drain.listings for vm in listing.values()):
+            if (vm["name"], vm["host"]) == between and "does not have it" in vm["note"]:
+                continue
             assert vm["state"] != "unknown" or vm["host"] in troubled, f"P9: it answers: {vm}"
 
     def _check_silence(self, names, since):

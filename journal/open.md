@@ -70,6 +70,11 @@ These are all that failed of a million at b284c63.
 - The page filters only what it has: the last 200 migrations and 1,000 events.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 
+## Slower than e3a8a32
+
+- At ebef43e `heavy` takes 15% longer than at e3a8a32, `wan` 5% and `storm` 4%, and lumenfield's worst stall is 21 to 28 ms against 12 to 16.
+  The causes are not known. [The benchmarks](../bench/README.md#what-is-still-slower-than-e3a8a32) list all that is slower, and the cases that were not run.
+
 ## Processor time
 
 - `10g` and `25g` take some 2% longer than at e3a8a32, and the cause is not known.

@@ -112,3 +112,9 @@ These are all that failed of a million at b284c63.
 - The reason for a plain partition also mentions the MTU.
 - `Lent::standing_until` serves for three different waits, and would read better as two fields.
 - The planner is not much smaller than it was ([endings.md](endings.md)).
+
+## Seen in the whole suite on a busy machine
+
+- When loans lapsed again and again, under the thread sanitizer with five times more work than processors, a client was redirected
+  more often than its VM had been handed over and returned. The likely cause is that each host answers `MOVED` with the other's address
+  until the source has heard that the loan is over. This has not been confirmed, and no test bounds the redirections of a recalled VM.

@@ -50,5 +50,5 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [range.md](range.md) | How P10 and the reported stall are judged: in every seed, under a random planner, and over the whole range of links |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
-| [checks.md](checks.md) | What the earlier independent checks ran, and what they found |
+| [checks.md](checks.md) | What the independent checks ran, and what they found |
 | [bugs.md](bugs.md) | Each bug that was found |

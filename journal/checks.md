@@ -1,7 +1,7 @@
 # Independent checks
 
-In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md), which also gives the latest result. This entry keeps the
-earlier ones. Each says something only of the commit that it names. In particular, all in the table below came before P9, and before the tests had
+In an independent check, somebody who did not write the code holds it to [its promises](../docs/promises.md), which also gives the latest result. This entry keeps them
+all. Each says something only of the commit that it names. In particular, all in the table below came before P9, and before the tests had
 [a stricter judge](simulation.md), which found bugs that they had passed over. The bugs that they did find are in [bugs.md](bugs.md).
 
 A *soak* is a long run of the fault suite. The last column counts drains between hosts on separate machines that were made to fail.
@@ -97,6 +97,18 @@ At `d3c40a5`, 906 trials with 8.5 million requests found seven broken promises:
 At `64ff5e0`, 384 trials with 5.0 million requests found no lost write. They did find that a suspended migration's frames did not give way to
 another drain, that a destination waited 30 s after a cancel, and that a restart of the source took back a final status. All three were mended by `72d7f76`.
 
+## With a judge of its own, at `72d7f76`
+
+It had 273 trials, 485 migrations and 3.4 million requests. Every history was
+linearizable, no frame leaked or landed twice, and no host passed its cap. It found four things:
+
+- A drain exited with 0 although its source was silent and its destination had died a second before. That has been mended since.
+- A bit that flips in a page which a lent VM has just written reaches the source unreported. P1 says so.
+- A lent VM whose process is stopped on the destination is not recalled. P4 says so.
+- Silences passed P4's one second on a link that only trickled (1.7 s), and once with 40 VMs and a blocked stream (1.2 s). The median was 0.5 s.
+
+It used one etcd member, VMs of up to 32 MiB, and no delay on the link.
+
 ## An independent reading of the tests that changed after `f70948f`
 
 Somebody who had written none of them read every change to an existing fault test or judge, and asked whether it is as strict as what it replaced, given the promises
@@ -138,3 +150,55 @@ The changes to `test_audit.py` and `test_fleet.py` remove races and keep every a
 The judge of P10 takes any page that lands for the first time for progress, so the seeds cannot find a drain that only splits keep alive.
 Since e49b909 it counts a page that has been overwritten at home as still to be sent. That is what "left to do" means, and its limit is the same.
 `QuietGuests.DoNotKeepAStuckDrainGoingByTheirSplits` and `ALateSetback.*` hold the two drains that the reading found. Both fail at `66547a4`, and pass since ebef43e.
+
+## The commit, at `2af1c95`, `a5b23f7` and `c11fa48`
+
+This check shared no code with our tests. Each trial had a source, a destination and one etcd member, with a proxy before etcd that could hold, lose or delay any one request or reply.
+Two to four faults struck at chosen steps of the commit, while a client stayed on every address that a VM had ever had. There were 2,396 trials, about 2.0 million requests and about 7,700 faults.
+It reproduced the three known losses of `f70948f` on that commit, and none of them on `2af1c95`.
+
+| | what it found | what became of it |
+| --- | --- | --- |
+| F1 | After the source lost power, the report said that only the source could have copies, and exited with 4. The only copies were in quarantine on the destination. | Mended by `a5b23f7`. |
+| F2 | A destination counted its quarantined copies as in doubt and arriving, for good. | It was not tried again. |
+| F3 | A VM whose process died on the destination was silent for as long as the source had no etcd. | P4 lists it. |
+| F4 | The status went on naming a revived VM as quarantined, and named a deleted one as committed. | The first is in [open.md](open.md). Neither was tried again. |
+| F5 | A drain exited with 0 although the destination had said that the VMs were dead. | Mended by `c11fa48`. |
+| F6 | A VM that both hosts had lost stayed `unknown` while another was in quarantine. | It stands. |
+| F7 | As F3, but with the destination lacking etcd. | P4 lists it. |
+| F8 | **Acknowledged writes were lost.** A takeover was marked only after it had taken effect. If the agent died in between, and then the VM, the next agent said that it had never run, and the source resumed a stale copy. | Mended by `c11fa48`: the mark comes first. |
+| F9 | `vm revive --force` past a destination that was only frozen left the VM running on both hosts. | It stands, in [open.md](open.md). |
+
+## After the last fixes, at `cba40f1` and `c9126b2`
+
+Somebody else repeated that check, and added a shaped link and a judge of P10. The link carried 1 to 50 Mbit/s, and as little as 0.1 back, with round trips of up to 400 ms and up to 3% loss.
+Cuts, trickles, outages of etcd, and freezes and restarts of the destination came singly and overlapped. Of 602 drains on such links, 354 had a source that was full or nearly so.
+
+| at | trials | requests | faults |
+| --- | ---: | ---: | ---: |
+| `ebef43e` before it was rebased, which lacked some changes since `e7cd761` | 553 | 2.1 million | 1,666 |
+| `cba40f1` | 414 | 1.3 million | 1,356 |
+| `c9126b2` | 155 | 0.4 million | 513 |
+
+| promise | how it was judged | result |
+| --- | --- | --- |
+| P1 | A bit was flipped in the destination's frames of a lent VM that had passed its audit. | All 11 drains aborted, and no client saw the damage. |
+| P2, P3, P4 | Each history must be linearizable and hold only its own VM's values. A VM may be lost only if its last copy was destroyed. | They held. The deadline of P4 was not judged. |
+| P5, P6 | After healing, the counts must be right, everything must be freed, and no peak may pass the cap. | They held wherever the drain ended. The deadline of P5 was not judged. |
+| P7 | The destination's own count of shared frames that came twice. | It was always 0. The structure of the sharing was not compared. |
+| P8 | A group may part only with `--commit each`, or if a VM dies. | It held. |
+| P9 | Exit codes and lists are compared with where the VMs run, and `stall_ms` with the clients' longest silence. | The codes and lists were true, but for F6. `stall_ms` was out by more than 0.5 s plus a fifth in 8 of 543 drains. |
+| P10 | The longest silence before leave, and whether the drain ends with a reason. | The longest was 4.8 s, or 6.9 s with `--max-stall 7s`. Every abort had a reason, but 36 drains outlasted the wait. |
+
+The wait was 170 s, and most of the 36 had a way back of 0.3 Mbit/s or less. Nine slow drains were run with over ten minutes to finish. Two committed, five aborted with a reason after 203 to 634 s, one was still getting nearer,
+and one was going round in circles. [open.md](open.md#from-the-independent-check-at-c9126b2) has that and the other findings.
+
+**F8 stays mended.** The destination's agent was killed at six points of its takeover in 21 trials, and the source's at four points of its own in 8, which the first check had not managed. No write was lost.
+
+**P1 allows the hashes that the source keeps** (23c6fe8, 8b6012f). The source compares what a lent VM has read with the hashes from its audit, and does not hash the page again. Those come from its frozen
+memory after the handover, and owe nothing to the dirty log. Each handover begins a new table, and a checkpoint that writes a page drops that page's hash. What they cannot show is damage to the source's own copy after it was hashed.
+Three trials did that damage. One drain committed the sound copy. In two the VM came home, its next audit failed, and a client read the damaged byte there, as it would have with no migration.
+
+**Alarms that were the check's own.** In 14 early trials the source had no free frame, so a client's first write waited for memory, which P10 excepts. Once the clients' pages were written before the source was filled, that did not recur.
+Four more differences from `stall_ms` were left out: two VMs had already committed to a host that was then frozen, one was stopped by a signal, and one silence was mostly the client's own pause.
+One trial took the processes that answer `MOVED` for strays. The machine was heavily loaded, so each trial timed its own lateness, which was under 0.12 s where `stall_ms` is quoted.

@@ -118,3 +118,17 @@ These are all that failed of a million at b284c63.
 - When loans lapsed again and again, under the thread sanitizer with five times more work than processors, a client was redirected
   more often than its VM had been handed over and returned. The likely cause is that each host answers `MOVED` with the other's address
   until the source has heard that the loan is over. This has not been confirmed, and no test bounds the redirections of a recalled VM.
+
+## From the independent check at c9126b2
+
+None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-and-c9126b2) says how the check was run.
+
+- A drain can go round in circles. At cba40f1, 8 guests of 2 MiB wrote 3,000 pages a second each on a full source, with 5 Mbit/s there and 0.1 back. What was left fell to about 4.9 MB and jumped back to 6.8 MB, five times in ten minutes,
+  with the guests slowed throughout and no abort. Either each round makes a tiny new low, or the clock that stands for a setback does not run out; we have not found which. On an earlier commit the same drain aborted after 634 s.
+- A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
+- `stall_ms` is wrong with real processes too. It said 20.7 s where no client waited over 2.5 s (`--commit each`, 2 Mbit/s, 400 ms, a link lost and made again several times), and 1.4 s where one waited 2.8 s (`relay`, 400 ms, an abort at the commit).
+- The path that cannot be dialled again, under [Endings](#endings), is real: a round trip that grew from 1 ms to 300 or 400 ms did it in all five trials. The reason says that the link did not come back, and blames the MTU.
+- In 26 of 602 drains on shaped links, a lease ran out just as the VMs were to commit, and the drain aborted where it could have tried again. At least two had no fault at all: 2 Mbit/s with 0.3 back and 400 ms, and with 0.5 back, 40 ms and 3% loss.
+- After the source's agent has restarted, a committed drain reports 0 for `seconds`, `pages_verified` and `stall_ms`, which it does not know.
+- A drain that gave up said that its link carried 156 KiB a second each way, where the way back could carry 12.
+- At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.

@@ -118,6 +118,8 @@ These are all that failed of a million at b284c63.
 - When loans lapsed again and again, under the thread sanitizer with five times more work than processors, a client was redirected
   more often than its VM had been handed over and returned. The likely cause is that each host answers `MOVED` with the other's address
   until the source has heard that the loan is over. This has not been confirmed, and no test bounds the redirections of a recalled VM.
+- A trial holds an agent at its fault point while it strikes. On such a machine one strike took 0.77 s, which is longer than a lease, so
+  the drain was rightly aborted and the trial failed with "nothing stood in its way". The search for the victim's process now reads less, but the race is still there.
 
 ## From the independent check at c9126b2
 

@@ -298,7 +298,9 @@ class Drain:
         for pid in filter(str.isdigit, os.listdir("/proc")):
             process = Path("/proc", pid)
             with contextlib.suppress(OSError):  # It may end at any moment.
-                named = (process / "cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode())
-                if named and (process / "cwd").readlink().is_relative_to(self.rig.directory):
+                # An agent may be held meanwhile, and a stranger's command line can be slow to read.
+                if not os.readlink(process / "cwd").startswith(f"{self.rig.directory}/"):
+                    continue
+                if (process / "cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode()):
                     pids.add(int(pid))
         return pids

@@ -49,6 +49,20 @@ How much is lent is a real trade. This is uniform at 400 Mbit/s and 30 ms, whose
 | 1.05, likewise | 1.24 | 94.9 |
 | 1.10 | 1.23 | 93.7 |
 
+We chose 1.03 from simulated time alone, and real links then showed a price that the simulator does not. So we ran it alternately against 0.88 with recalls from 1.0 (837b4a0),
+three times each, at scale 1/64 and four cases at a time. One run of 1.03 met a busy host, and is the far end of its ranges for time.
+
+| case | 1.03: over floor | worst stall, ms | work kept, % | 0.88: over floor | worst stall, ms | work kept, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lumenfield` | 1.033–1.038 | 14–33 | 100 | 1.032–1.033 | 9–10 | 100 |
+| `heavy` | 1.049–1.060 | 39–60 | 92.4–92.6 | 1.047–1.049 | 34–47 | 92.4–92.7 |
+| `storm` | 1.044–1.056 | 8–22 | 100 | 1.043–1.044 | 8–10 | 100 |
+| `wan` | 1.096–1.118 | 139–146 | **91.4–94.2** | 1.105–1.144 | 133–141 | 95.1–98.0 |
+
+Neither meets every goal. With 0.88, `wan` keeps its 95% and stalls are shorter, but in simulated time uniform on the long link takes 1.46 times its floor, and
+lumenfield at 300 Mbit/s 1.16 in place of 1.13. We kept 1.03, which all other figures and checks were made with. A share of about 1.0 has not been tried on real links, and is the next thing to try.
+These runs did not show the large losses of `heavy` and `storm` that [the benchmark](../bench/README.md) found at scale 1/16 with more drains at once.
+
 `tuning.h` has 81 constants where it had 83, and `planner.cc` has grown from 314 lines to 385, partly by its advice to the operator. So the aim of a
 much smaller planner is missed.
 

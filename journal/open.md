@@ -98,6 +98,7 @@ These are all that failed of a million at b284c63.
 
 ## Endings
 
+- Lending 1.03 times what the way back carries costs `wan` its goal for the work kept: 91 to 94%, where 0.88 keeps 95 to 98% ([endings.md](endings.md#what-was-taken-out-of-the-planner)).
 - A path whose round trip grows by over 250 ms in mid-drain can never be dialled again, so a cut then ends in an abort. `Outbound::dial` goes by the first dial's time.
 - Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.
 - A cut that strikes a round of the commit can abort the drain, where it should only suspend it (range seeds 5108, 5466, 6272 and 7595). No VM is lost.

@@ -95,7 +95,7 @@ Guests excess(const Situation& now) {
   Guests lent = now.at(Place::kAway);
   if (loans(now) < Loans::kLong) return lent;
   double load = writes_of(now, lent);
-  if (load <= capacity(now)) return {};
+  if (load <= kUnbearableLoad * capacity(now)) return {};
   sort_lightest_first(now, lent);
   Guests heaviest;
   for (; !lent.empty() && load > kLendableLoad * capacity(now); lent.pop_back()) {

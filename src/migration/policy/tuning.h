@@ -67,8 +67,10 @@ inline constexpr double kCostPriorPages = 300;
 
 // Resending less than this is not worth a loan, or the faults of an early handover.
 inline constexpr double kWasteForLoan = 0.02;
-// What lent guests may write in all. The rest of the way back keeps its queue short.
-inline constexpr double kLendableLoad = 0.88;
+// What lent guests may write in all, as a share of the way back, and when some are recalled. A few
+// per cent too much cost them as much of their work, and save sending far more twice.
+inline constexpr double kLendableLoad = 1.03;
+inline constexpr double kUnbearableLoad = 1.25;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
 inline constexpr double kLeastReturnPagesPerS = 300;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.

@@ -135,3 +135,7 @@ None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-
 - After the source's agent has restarted, a committed drain reports 0 for `seconds`, `pages_verified` and `stall_ms`, which it does not know.
 - A drain that gave up said that its link carried 156 KiB a second each way, where the way back could carry 12.
 - At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.
+- That test, in `test_clients.py`, had such a bound until 80774d6, and **an independent reading did not accept its removal**: the bouncing may be a defect, and the test
+  right. With the bound put back, its post-copy case failed again under the thread sanitizer on a busy machine. Find the cause, mend it, and restore the bound. The test still checks every write.
+- The same reading found that `_check_unknowns` in `faults/trial.py` lets a VM that was killed on the destination be `unknown` at any time, and not only until it is taken back.
+- None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.

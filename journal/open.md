@@ -139,3 +139,8 @@ None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-
   right. With the bound put back, its post-copy case failed again under the thread sanitizer on a busy machine. Find the cause, mend it, and restore the bound. The test still checks every write.
 - The same reading found that `_check_unknowns` in `faults/trial.py` lets a VM that was killed on the destination be `unknown` at any time, and not only until it is taken back.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.
+
+## Checks that changed since f70948f
+
+- `UniformOnALongLink` must now keep 95% of the work, where it had to keep 97%, and take 1.30 times its floor, where it could take 1.49. That is the goal that was set for it.
+- The planted bugs `confirmed-unanswered` and `confirmation-not-repeated` went with the pings and the confirmation that they were in. The nearest ones now are `stale-word` and `word-only-on-the-link`.

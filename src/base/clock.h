@@ -45,6 +45,7 @@ constexpr Duration from_seconds(double seconds) {
 struct Span {
   Instant since{};
   Instant until{};
+  bool operator==(const Span&) const = default;
 };
 
 }  // namespace caravan

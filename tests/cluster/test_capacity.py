@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from faults.network import Namespace, why_unavailable
+from harness.network import Namespace, why_unavailable
 from harness import (
     ABORTED,
     DONE,

@@ -44,6 +44,75 @@ TEST_F(Commit, TheTimeBeforeThereIsALinkIsNotThePeersSilence) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
 }
 
+TEST_F(Commit, ARoundThatACutAbortsIsTriedAgain) {
+  options.set_commit_each(true);
+  start_and_hold_leave();
+  cut_link(1);
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  world.scheduler.sleep(5s);
+  cut_link(0);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+// The source grants leases again, and runs guests whose leave the destination takes to stand.
+TEST_F(Commit, ARoundThatIsAbortedBehindTheDestinationsBackRunsThereNoMore) {
+  options.set_commit_each(true);
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cut_link(1);
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  cut_link(0);
+  world.scheduler.sleep(1s);
+  EXPECT_FALSE(copy(vms[0], destination).may_execute());
+  EXPECT_TRUE(copy(vms[0], destination).is(Standing::kInDoubt));
+
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Commit, NoLeaveIsGivenOnALeaseThatIsAboutToLapse) {
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  AWAIT(count(Kind::kDigests) == std::ssize(vms));
+  world.scheduler.sleep(10ms);
+  cut_link(1);
+  world.scheduler.sleep(kShortestLease - 50ms);
+  release();  // The source passes the audit only now.
+  world.scheduler.sleep(5s);
+  EXPECT_TRUE(live_on(source, vms, 0s));
+  cut_link(0);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+}
+
+class LongPath : public Commit {
+ protected:
+  LongPath() {
+    world.network.wire(source.name(), destination.name()).latency = 20ms;
+    world.network.wire(destination.name(), source.name()).latency = 20ms;
+  }
+};
+
+TEST_F(LongPath, ALeaveThatIsLateByMoreThanALeaseStillCommits) {
+  start_and_hold_leave();
+  world.scheduler.sleep(1500ms);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+}
+
+TEST_F(LongPath, ACutAfterLeaveStillBringsTheGuestsHomeInTime) {
+  start_and_hold_leave();
+  cut_link(1);
+  EXPECT_TRUE(live_on(source, vms, kSilenceLimit));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  cut_link(0);
+}
+
 TEST_F(Commit, AGuestThatIsStillExitingIsNotConfirmedAndTheGroupGoesBackWhole) {
   start_and_hold_leave();
   release();

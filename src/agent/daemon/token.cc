@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/random.h"
-#include "hypervisor/simulated/orphans.h"
+#include "hypervisor/process/orphans.h"
 
 namespace caravan {
 namespace {

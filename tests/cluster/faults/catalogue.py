@@ -6,8 +6,7 @@ import signal
 from typing import Callable
 
 import harness
-
-from .network import HUB
+from harness.network import HUB
 
 SOURCE, DESTINATION, ETCD, CLIENTS = "source", "destination", "etcd", "clients"
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")

@@ -5,7 +5,8 @@ import pytest
 
 pytest.register_assert_rewrite("faults.drain", "faults.reports", "faults.trial")
 
-from .network import why_unavailable  # noqa: E402
+from harness.network import why_unavailable  # noqa: E402
+
 from .rig import Rig  # noqa: E402
 
 

@@ -8,8 +8,7 @@ import shutil
 import signal
 
 from harness import Cluster, Daemon, wait_until
-
-from .network import Network
+from harness.network import Network
 
 HOSTS = ("a", "b", "c")
 MEMBERS = ("e1", "e2", "e3")

@@ -1,0 +1,1 @@
+caravan_library(network USES caravan::base ${SLIRP})

@@ -17,21 +17,19 @@ foreach(folder
     base base/json base/http
     security
     hypervisor/memory hypervisor
-    hypervisor/process/abi hypervisor/process
-    hypervisor/simulated/scenario hypervisor/simulated/guest hypervisor/simulated
-    hypervisor/qemu/abi hypervisor/qemu/shim hypervisor/qemu/keeper hypervisor/qemu
+    hypervisor/simulated/abi hypervisor/simulated/scenario hypervisor/simulated/guest
+    hypervisor/simulated
     registry
     migration/protocol migration/transfer migration/policy migration/transport migration
     agent/web agent/host agent/daemon
     control/client control/fleet
-    lab/network lab/cluster lab/bench
+    lab/cluster lab/bench
     cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_compile_definitions(CARAVAN_TEST)  # For the folders below. See src/base/mutex.h.
 add_subdirectory(tests/boundary)
 add_subdirectory(tests/fuzz)
-add_subdirectory(tests/puppet)
 add_subdirectory(tests/sim)
 add_subdirectory(tests/outcomes)
 add_subdirectory(tests/explore)

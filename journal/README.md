@@ -37,25 +37,16 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [conceding.md](conceding.md) | How an only copy is kept when a source comes back with part of its group |
 | [orphans.md](orphans.md) | How a template's frames stay known, and arriving copies end, when the destination's agent dies |
 | [reports.md](reports.md) | Saying what became of a migration when its source cannot |
-| [stalls.md](stalls.md) | Timing a stall on whichever host the client waits, and saying when it is only a bound |
 | [fleet.md](fleet.md) | Placement, rolls and the expiry of records, with no master; what a thousand hosts showed |
 | [rolls.md](rolls.md) | Where a roll puts VMs, so that each moves once and none pile up; how rules are kept |
 | [templates.md](templates.md) | Keeping templates on disk, copying them between hosts, and guarding the last copy |
-| [disks.md](disks.md) | Serving a real guest its disk, so that two hosts never write one and no stale copy does |
 | [hosts.md](hosts.md) | Deleting a host that may only be cut off, listing 40,000 VMs, and clients of Redis Cluster |
-| [redirects.md](redirects.md) | Why two hosts never send a client to each other |
 | [etcd-access.md](etcd-access.md) | What a host may write in etcd, and why nothing that is read there is believed |
-| [real-guests.md](real-guests.md) | How stock QEMU went behind the boundary, where its pages are, and when it is lent |
-| [qemu-isolation.md](qemu-isolation.md) | What a QEMU that has been taken over can reach, and why it can open nothing |
-| [using-real-guests.md](using-real-guests.md) | How real guests get a console, a network without root, their own randomness and an address |
 | [certificates.md](certificates.md) | How certificates are renewed and revoked while everything runs |
 | [events.md](events.md) | How a fleet's events are kept in order with no central process |
-| [mortal-copies.md](mortal-copies.md) | What becomes of a guest whose memory dies with its process during a move |
 | [exploration.md](exploration.md) | How the commit is judged with three and four faults, and why the word does not come before the list |
 | [simulation.md](simulation.md) | How whole clusters are run under faults in simulated time, and how they are judged |
-| [regressions.md](regressions.md) | Why the main job had become slower than e3a8a32, and what of that is left |
 | [endings.md](endings.md) | How every drain ends and no guest stands still, and what was taken out of the planner |
-| [needless-aborts.md](needless-aborts.md) | Which troubles at the commit, in dialling and before the copy end a drain, and which are waited out |
 | [range.md](range.md) | How P10 and the reported stall are judged: in every seed, under a random planner, and over the whole range of links |
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |

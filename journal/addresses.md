@@ -32,7 +32,7 @@ no care in writing the file can prevent that. That design can be read at d3c40a5
 
 ## The design
 
-`hypervisor/process/guest_ports.h` takes ports in order from a range that the kernel does not choose from, in blocks of 16.
+`hypervisor/simulated/guest_ports.h` takes ports in order from a range that the kernel does not choose from, in blocks of 16.
 No port is given out until etcd has acknowledged that its block is this agent's. There is one key for each IP address, which is
 changed by compare-and-swap, so agents that share an address keep apart even while one of them is down. The agent holds a block until
 ten minutes after its last guest has gone. A new agent cannot know when its predecessor last used a block, so it starts the ten

@@ -81,24 +81,3 @@ The stall is no shorter. Checkpoints have one stream, so every reply waits for t
 
 Streams are now dialled with CUBIC, so that those on a short path never have BBR's pacing timer. Accepted sockets still begin with the system's default, since
 templates are sent on those too. We did not measure this change by itself on a quiet machine.
-
-## Small groups on long links
-
-In `bench/range`, real drains on long paths took a minute where their floor was seconds. A group had one bulk stream for each 256 MiB, and Linux lets
-a stream have some 2.5 MB under way, so a small group used a fraction of a long link. It now has one for each 32 MiB, up to sixteen. Streams that
-are not needed stay idle. These are single runs of one guest of 380 MiB at 3 Gbit/s, whose floor is 1.1 s, on a busy machine.
-
-| round trip | one stream for 256 MiB | one for 32 MiB |
-| --- | --- | --- |
-| 50 ms | 8.3 s | 2.4 s |
-| 300 ms | 65 s | 21 s |
-
-At 300 ms, some 12 s pass before the first stream has gathered speed. We did not find why.
-
-## A new link behind an old queue
-
-Since a3cda02 a link that is lost on a way back of 200 kbit/s is made again while the queue still stands. The new link forgot the last one's round trip, took the queue for a long path,
-and got leases of 1.5 s. Guests that were lent on it were silent for 1.6 to 2 s, in four of 18 runs of the test of a trickle, on a busy machine.
-
-Keeping the shortest round trip for good would mend that, but no guest could then be lent on a path that has really grown. So the last link's round trip stands for 15 s after its last answer.
-In 24 runs since, the longest silence was 0.91 s. A trickle that outlasts those 15 s can still get the long lease.

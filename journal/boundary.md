@@ -33,8 +33,9 @@ The alternatives were compared on paper, and only the chosen ones were built.
   the earlier batch.
 - **Applying a checkpoint belongs to `Lending`**, and not to `GuestMemory`. It replaces state as well
   as pages, and a guest that cannot be lent would have had to implement it for nothing.
-- **Each guest is lent if it can be.** At first a group was lent whole or not at all. The planner now keeps a
-  guest that cannot be lent at home until the others have passed the audit: see [mortal-copies.md](mortal-copies.md#lending-guest-by-guest).
+- **A group is lent whole or not at all.** If one guest cannot be lent, the group moves as it does
+  from a source that has no frames to spare. Lending the others would need a plan that keeps that one
+  guest at home until the end, which the planner cannot yet make.
 - **The read set is optional.** A checkpoint without one is applied unchecked, so for such a guest
   only the audit finds damage, and a client may have seen it by then.
 - **Waiting guests are found by their pages.** Faults used to be matched with arrivals by frame

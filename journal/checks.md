@@ -202,67 +202,3 @@ Three trials did that damage. One drain committed the sound copy. In two the VM 
 **Alarms that were the check's own.** In 14 early trials the source had no free frame, so a client's first write waited for memory, which P10 excepts. Once the clients' pages were written before the source was filled, that did not recur.
 Four more differences from `stall_ms` were left out: two VMs had already committed to a host that was then frozen, one was stopped by a signal, and one silence was mostly the client's own pause.
 One trial took the processes that answer `MOVED` for strays. The machine was heavily loaded, so each trial timed its own lateness, which was under 0.12 s where `stall_ms` is quoted.
-
-## Retried rounds, redirections and first links, at `a9d3ae6`
-
-A third person took that check's clients and judge to separate machines. They added a client for each VM that follows `MOVED` at once, and judges of its redirections and of the deadlines of P4 and P5.
-New scripts aborted up to three rounds of `--commit each` in a row and struck again during the next, struck before the first link, let loans lapse over and over, and starved the way back.
-It ran 3,938 trials at `a9d3ae6`, and 2,686 after the four mends below. Together they had over 29 million requests and 21,000 faults, and 1,787 of them tried a round again.
-
-| promise | result |
-| --- | --- |
-| P2, P3, P4 | Every history was linearizable. No VM ran on two hosts, and none was lost unless a fault had destroyed its last copy. |
-| P4's deadlines | With three VMs, the longest silence was 0.69 s in 511 trials on a short path. In 672 on paths of up to 400 ms it was over 5 s twice, at most 5.65 s, which included a stop without a loan before the fault. A destination that died as its commit won cost up to 4.8 s there. |
-| The same, for 40 VMs of 512 MiB | The deadline of 1 s is neither shown nor refuted. Three trials kept it, and three had silences of 1.1 to 2.3 s. But their clients paused for up to 0.6 s, and in two the check itself held etcd up, for 0.6 and 1.7 s. Six with a deadline of 5 s took up to 3.6 s. |
-| P5, P6 | The destination freed its frames in time while a cut lasted, and no peak passed the cap. |
-| P8 | No group parted, but with `--commit each` or by a VM's death. |
-| P9 | Exit codes and lists were true, but for F6. After the mends, `stall_ms` was out by more than 0.5 s plus a fifth in 12 of 1,246 drains on shaped links. |
-| P10 | With real processes no source stopped a VM for too long. 26 drains outlasted the wait, and 2 after the mends, which left out the starved ways back that had 15 of the 26. |
-| No client is sent round in a loop | No request was redirected more than 5 times. |
-
-The 46 drains in which the last check had found a wrong `stall_ms` or a needless abort were run again, twice at `a9d3ae6` and once after the mends. One of those 138 runs had a stall that was too high. In the last run, of the 26 that had aborted as their lease ran out, 21 committed,
-and so did both that had met no fault.
-
-| what it found | what became of it |
-| --- | --- |
-| A word that had waited for etcd named a VM that had moved on, and of which a later migration had brought part back. A fresh seed showed it. No copy was lost by it. | Mended by e2c28b7. |
-| Each aborted round started the minute without progress again, so rounds could be tried for ever. | Mended by f68c98c. |
-| A drain all but stopped if the round trip grew while its link stayed up. | Mended by 33d6ad2; [queues.md](queues.md#long-paths) has the figures. No test guards it, since only a timed one could. |
-| `stall_ms` was too low if a lent VM died while the destination's agent was held up. Six fresh seeds showed it. | Mended by 4de523e. |
-
-[open.md](open.md#from-the-independent-check-at-a9d3ae6) has the rest, and [endings.md](endings.md#again-at-a9d3ae6) the fresh seeds and draws.
-
-**Alarms that were the check's own.** Its judge at first took a VM that was killed at home, after its round had been aborted, for one that should have survived. It also counted the silence of a VM that had already
-committed to a host that was then struck, and took a client's wait to be no longer than its VM's silence. Those three were put right before the second run. One script left the source frozen by mistake.
-
-**The tests that changed after `411e67d`** were read too, and none is looser than the behaviour that it describes. The simulation now allows a second leave, but only once etcd has `abort` for the first.
-Two of the planner's tests went with the wait that they described (5ad64cf). A dead agent's brake now has a second to lapse, where it had none.
-
-## Real guests under faults
-
-This check was made by somebody who had not written the QEMU backend, with `faults/test_qemu_faults.py`, on builds from `f57381e` on, with the mends below. Three guests of 128 MiB ran under TCG, one of them a
-live fork, and a third of the trials gave them two processors. Each had a client on one connection, whose every answer was checked. The machine had three to four times as much work as cores.
-A trial is one drain with one fault, and then one more move. The source's host and its QEMU were never killed.
-
-| run | trials | outcome |
-| --- | --- | --- |
-| Seed 1 | 70 | 67 passed. Three failed a deadline, as told below, and so did not reach their last checks. |
-| Seed 2, with the judge corrected | 140 | All passed. |
-| Seed 3, at `1bb4c06` | 40 | All passed. |
-
-No trial found a broken connection, a lost or repeated write, a failed audit, lost sharing or a leaked frame. Where a deadline applied, the longest silence with seeds 1 and 2 was 3.3 s, but for the one frozen QEMU below.
-Cancelling, three recalls in one drain with pages absent, and a group that outgrows its destination in pre-copy passed too, each only a few times.
-
-| what it found | what became of it |
-| --- | --- |
-| The kernel may unmap a shared page between a guest's write fault and its write. The keeper then took the missing page for QEMU's own copy and let go of the frame, and the guest hung for ever. Five of ten trials before the soaks hung, and one such hang was traced to this. | Others mended this at the same time, for frames. The kernel's zero page could still pass for a copy, and a page could stay half split while its guest was stopped. Both are now mended; they were found by reading, and no test forces them. |
-| `vm pagemap` showed a paused guest sharing pages that it had just written. | Pausing now settles them. |
-| A second echo of a command passed for its answer, so `vm create` failed now and then. | Mended by f57381e. |
-
-**The judge was corrected twice after seed 1.** One trial froze a single QEMU on the destination, and that guest was silent until it was thawed. The judge of simulated guests excuses that one guest, and this one now does too.
-In two trials the guests' owner had been frozen for over 7 s, and an old connection answered 5.6 and 6.0 s after the thaw. That fits TCP's doubling waits, but no packets were captured to prove it.
-Every trial now requires an answer on a new connection within 5 s of the healing, and the old connection must still go on with nothing lost. Nobody else has yet read these two changes.
-
-**Under KVM and Linux 6.1** (`./dev kvm`), the first tries failed. A template, two clones and a live fork worked, with clients writing. On the overloaded machine, the moves were then aborted, in the one case that was read because QEMU took over 10 s to start. In two later runs
-a new guest did not answer at its console within 20 s. Slowness would explain both, but a hang has not been ruled out. No move, loan or rollback has passed there.
-On a quiet machine, at 43872bb, the test passed both times that it was run.

@@ -32,18 +32,6 @@ Starting BBR afresh every 9 s, held to the rate that it had found, avoids that (
 fix of the same time, the worst stall went from 298 to 155 ms, and the link from 364 to 378 of
 382 Mbit/s.
 
-A new BBR starts from the shortest round trip that its socket has seen in five minutes. So on a path
-that had become longer, each restart kept it from learning that, and it kept too little in flight. It is
-now left alone while the round trip is over twice the shortest and 20 ms more (33d6ad2). These are
-single drains of three VMs at 20 Mbit/s, in seconds.
-
-| the round trip, ms | before | after |
-| --- | ---: | ---: |
-| 40, then 400 | over 70, at 0.2 Mbit/s | 27 |
-| 40, then 150 | over 70 | 18 |
-| 12, then 100 | over 70 | 17 |
-| 40 throughout | 13.9 | 14.0 |
-
 ## Links that the goals do not name
 
 Trying other links found three faults in that split. All runs are lumenfield at 1 Gbit/s and 1/64 or

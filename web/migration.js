@@ -47,7 +47,7 @@ export function draw({ status, ends }) {
     status.reason && h(`p.notice.${shownState(status)}`, status.reason),
   ];
   // The destination's account, and etcd's first record, have no figures.
-  if (status.unknown_figures.length > 0)
+  if (status.seconds === 0)
     return [top, h("p.notice", `Only the source, ${status.source}, keeps a migration's figures.`)];
   return [
     top,
@@ -77,7 +77,7 @@ function summary(status) {
     clock,
     ["Footprint", bytes(status.footprint_bytes), `${bytes(status.unshared_bytes)} without sharing`],
     ["Sent", bytes(status.wire_bytes), `${bytes(status.reverse_wire_bytes)} came back`],
-    [status.stall_is_bound ? "Worst stall, at most" : "Worst stall", ...stalled],
+    ["Worst stall", ...stalled],
   );
 }
 

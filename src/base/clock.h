@@ -45,7 +45,6 @@ constexpr Duration from_seconds(double seconds) {
 struct Span {
   Instant since{};
   Instant until{};
-  bool operator==(const Span&) const = default;
 };
 
 }  // namespace caravan

@@ -14,7 +14,6 @@
 #include <csignal>
 #include <fstream>
 #include <optional>
-#include <sstream>
 
 #include "base/check.h"
 #include "base/number.h"
@@ -68,18 +67,6 @@ Result<std::string> contents_of(const Fd& file) {
 fs::path own_program() { return fs::read_symlink("/proc/self/exe"); }
 
 fs::path guest_program() { return own_program().replace_filename("caravan-guest"); }
-
-fs::path keeper_program() { return own_program().replace_filename("caravan-keeper"); }
-
-std::optional<fs::path> find_program(std::string_view name) {
-  const char* const path = ::secure_getenv("PATH");
-  std::istringstream folders(path != nullptr ? path : "/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    if (fs::path program = fs::path(folder) / name; ::access(program.c_str(), X_OK) == 0)
-      return program;
-  }
-  return std::nullopt;
-}
 
 void allow_all_descriptors() {
   rlimit limit{};

@@ -5,7 +5,6 @@
 #include <sys/types.h>
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,11 +15,8 @@ namespace caravan {
 
 // The file that this process runs.
 std::filesystem::path own_program();
-// caravan-guest and caravan-keeper, which are installed beside it.
+// caravan-guest, which is installed beside it.
 std::filesystem::path guest_program();
-std::filesystem::path keeper_program();
-// Where $PATH has a program, if anywhere.
-std::optional<std::filesystem::path> find_program(std::string_view name);
 
 // Raises the limit on open descriptors as far as this user may.
 void allow_all_descriptors();

@@ -1,11 +1,9 @@
 #include "base/socket.h"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <span>
@@ -25,9 +23,7 @@ Result<Fd> new_socket() {
 }
 
 Status cannot_connect(Endpoint endpoint, int failure) {
-  const bool unanswered = failure == ETIMEDOUT || failure == EHOSTUNREACH || failure == ENETUNREACH;
-  return error(unanswered ? Code::kDeadlineExceeded : Code::kUnavailable,
-               "cannot connect to {}: {}", endpoint.to_string(),
+  return error(Code::kUnavailable, "cannot connect to {}: {}", endpoint.to_string(),
                std::generic_category().message(failure));
 }
 
@@ -49,18 +45,6 @@ bool wait_for_any(std::span<pollfd> requests, Instant deadline) {
     const int ready = ::ppoll(requests.data(), requests.size(), &limit, nullptr);
     if (ready >= 0 || errno != EINTR) return ready > 0;
   }
-}
-
-// `attach` is bind or connect. An address is short, so it names the folder by a descriptor.
-Result<Fd> local_socket(const std::filesystem::path& path, decltype(::connect) attach) {
-  ASSIGN_OR_RETURN(const Fd folder, open_file(path.parent_path() / ".", O_PATH));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format("/proc/self/fd/{}/{}", folder.get(), path.filename().string())
-      .copy(address.sun_path, sizeof address.sun_path - 1);
-  Fd socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (attach(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-    return os_error("cannot use the socket {}", path.string());
-  return socket;
 }
 
 }  // namespace
@@ -158,14 +142,6 @@ Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions&
 Fd accept_from(const Fd& listener) {
   return Fd(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
-
-Result<Fd> listen_at(const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(Fd socket, local_socket(path, ::bind));
-  if (::listen(socket.get(), SOMAXCONN) != 0) return os_error("cannot listen at {}", path.string());
-  return socket;
-}
-
-Result<Fd> connect_at(const std::filesystem::path& path) { return local_socket(path, ::connect); }
 
 bool wait_for(int fd, short events, Duration timeout) {
   pollfd request{.fd = fd, .events = events};

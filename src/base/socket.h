@@ -17,7 +17,6 @@ namespace caravan {
 class Endpoint {
  public:
   Endpoint() = default;
-  Endpoint(uint32_t ip, uint16_t port) : ip_(ip), port_(port) {}
   static Result<Endpoint> parse(std::string_view text);  // "192.0.2.1:7400"
   static Endpoint of_socket(const Fd& socket);           // Its own end.
 
@@ -35,6 +34,8 @@ class Endpoint {
   bool operator==(const Endpoint&) const = default;
 
  private:
+  Endpoint(uint32_t ip, uint16_t port) : ip_(ip), port_(port) {}
+
   uint32_t ip_ = 0;
   uint16_t port_ = 0;
 };
@@ -63,10 +64,6 @@ bool use_congestion_control(int socket, std::string_view name);
 Result<Fd> listen_on(Endpoint endpoint);
 Result<Fd> connect_to(Endpoint endpoint, Duration timeout, const ConnectOptions& options = {});
 Fd accept_from(const Fd& listener);  // Empty if nobody is waiting.
-
-// These give non-blocking local sockets that carry whole messages. The path may be of any length.
-Result<Fd> listen_at(const std::filesystem::path& path);
-Result<Fd> connect_at(const std::filesystem::path& path);
 
 // Waits for poll(2) `events` on one descriptor. False on timeout.
 bool wait_for(int fd, short events, Duration timeout);

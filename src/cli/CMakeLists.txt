@@ -2,5 +2,4 @@ caravan_library(cli USES caravan::daemon caravan::bench caravan::fleet absl::str
 
 add_executable(caravan main.cc)
 target_link_libraries(caravan PRIVATE caravan::cli)
-add_dependencies(caravan caravan-guest caravan-keeper)  # It looks for them beside itself.
-add_dependencies(cli_test caravan)
+add_dependencies(cli_test caravan caravan-guest)

@@ -50,16 +50,6 @@ void add_agent_command(Program& program) {
   command
       .add_option("--store-file", options.store_file, "Keep the frames in a file, not in memory")
       ->type_name("FILE");
-  command
-      .add_option(
-          "--bridge", options.bridge,
-          "The Linux bridge that QEMU guests' cards join, or /PATH/frames of a `caravan switch`")
-      ->type_name("BRIDGE");
-  command
-      .add_option("--disks", options.disks,
-                  "A folder for QEMU guests' disks, which other hosts see too")
-      ->type_name("DIR")
-      ->check(CLI::ExistingDirectory.description(""));
 }
 
 }  // namespace caravan

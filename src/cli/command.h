@@ -111,7 +111,6 @@ void add_bench_command(Program& program);
 void add_certs_commands(Program& program);
 void add_cluster_commands(Program& program);
 void add_complete_command(Program& program);
-void add_console_command(Program& program, CLI::App& vm_group);
 void add_etcd_commands(Program& program);
 void add_events_command(Program& program);
 void add_fleet_commands(Program& program);

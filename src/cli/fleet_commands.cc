@@ -99,12 +99,8 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   if (flags.dry_run || asks) {
     ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
     const api::RollForecast plan = forecast(roll, fleet, rules, flags.service_time);
-    const Status may_start = check_sites_are_free(client.store(), roll);
-    if (flags.dry_run) {
-      if (!may_start.ok()) warn("this plan could not start now: " + message_of(may_start));
-      return Report{as_json(plan), format_details(plan)};
-    }
-    RETURN_IF_ERROR(may_start);
+    if (flags.dry_run) return Report{as_json(plan), format_details(plan)};
+    RETURN_IF_ERROR(check_sites_are_free(client.store(), roll));
     tell(format_details(plan));
     if (!agrees_to(format_question(roll))) return error(Code::kCancelled, "nothing was done");
     roll.set_started_unix_ms(unix_ms());

@@ -1,10 +1,7 @@
 // caravan template.
 
-#include <unistd.h>
-
 #include <set>
 
-#include "base/process.h"
 #include "base/random.h"
 #include "base/units.h"
 #include "cli/command.h"
@@ -18,17 +15,6 @@
 namespace caravan {
 namespace {
 
-struct QemuFlags {
-  bool wanted = false;
-  std::string kernel;
-  std::string initrd;
-  std::string disk;
-  std::string append;
-  std::string ready_on;
-  std::string accelerator;
-  uint32_t cpus = 1;
-};
-
 struct TemplateFlags {
   std::string name;
   std::string host;
@@ -36,36 +22,11 @@ struct TemplateFlags {
   std::optional<PageFile> file;
   std::optional<uint64_t> seed;
   double zero_fraction = 0;
-  QemuFlags qemu;
   bool force = false;
 };
 
-// The guest boots here, where its kernel is, and is then imported like any other image.
-Result<PageFile> bake(const QemuFlags& flags, uint64_t bytes) {
-  ASSIGN_OR_RETURN(const Fd image, create_memory_file("caravan-template", 0));
-  const std::string path = fmt::format("/proc/{}/fd/{}", ::getpid(), image.get());
-  std::vector<std::string> command = {keeper_program(),
-                                      "--bake=" + path,
-                                      fmt::format("--pages={}", bytes / kPageBytes),
-                                      fmt::format("--cpus={}", flags.cpus),
-                                      "--kernel=" + flags.kernel,
-                                      "--initrd=" + flags.initrd,
-                                      "--ready-on=" + flags.ready_on};
-  if (!flags.disk.empty()) command.push_back("--disk=" + flags.disk);
-  if (!flags.append.empty()) command.push_back("--append=" + flags.append);
-  if (!flags.accelerator.empty()) command.push_back("--accel=" + flags.accelerator);
-  RETURN_IF_ERROR(output_of(command).status());
-  return PageFile::open(path);
-}
-
 Result<Report> create(const Client& client, const TemplateFlags& flags) {
-  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
-  std::optional<PageFile> baked;
-  if (flags.qemu.wanted) {
-    ASSIGN_OR_RETURN(baked, bake(flags.qemu, flags.bytes));
-  }
-  const std::optional<PageFile>& file = baked ? baked : flags.file;
-  const uint64_t pages = file ? file->pages() : flags.bytes / kPageBytes;
+  const uint64_t pages = flags.file ? flags.file->pages() : flags.bytes / kPageBytes;
   if (pages > kMaxGuestPages) {
     return invalid("{} is more than a template can hold, which is {}", format_frames(pages),
                    format_frames(kMaxGuestPages));
@@ -75,7 +36,9 @@ Result<Report> create(const Client& client, const TemplateFlags& flags) {
                           .pages = static_cast<uint32_t>(pages),
                           .seed = flags.seed.value_or(hash_text(flags.name)),
                           .zero_fraction = flags.zero_fraction};
-  ASSIGN_OR_RETURN(const api::Template made, make_template(agent, spec, file ? &*file : nullptr));
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+  ASSIGN_OR_RETURN(const api::Template made,
+                   make_template(agent, spec, flags.file ? &*flags.file : nullptr));
   return Report{as_json(made), format_list(std::vector{made})};
 }
 
@@ -128,25 +91,6 @@ TemplateFlags& add_name_and_host(CLI::App& command, TemplateFlags& flags) {
   return flags;
 }
 
-CLI::Option* add_qemu_flags(CLI::App& command, QemuFlags& flags) {
-  CLI::Option* const qemu = command.add_flag("--qemu", flags.wanted,
-                                             "Boot a real guest with --size of RAM, and freeze it");
-  const auto add = [&](const char* name, const char* type, auto& value, const char* help) {
-    return command.add_option(name, value, help)->type_name(type)->group("QEMU")->needs(qemu);
-  };
-  qemu->needs(add("--kernel", "FILE", flags.kernel, "Its kernel")
-                  ->check(CLI::ExistingFile.description("")));
-  qemu->needs(add("--initrd", "FILE", flags.initrd, "Its initial RAM disk")
-                  ->check(CLI::ExistingFile.description("")));
-  qemu->needs(add("--ready-on", "TEXT", flags.ready_on, "Freeze it when its console prints this"));
-  add("--disk", "FILE", flags.disk, "A raw image for its disk, which joins the template")
-      ->check(CLI::ExistingFile.description(""));
-  add("--append", "ARGS", flags.append, "More for its kernel's command line");
-  add("--cpus", "N", flags.cpus, "Its processors (default: 1)");
-  add("--accel", "kvm|tcg", flags.accelerator, "Default: KVM where that works");
-  return qemu;
-}
-
 void add_create(Program& program, CLI::App& group) {
   CLI::App& command = add_command(group, "create", "Give a host a template, generated or imported",
                                   "caravan template create web --host h1 --size 256MiB\n"
@@ -161,10 +105,6 @@ void add_create(Program& program, CLI::App& group) {
   add_parsed(command, "--zero-fraction", "FRACTION", flags.zero_fraction, number_between(0.0, 1.0),
              "The share of pages that are zero")
       ->excludes(from);
-  add_qemu_flags(command, flags.qemu)
-      ->excludes(from)
-      ->excludes("--seed")
-      ->excludes("--zero-fraction");
 }
 
 void add_copy(Program& program, CLI::App& group) {
@@ -187,8 +127,7 @@ void add_prune(Program& program, CLI::App& group) {
   add_name(command, "--host", "host", order.host, "Only on this host");
   add_labels(command, "--selector", order.selector, "Only on hosts with this label");
   command.add_flag("--dry-run", order.dry_run, "Say which would go, and delete nothing");
-  command.add_flag("--force", order.force,
-                   "Delete last copies too, if no VM in the fleet maps them");
+  command.add_flag("--force", order.force, "Delete the fleet's last copies too");
 }
 
 }  // namespace

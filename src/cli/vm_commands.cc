@@ -24,10 +24,8 @@ struct NewVmFlags {
   GuestSet set{.count = 1};
   std::string host;
   bool paused = false;
-  std::string init;
   Labels labels;
   std::vector<const WorkloadKey*> given;
-  bool seeded = false;
 };
 
 struct DeleteFlags {
@@ -78,8 +76,6 @@ Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {
   flags.set.pages = static_cast<uint32_t>(pages);
   api::CreateVmsRequest request = request_for(flags.set, {flags.set.workload});
   request.set_paused(flags.paused);
-  request.mutable_guests(0)->set_init(flags.init);
-  request.mutable_guests(0)->set_boot_is_required(!flags.given.empty() || flags.seeded);
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
   return report_one(flags.labels.empty() ? agent.create_vms(request)
                                          : create_labelled(client, agent, request, flags));
@@ -109,9 +105,8 @@ Result<Report> clone(const Client& client, NewVmFlags flags) {
   flags.host = parent.host();
   ASSIGN_OR_RETURN(const AgentClient owner, client.agent(parent.host()));
   ASSIGN_OR_RETURN(const api::Workload workload, owner.get_workload(parent.name()));
-  // A real guest has none.
-  if (const Result<WorkloadSpec> parents = parse_boot_string(workload.boot()); parents.ok())
-    flags.set.workload = inherit(*parents, flags);
+  ASSIGN_OR_RETURN(const WorkloadSpec parents, parse_boot_string(workload.boot()));
+  flags.set.workload = inherit(parents, flags);
   return make(client, flags, parent.pages());
 }
 
@@ -142,7 +137,6 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
 
 Result<Report> revive(const Client& client, const QuarantineFlags& flags) {
   RETURN_IF_ERROR(revive_vm(client, flags.name, flags.host, flags.force));
-  tell("It goes on from this copy. Whatever it did on another host since then is lost.\n");
   return report_one(show_vms(client, {flags.name}));
 }
 
@@ -172,15 +166,9 @@ void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   WorkloadSpec& workload = flags.set.workload;
   add_name(command, "name", "VM", workload.name, "The new VM")->required();
   command.add_flag("--paused", flags.paused, "Do not start it");
-  command
-      .add_option("--init", flags.init,
-                  "For a QEMU guest: typed at its console, which must then print its template's "
-                  "--ready-on")
-      ->type_name("COMMAND");
   add_labels(command, "--label", flags.labels, "A label of its own, for rules to select it by");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
-             "With its name, decides what it does (default: 1)")
-      ->each([&flags](const std::string&) { flags.seeded = true; });
+             "With its name, decides what it does (default: 1)");
   for (const WorkloadKey& key : workload_keys()) {
     const auto store = [&key, &flags](const std::string& text) {
       reject_unless_ok(key.flag(), key.parse(text, flags.set.workload));
@@ -271,7 +259,6 @@ void add_vm_commands(Program& program) {
   DeleteFlags& flags = program.on<DeleteFlags>(deletion, remove);
   add_name(deletion, "vm", "VM", flags.names, "")->required();
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
-  add_console_command(program, group);
   add_revive_and_discard(program, group);
 }
 

@@ -5,17 +5,14 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 
-#include "hypervisor/console.h"
 #include "hypervisor/execution.h"
 #include "hypervisor/frame_account.h"
 #include "hypervisor/guest_memory.h"
 #include "hypervisor/lending.h"
 #include "hypervisor/metadata.h"
 #include "hypervisor/output.h"
-#include "hypervisor/storage.h"
 
 namespace caravan {
 
@@ -34,9 +31,6 @@ class GuestInstance {
   virtual FrameAccount& frames() = 0;
   virtual Output& output() = 0;
   virtual Lending* lending() = 0;  // Null if it cannot be lent.
-  virtual Console* console() { return nullptr; }
-  // Of a guest that is on a network by itself, and so has no use for Output::address.
-  virtual std::optional<Endpoint> own_address() const { return std::nullopt; }
 };
 
 struct GuestSpec {
@@ -45,38 +39,14 @@ struct GuestSpec {
   Epoch epoch;
   uint32_t pages;
   std::string boot;
-  Standing standing;                   // A guest that is kArriving starts without a lease.
-  Reservation* reservation = nullptr;  // For its overhead, if that has been set aside.
+  Standing standing;  // A guest that is kArriving starts without a lease.
 };
 
-// What an operator asks of a new VM. Each kind of guest heeds a part of it.
-struct GuestWishes {
-  std::string workload;
-  std::string init;                   // A command for its console.
-  bool workload_is_required = false;  // It is more than a default.
-  VmId id{};
-};
-
-// Makes the guests of one host.
+// One kind of guest.
 class Backend {
  public:
   virtual ~Backend() = default;
 
-  // The `boot` of a new VM. The last page of its template or parent says what kind of guest that
-  // is.
-  virtual Result<std::string> boot_for(PageView /*last_page*/, const GuestWishes& wishes) const {
-    return wishes.workload;
-  }
-  // Fails as `create` would if this host cannot run such a guest, however much room it has.
-  virtual Status check(const FrameStore& /*store*/, std::string_view /*boot*/,
-                       uint32_t /*pages*/) const {
-    return ok();
-  }
-  // The slower checks, for a guest that another host offers. It may release the lock.
-  virtual Status check_arrival(Hypervisor& /*host*/, const std::string& /*boot*/) const {
-    return ok();
-  }
-  virtual const Storage* storage() const { return nullptr; }  // Null if no guest can have a disk.
   // A paused guest with no process yet, and every page on the zero frame.
   virtual Result<std::unique_ptr<GuestInstance>> create(Hypervisor& host,
                                                         const GuestSpec& spec) = 0;

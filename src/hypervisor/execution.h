@@ -31,10 +31,6 @@ class Execution {
   virtual bool booted() const = 0;  // Its latest process got that far.
   virtual int pid() const = 0;      // While it is alive.
   virtual void kill() = 0;
-  // Why its process gave up, if that has said.
-  virtual std::string last_words() const { return {}; }
-  // If not, its private pages are in its process, and die with that.
-  virtual bool memory_outlives_process() const { return true; }
 
   // A new VM fills its memory first, and serves no client until `enter_service`. A guest that
   // arrives from another host is past both.
@@ -44,31 +40,21 @@ class Execution {
   virtual void retire() = 0;
 
   // Pausing. A guest starts paused. Pausing may take milliseconds, or for ever if its process is
-  // frozen, and its faults must be served meanwhile. Once it is paused it touches no memory, and
-  // its state can be saved without waiting.
+  // frozen. Once it is paused it touches no memory, and its state can be saved without waiting.
 
   enum class RunState { kRunning, kPausing, kPaused };
   virtual RunState run_state() const = 0;
   virtual void pause() = 0;
   virtual void resume() = 0;
-  // It is pausing in order to be rolled back. So it must not wait for its faults to be served.
-  virtual void abandon() {}
 
   // All of a paused guest that changes, apart from its memory, as a blob of any size. Loading
   // fails, and changes nothing, if the blob is not one that this kind of guest saves.
   virtual std::string save_state() const = 0;
   virtual Status load_state(std::string_view state) = 0;
-  // Whether its process has accepted the state that was loaded last. It tries as soon as it is
-  // resumed, even without a lease, and signals when it has. If it cannot, it exits.
-  virtual bool state_loaded() const { return true; }
-  // In place of `resume`, for one that must not execute.
-  virtual void try_state() {}
-  // It is a new clone of this paused guest, and takes over whatever state goes with the memory.
-  virtual Status inherit(const Execution& /*parent*/) { return ok(); }
   // A count of the work that it has done in its life. It may be read while the guest runs.
   virtual uint64_t steps() const = 0;
 
-  // Limits. The guest must keep their times by itself, since it can outlive its agent.
+  // Limits. The guest must keep the first two by itself, since it can outlive its agent.
 
   // It executes only before the first instant. From the second it closes the connections of any
   // clients that it does not redirect, so that they look for it elsewhere.
@@ -77,8 +63,8 @@ class Execution {
   // exits within seconds, unless the instant is kNever or it has retired.
   virtual void set_expiry(Instant at) = 0;
   // The throttle: it waits while GuestMemory::pages_dirtied has reached the limit, and signals when
-  // it starts to. The limit lapses at that instant.
-  virtual void set_dirty_limit(uint64_t limit, Instant until) = 0;
+  // it starts to.
+  virtual void set_dirty_limit(uint64_t limit) = 0;
   virtual uint64_t dirty_limit() const = 0;
 };
 

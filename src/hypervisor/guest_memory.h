@@ -26,8 +26,6 @@ class PageReader {
   // Shows each page in turn, with its place in the batch. A view lasts only for that call. A page
   // that changes meanwhile may be seen torn.
   virtual void visit(absl::FunctionRef<void(size_t, PageView)> see) const = 0;
-  // Some page that it has shown was noise, since its bytes had died with the guest's process.
-  virtual bool failed() const { return false; }
 
   void copy_to(std::span<std::byte> to) const {
     visit([&](size_t i, PageView page) { copy_page(page, &to[i * kPageBytes]); });
@@ -60,8 +58,6 @@ class GuestMemory {
   virtual ~GuestMemory() = default;
 
   virtual uint32_t pages() const = 0;
-  // How many of those the guest itself can see. The rest follow them, and are its hypervisor's.
-  virtual uint32_t ram_pages() const { return pages(); }
 
   // Identity.
 
@@ -91,7 +87,6 @@ class GuestMemory {
   // Changes from outside. The guest must be paused, unless the pages are absent. Those that take
   // memory fail with RESOURCE_EXHAUSTED when there is none, perhaps having done a part.
 
-  virtual bool gains_from_huge_pages() const { return true; }
   // Says that much is about to be mapped and installed.
   virtual void warm_up() const {}
   // Makes each page of a range share a frame, and passes over those that are kPrivatePage.
@@ -115,9 +110,6 @@ class GuestMemory {
   // Lets the guest write a page that is present, and puts that in the dirty log.
   enum class Grant { kInPlace, kSplit, kNoFrame };
   virtual Grant allow_write(PageNumber page, Access access, Reservation& reservation) = 0;
-  // A guest may have written shared pages first, and left its faults for later. This gives those of
-  // a paused one frames of their own, as far as there are any.
-  virtual void settle(Reservation& /*reservation*/) {}
   // These pages were installed and are present, and nobody needs to hear of their first write.
   virtual void unprotect(std::span<const PageNumber> pages) = 0;
   // The next write to each page of a range faults.

@@ -133,9 +133,9 @@ void Hypervisor::tick() {
   // A lent copy in quarantine is whole even if it can get no process, so that is left to an
   // operator.
   const auto is_lost = [](const Vm& vm) {
-    const bool whole = vm.metadata().standing == Standing::kLent && !vm.mortal();
-    return !vm.alive() && !vm.outlives_process() &&
-           (vm.idle() || (vm.activity == Activity::kQuarantined && !whole));
+    const bool spare =
+        vm.activity == Activity::kQuarantined && vm.metadata().standing != Standing::kLent;
+    return !vm.alive() && !vm.outlives_process() && (vm.idle() || spare);
   };
   for (const auto& vm : select(is_lost)) destroy(*vm);
   serve_starved();

@@ -37,7 +37,6 @@ class Hypervisor {
 
   Environment& environment() { return environment_; }
   FrameStore& store() { return *store_; }
-  const Backend& backend() const { return backend_; }
 
   // Every copy that is here and not gone, whatever its standing.
   const std::map<std::string, std::shared_ptr<Vm>, std::less<>>& vms() const { return vms_; }

@@ -45,15 +45,13 @@ class StagedCheckpoint {
 
 // The capability to run on one host while another still owns the VM, and to be rolled back. A guest
 // that lacks it, such as one with a writable disk, stays paused from its handover to the commit.
+//
+// What a loan costs is the time that the guest is paused for checkpoints, which Borrower measures.
 class Lending {
  public:
   static constexpr uint32_t kMaxCheckpointPages = 4096;
 
   virtual ~Lending() = default;
-
-  // A *heavy* guest is one whose checkpoints stop it for milliseconds and have a large state, and
-  // which runs only once all of its shared frames have landed.
-  virtual bool heavy() const { return false; }
 
   // On the destination. The guest must be paused for the first two.
 

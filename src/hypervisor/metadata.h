@@ -14,8 +14,8 @@ enum class Standing : uint32_t {
   kResident,  // This host's, and the only copy that can run. It may be in the middle of a copy.
   kLent,      // Handed over. It must not run until the migration has aborted and the lease ended.
   kArriving,  // Another host's. It runs only on loan.
-  kInDoubt,  // Arrived whole, and has leave to commit or is a spare. Only etcd can say whose it is.
-  kGone,     // Deleted, or moved away. Its page table means nothing any more.
+  kInDoubt,   // Arrived whole, with leave to commit. Only etcd can say whose it is.
+  kGone,      // Deleted, or moved away. Its page table means nothing any more.
 };
 
 // What the agent keeps with a guest, so that its successor can carry on if it is killed.

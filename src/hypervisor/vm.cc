@@ -30,8 +30,8 @@ void Vm::take_residence() {
     awaits_process = !alive() || execution_.dying();
   }
   execution_.set_expiry(kNever);
-  output_.stop_redirecting();
-  execution_.set_dirty_limit(Execution::kUnlimited, kNever);
+  output_.redirect(std::nullopt);
+  execution_.set_dirty_limit(Execution::kUnlimited);
   output_.release_all();
   if (lending() != nullptr) lending()->end();
   execution_.set_lease(kNever, kNever);
@@ -42,13 +42,10 @@ void Vm::take_residence() {
 
 void Vm::quarantine() {
   metadata_.quarantined = true;
-  execution_.set_expiry(kNever);
-  if (metadata_.standing == Standing::kArriving) metadata_.standing = Standing::kInDoubt;
   activity = Activity::kQuarantined;
   observer = nullptr;
   execution_.set_lease(Instant{}, Instant{});
   pause_or_resume();
-  execution_.abandon();  // Nobody serves its faults any more, and it lacks no page.
 }
 
 void Vm::leave_migration() {
@@ -65,18 +62,17 @@ void Vm::set_paused(bool paused) {
 void Vm::pause_or_resume() {
   // A copy that is lent or gone stays stopped whoever lets go of it, an agent that exits included.
   const Standing standing = metadata_.standing;
-  const bool untried = standing == Standing::kArriving && !execution_.state_loaded();
-  if (stops_ > 0 || (paused() && !untried) || metadata_.quarantined ||
-      standing == Standing::kLent || standing == Standing::kGone) {
+  if (stops_ > 0 || paused() || metadata_.quarantined || standing == Standing::kLent ||
+      standing == Standing::kGone) {
     execution_.pause();
   } else if (started_) {
-    paused() ? execution_.try_state() : execution_.resume();
+    execution_.resume();
     if (on_resume) on_resume(*this);
   }
 }
 
 bool Vm::serve_faults(absl::FunctionRef<bool(PageNumber, Access)> resolve) {
-  if (stopped()) return true;
+  if (execution_.run_state() != Execution::RunState::kRunning) return true;
   waiting_for_memory_ = false;
   return memory_.serve_faults(resolve);
 }

@@ -65,8 +65,6 @@ class Vm {
   FrameAccount& frames() const { return instance_->frames(); }
   Output& output() const { return output_; }
   Lending* lending() const { return instance_->lending(); }
-  bool heavy() const { return lending() != nullptr && lending()->heavy(); }
-  uint32_t overhead_frames() const { return frames().pages_held() - memory_.pages(); }
 
   // Running and stopping.
 
@@ -84,14 +82,7 @@ class Vm {
   static constexpr uint32_t kMostFailedBoots = 5;
   bool outlives_process() const {
     return (metadata_.standing == Standing::kLent || awaits_process) &&
-           execution_.memory_outlives_process() && failed_boots < kMostFailedBoots;
-  }
-  bool mortal() const { return !execution_.memory_outlives_process(); }
-  bool memory_lost() const { return mortal() && !runnable(); }
-  // It is in quarantine although no commit has won, in case it is the only copy of a mortal guest.
-  bool spare() const {
-    return metadata_.quarantined && !metadata_.committed &&
-           metadata_.standing == Standing::kInDoubt;
+           failed_boots < kMostFailedBoots;
   }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }

@@ -41,8 +41,14 @@ void Borrower::set_limit(uint32_t checkpoint_pages) {
     checkpoint_pages_ = std::min(checkpoint_pages, Lending::kMaxCheckpointPages);
 }
 
-bool Borrower::can_borrow(GuestIndex guest) const {
-  return policy::allows_loan(checkpoint_pages_) && group_[guest]->lending() != nullptr;
+bool Borrower::can_borrow() const {
+  return policy::allows_loan(checkpoint_pages_) && group_.lendable();
+}
+
+void Borrower::note_handover(GuestIndex guest, Instant stopped_at) {
+  const Instant now = destination_.now();
+  guests_[guest].handover = {std::clamp(stopped_at, now - kSilenceLimit, now),
+                             now + destination_.slowest_round_trip()};
 }
 
 void Borrower::borrow(GuestIndex guest, uint32_t loan) {
@@ -55,7 +61,6 @@ void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   state.steps_at_checkpoint = vm.execution().steps();
   state.loan = loan;
   state.last = state.repeat = false;
-  state.differences.reset();
   lent_.push_back(guest);
   share_credit();
 }
@@ -66,7 +71,6 @@ void Borrower::review(GuestIndex guest) {
 }
 
 void Borrower::queue_if_due(GuestIndex guest) {
-  watch_clients(guest);
   Guest& state = guests_[guest];
   if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
   state.due_at = destination_.now();
@@ -83,8 +87,7 @@ bool Borrower::needs_checkpoint(GuestIndex guest) const {
                                  .steps = vm.execution().steps() - state.steps_at_checkpoint,
                                  .reply_held = vm.output().waiting(),
                                  .out_of_credit = dirtied >= vm.execution().dirty_limit(),
-                                 .acknowledged = state.sent.empty(),
-                                 .heavy = vm.heavy()},
+                                 .acknowledged = state.sent.empty()},
                                 max_stall_);
 }
 
@@ -123,7 +126,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  std::vector<GuestIndex> stopped;
+  std::vector<Instant> stops_asked_at;
   policy::Gathered gathered;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
@@ -139,7 +142,7 @@ bool Borrower::pack_checkpoints(Message& message) {
     }
     next = line_.erase(next);
     stops.push_back(std::move(stop));
-    stopped.push_back(guest);
+    stops_asked_at.push_back(guests_[guest].stop_asked_at);
     wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
     if (const Status taken = take(guest, checkpoint, pages); !taken.ok()) {
       // The others must still go: a guest with leave runs on, and its next would leave a gap.
@@ -157,66 +160,9 @@ bool Borrower::pack_checkpoints(Message& message) {
     message.payload.resize(pages.size() * kPageBytes);
     pages.copy_to(message.payload.bytes());
   });
-  for (const GuestIndex guest : stopped) end_pause(guest);
-  stops.clear();
-  drop_noise(pages, message);
-  pack_differences(message);
+  for (const Instant asked_at : stops_asked_at) paused_for_ += destination_.now() - asked_at;
+  pauses_ += std::ssize(stops);
   return true;
-}
-
-// Takes the heavy guests' pages out of the payload, and closes it up.
-void Borrower::pack_differences(Message& message) {
-  const std::span payload = message.payload.bytes();
-  size_t read = 0;
-  size_t kept = 0;
-  for (auto& checkpoint : *message.header.mutable_checkpoints()->mutable_checkpoints()) {
-    const std::span bytes = payload.subspan(read, checkpoint.written().pages_size() * kPageBytes);
-    read += bytes.size();
-    const GuestIndex guest{checkpoint.written().guest()};
-    if (!group_[guest]->heavy()) {
-      if (read > (kept += bytes.size())) std::ranges::copy(bytes, &payload[kept - bytes.size()]);
-      continue;
-    }
-    // One thread has it at a time. Another would find none, and start afresh.
-    std::unique_ptr<Differences> differences = std::move(guests_[guest].differences);
-    checkpoint.set_afresh(!differences);
-    if (!differences) differences = std::make_unique<Differences>();
-    host_.environment().unlocked([&] {
-      checkpoint.set_difference(
-          differences->pack(to_pages(checkpoint.written().pages()), checkpoint.state(), bytes));
-    });
-    checkpoint.clear_state();
-    if (guests_[guest].checkpoints_taken == checkpoint.number())
-      guests_[guest].differences = std::move(differences);
-  }
-  message.payload.resize(kept);
-}
-
-// A guest whose memory has died while it was read takes no more checkpoints. The others' must go.
-void Borrower::drop_noise(const PageReaders& pages, Message& message) {
-  auto& checkpoints = *message.header.mutable_checkpoints()->mutable_checkpoints();
-  size_t first = pages.size();
-  for (int i = checkpoints.size() - 1; i >= 0; --i) {
-    const size_t count = checkpoints[i].written().pages_size();
-    first -= count;
-    if (count == 0 || !pages.failed(first)) continue;
-    const GuestIndex guest{checkpoints[i].written().guest()};
-    const std::span rest = message.payload.bytes().subspan(first * kPageBytes);
-    std::ranges::copy(rest.subspan(count * kPageBytes), rest.begin());
-    message.payload.resize(message.payload.size() - count * kPageBytes);
-    checkpoints.DeleteSubrange(i, 1);
-    end(guest);
-    destination_.tell(protocol::Died{guest});
-  }
-}
-
-void Borrower::end_pause(GuestIndex guest) {
-  watch_clients(guest);
-  const Instant asked_at = std::exchange(guests_[guest].stop_asked_at, kNever);
-  watch_clients(guest);
-  if (asked_at == kNever) return;  // Its loan has ended meanwhile.
-  paused_for_ += destination_.now() - asked_at;
-  ++pauses_;
 }
 
 void Borrower::set_polled(bool polled) {
@@ -240,7 +186,6 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
   if (std::exchange(state.repeat, false)) {
     taken.written = with_unacknowledged(guest, std::move(taken.written));
     taken.reads.reset();  // There is no telling which of the earlier ones the source has applied.
-    state.differences.reset();
   }
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
@@ -253,8 +198,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   pages.add(vm.memory(), taken.written);
-  watch_clients(guest);
-  state.waits.seal();
+  const std::optional<Instant> awaited_since =
+      vm.output().waiting() ? std::optional(reply_awaited_since(guest)) : std::nullopt;
   vm.output().seal();
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
@@ -269,17 +214,30 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                  .guests_slowed = slowed_ > 0},
                 state.checkpointed_at);
   state.sent.push_back({checkpoint.number(), std::move(taken.written), state.dirtied_at_checkpoint,
-                        *std::exchange(state.due_at, std::nullopt)});
+                        *std::exchange(state.due_at, std::nullopt), awaited_since});
   if (state.last) state.loan = 0;
   return ok();
+}
+
+// Its client may have waited for a page just before, and before that for the handover.
+Instant Borrower::reply_awaited_since(GuestIndex guest) {
+  Instant since = *guests_[guest].due_at;
+  for (const Span before :
+       {importer_.last_wait(guest), std::exchange(guests_[guest].handover, {})}) {
+    if (since <= before.until + 1ms) since = std::min(since, before.since);
+  }
+  return since;
 }
 
 void Borrower::release(GuestIndex guest, uint64_t number) {
   Guest& state = guests_[guest];
   for (; !state.sent.empty() && state.sent.front().number <= number; state.sent.pop_front()) {
-    state.dirtied_at_acknowledgement = state.sent.front().pages_dirtied;
+    const Unacknowledged& checkpoint = state.sent.front();
+    state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
     group_[guest]->output().release();
-    state.waits.release(destination_.now());
+    if (checkpoint.reply_awaited_since)
+      state.longest_hold =
+          std::max(state.longest_hold, destination_.now() - *checkpoint.reply_awaited_since);
   }
 }
 
@@ -295,10 +253,7 @@ void Borrower::share_credit() {
   const uint64_t allowed = credit_.allowance(lent_.size(), debt, checkpoint_pages_);
   for (const GuestIndex guest : lent_) {
     Guest& state = guests_[guest];
-    const Vm& vm = *group_[guest];
-    const uint64_t least = vm.heavy() ? policy::least_allowance_if_heavy(checkpoint_pages_) : 0;
-    state.brake.set(vm, state.dirtied_at_acknowledgement + std::max(allowed, least),
-                    destination_.now());
+    state.brake.set(*group_[guest], state.dirtied_at_acknowledgement + allowed, destination_.now());
   }
 }
 
@@ -309,7 +264,6 @@ void Borrower::end(GuestIndex guest) {
   std::erase(lent_, guest);
   line_.remove(guest);
   state.stop.reset();
-  state.stop_asked_at = kNever;
 }
 
 void Borrower::roll_back(GuestIndex guest) {
@@ -329,83 +283,12 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
   return state.sent.empty() ? state.due_at : state.sent.front().due_at;
 }
 
-// The clients' waits.
-
-void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
-  Guest& state = guests_[guest];
-  if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
-  state.runs_until = state.waits.lingering_since().value_or(destination_.now());
-  state.waits = Waits(loan, destination_.now());
-  state.alive_at = state.checked_at = destination_.now();
-}
-
-void Borrower::note_lease(GuestIndex guest, Instant until, Instant turn_away_at) {
-  watch_clients(guest);
-  guests_[guest].runs_until = std::max(until, destination_.now());
-  guests_[guest].turn_away_at = turn_away_at;
-  watch_clients(guest);
-}
-
-void Borrower::note_stop(GuestIndex guest) {
-  note_lease(guest, Instant{}, guests_[guest].turn_away_at);
-}
-
-// Asking the kernel is slow, and holds the host's lock. A guest that is taking steps is alive.
-void Borrower::check_life(GuestIndex guest) {
-  Guest& state = guests_[guest];
-  const uint64_t steps = group_[guest]->execution().steps();
-  const bool stepped = std::exchange(state.steps_seen, steps) != steps;
-  if (!stepped && !group_[guest]->runnable()) return note_death(guest);
-  // It may have taken those steps, and died, long before an agent that was held up could look.
-  const Instant checked_before = std::exchange(state.checked_at, destination_.now());
-  state.alive_at = stepped ? checked_before : state.checked_at;
-  watch_clients(guest);
-}
-
-void Borrower::note_death(GuestIndex guest) {
-  guests_[guest].alive = false;
-  watch_clients(guest);
-}
-
-void Borrower::watch_clients(GuestIndex guest) {
-  Guest& state = guests_[guest];
-  const Output& output = group_[guest]->output();
-  const Instant now = destination_.now();
-  std::optional<Instant> hindered_since;
-  if (now >= state.runs_until) hindered_since = state.runs_until;
-  // A pause for a checkpoint is too short to count, unless the lane is full or the agent held up.
-  if (state.stop_asked_at < now - kTickInterval) hindered_since = state.stop_asked_at;
-  if (!state.alive) hindered_since = std::min(hindered_since.value_or(now), state.alive_at);
-
-  const std::optional<PageNumber> page = output.awaited_page();
-  if (std::exchange(state.awaited_page, page) != page && page)
-    state.waits.look(now, hindered_since, output.waiting());  // The last one has come.
-  state.waits.look(now, page ? hindered_since.value_or(now) : hindered_since, output.waiting());
-}
-
-void Borrower::note_residence(GuestIndex guest) {
-  watch_clients(guest);
-  guests_[guest].waits.end_here(destination_.now());
-}
-
-void Borrower::note_departure(GuestIndex guest, Instant turn_away_at) {
-  Guest& state = guests_[guest];
-  note_lease(guest, Instant{},
-             state.turn_away_at > destination_.now() ? turn_away_at : state.turn_away_at);
-  state.waits.end_unanswered();
-}
-
-void Borrower::note_sent_home(GuestIndex guest) {
-  guests_[guest].waits.send_home(std::min(destination_.now(), guests_[guest].turn_away_at));
-}
-
-void Borrower::tell_waits(GuestIndex guest, wire::Waits& waits) {
-  const Instant now = destination_.now();
-  waits.set_at_ns(now.time_since_epoch().count());
-  if (wire::Waits::Guest news; guests_[guest].waits.tell(news, now)) {
-    news.set_guest(raw(guest));
-    *waits.add_guests() = std::move(news);
+std::optional<Instant> Borrower::holding_since(GuestIndex guest) const {
+  const Guest& state = guests_[guest];
+  for (const Unacknowledged& checkpoint : state.sent) {
+    if (checkpoint.reply_awaited_since) return checkpoint.reply_awaited_since;
   }
+  return group_[guest]->output().waiting() ? state.due_at : std::nullopt;
 }
 
 }  // namespace caravan

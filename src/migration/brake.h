@@ -21,9 +21,7 @@ class Brake {
     }
     if (eased_at_ || now - *stepped_at_ > kSlowestWrite)
       dirty_limit = std::max(dirty_limit, vm.memory().pages_dirtied() + 1);
-    // On loan the limit bounds a checkpoint, and a guest whose agent stands still goes home.
-    const bool at_home = vm.metadata().standing == Standing::kResident;
-    vm.execution().set_dirty_limit(dirty_limit, at_home ? now + kBrakeLease : kNever);
+    vm.execution().set_dirty_limit(dirty_limit);
   }
 
   // Call it before the guest is stopped for a handover, whose deadline does not allow for time at

@@ -78,7 +78,6 @@ void put(const protocol::Word& word, wire::Header& out) {
 void put(const protocol::Abort& abort, wire::Header& out) {
   out.mutable_abort()->set_reason(abort.reason);
   if (abort.won) out.mutable_abort()->set_won(*abort.won);
-  add(abort.alive, *out.mutable_abort()->mutable_alive());
 }
 
 }  // namespace
@@ -117,13 +116,9 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
       ASSIGN_OR_RETURN(protocol::Guests alive, check(in.word().alive(), guests));
       return protocol::Word{in.word().round(), std::move(alive)};
     }
-    case wire::Header::kAbort: {
-      // A destination that refuses a migration may never have learnt its guests.
-      protocol::Guests alive = check(in.abort().alive(), guests).value_or(protocol::Guests{});
+    case wire::Header::kAbort:
       return protocol::Abort{tidy_text(in.abort().reason()),
-                             in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt,
-                             std::move(alive)};
-    }
+                             in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt};
     default:
       return std::nullopt;
   }

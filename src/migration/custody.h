@@ -14,7 +14,7 @@ inline protocol::Holding holding_of(const Vm& vm) {
   using enum protocol::Holding;
   if (vm.metadata().standing == Standing::kGone) return kNothing;
   if (vm.activity == Activity::kQuarantined || vm.activity == Activity::kReviving)
-    return vm.spare() ? kSpare : kQuarantined;
+    return kQuarantined;
   return vm.runnable() ? kRunnable : kNothing;
 }
 
@@ -22,7 +22,7 @@ inline void obey(protocol::NoteCommit, Vm& vm, Hypervisor&) { vm.metadata().comm
 inline void obey(protocol::NoteEpoch noted, Vm& vm, Hypervisor&) {
   vm.metadata().epoch = noted.epoch;
 }
-inline void obey(protocol::HoldClients, Vm& vm, Hypervisor&) { vm.output().stop_redirecting(); }
+inline void obey(protocol::HoldClients, Vm& vm, Hypervisor&) { vm.output().redirect(std::nullopt); }
 inline void obey(protocol::Resume, Vm& vm, Hypervisor&) { vm.take_residence(); }
 inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) {
   spdlog::warn("migration={} VM {} is put in quarantine", vm.metadata().migration.str(), vm.name());

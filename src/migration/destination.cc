@@ -25,7 +25,8 @@ Terms terms_of(const Destination::Ticket& ticket) {
 Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
     : Participant(host, ticket.id, terms_of(ticket), std::move(wake)),
       ticket_(std::move(ticket)),
-      protocol_(terms()) {
+      protocol_(terms()),
+      longest_waits_(terms().vms.size()) {
   host.add_reclaimable(*this);
 }
 
@@ -35,7 +36,6 @@ Status Destination::handle(Lane, const Message& message) {
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
-  if (header.heartbeat().link_proven()) prove_link();
   if (header.heartbeat().has_bandwidth_bits_per_s())
     new_bandwidth_ = header.heartbeat().bandwidth_bits_per_s();
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
@@ -99,9 +99,7 @@ bool Destination::consider_offer() {
     return false;
   }
   const Status admitted = [&]() -> Status {
-    RETURN_IF_ERROR(reserved.status());
-    RETURN_IF_ERROR(check_guests());
-    if (importer_->offer().dry_run() || at_end(protocol_.state().copy)) return ok();
+    if (!reserved.ok() || importer_->offer().dry_run()) return reserved.status();
     RETURN_IF_ERROR(create_guests());
     return importer_->place_shares();
   }();
@@ -117,21 +115,12 @@ bool Destination::consider_offer() {
   return true;
 }
 
-Status Destination::check_guests() {
-  for (const wire::Offer::Guest& offered : importer_->offer().guests()) {
-    if (const Status fit = host().backend().check_arrival(host(), offered.boot()); !fit.ok())
-      return error(fit.code(), "VM {}: {}", offered.name(), message_of(fit));
-  }
-  return ok();
-}
-
 Status Destination::create_guests() {
   const wire::Offer& offer = importer_->offer();
   for (size_t i = 0; const wire::Offer::Guest& offered : offer.guests()) {
     const Ticket::Guest& known = ticket_.guests[i++];
-    const Result<std::shared_ptr<Vm>> vm =
-        host().create({known.name, known.id, known.epoch, offered.pages(), offered.boot(),
-                       Standing::kArriving, &importer_->reservation()});
+    const Result<std::shared_ptr<Vm>> vm = host().create(
+        {known.name, known.id, known.epoch, offered.pages(), offered.boot(), Standing::kArriving});
     if (!vm.ok()) {
       for (const auto& made : group()) host().destroy(*made);
       return vm.status();
@@ -153,8 +142,9 @@ Status Destination::on_handover(const wire::Handover& handover) {
       const Status loaded = group()[guest]->execution().load_state(handed.state());
       if (!loaded.ok()) return protocol_error("{}", message_of(loaded));
     }
-    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow(guest)))
+    if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
+    borrower_->note_handover(guest, Instant{Duration(handed.stopped_ns())});
     tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
   wake(Duty::kWork);
@@ -167,13 +157,9 @@ bool Destination::produce_more(Lane lane, Message& message) {
 }
 
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
-  count_leases();
   watch_guests();
   report_overdue();
-  send_home_those_due();
   tally(*heartbeat.mutable_tally());
-  if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
-    heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
@@ -184,10 +170,7 @@ void Destination::on_new_link() {
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
-  for (const GuestIndex guest : group().indexes()) {
-    if (borrower_) borrower_->retell_waits(guest);
-  }
-  for (auto& [guest, unasked] : unasked_) unasked.returned_at = kNever;
+  std::ranges::fill(longest_waits_, Duration{});
   wire::Resumed& resumed = *send().mutable_resumed();
   if (importer_) importer_->describe(resumed);
   if (accept_) *resumed.mutable_accept() = *accept_;
@@ -208,35 +191,12 @@ void Destination::report_overdue() {
   }
 }
 
-// The source counts each lease from no later than the last that this host has heard from it. One
-// may outlast the next, which can be shorter.
-Instant Destination::count_leases() {
-  return leases_over_at_ = std::max(leases_over_at_, heard_at() + lease());
-}
-
-// A source that has answered a later heartbeat has had the Returned, which was on the same lane.
-// One that is silent stops sending clients here with its lease, unless it has given leave.
-void Destination::send_home_those_due() {
-  std::erase_if(unasked_, [&](const auto& entry) {
-    const auto& [guest, unasked] = entry;
-    const bool due = now() - unanswered_for() > unasked.returned_at ||
-                     (now() >= unasked.lease_over_at && !importer_->may_have_leave(guest));
-    if (due) send_clients_home(guest);
-    return due;
-  });
-}
-
 void Destination::guest_signalled(Vm& vm) {
   const GuestIndex guest = index_of(vm);
   if (stopping_.contains(guest)) watch_guests();
   if (!borrower_) return;
   importer_->guest_signalled(guest);
   borrower_->review(guest);
-}
-
-void Destination::guest_exited(Vm& vm) {
-  if (borrower_) borrower_->note_death(index_of(vm));
-  tell(protocol::Died{index_of(vm)});
 }
 
 // Tells the protocol of the guests that have stopped.
@@ -249,14 +209,34 @@ void Destination::watch_guests() {
   for (Event& event : news) tell(std::move(event));
 }
 
+Instant Destination::stopped_since(GuestIndex guest) const {
+  return std::min(importer_->waiting_since(guest).value_or(now()),
+                  borrower_->holding_since(guest).value_or(now()));
+}
+
+// The source may believe that it runs here, and it does not.
+bool Destination::down(GuestIndex guest) const {
+  using namespace destination_loan;
+  const auto& loan = protocol_.loan(guest);
+  if (const auto* arriving = std::get_if<Arriving>(&loan)) return arriving->loans > 0;
+  if (is<Awaited, Resident>(loan)) return false;
+  return !is<Borrowed>(loan) || !group()[guest]->runnable() ||
+         now() > protocol_.state().facts.lease_end;
+}
+
 void Destination::tally(wire::Tally& tally) {
   if (importer_) importer_->tally(tally);
   if (!borrower_) return;
   tally.set_guests_slowed(borrower_->guests_slowed());
   tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
   for (const GuestIndex guest : group().indexes()) {
-    if (is<destination_loan::Borrowed>(protocol_.loan(guest))) borrower_->check_life(guest);
-    borrower_->tell_waits(guest, *tally.mutable_waits());
+    const bool borrowed = is<destination_loan::Borrowed>(protocol_.loan(guest));
+    if (down(guest)) tally.add_guests_down(raw(guest));
+    const Duration wait = std::max(borrower_->longest_hold(guest),
+                                   borrowed ? now() - stopped_since(guest) : Duration{});
+    if (wait <= longest_waits_[guest]) continue;
+    longest_waits_[guest] = wait;
+    (*tally.mutable_longest_wait_us())[raw(guest)] = wait / 1us;
   }
 }
 
@@ -298,33 +278,24 @@ void Destination::carry_out(const Send& sent) {
   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
     for (const PageNumber page : borrower_->rolled_back(returned->guest))
       header.mutable_returned()->mutable_written()->add_pages(raw(page));
-    borrower_->tell_waits(returned->guest, *header.mutable_returned()->mutable_waits());
+    if (const auto stopped = stopped_at_.find(returned->guest); stopped != stopped_at_.end())
+      header.mutable_returned()->set_stopped_for_us((now() - stopped->second) / 1us);
   }
-  if (header.has_abort()) {
-    for (const GuestIndex guest : held_as(Holding::kSpare, terms().all_guests(), look()))
-      header.mutable_abort()->add_spares(raw(guest));
-  }
-  if (!header.has_word()) return;
-  // A word is heard even by a source that has given the link up, and missed the news before it.
-  for (const uint32_t guest : header.word().alive()) borrower_->retell_waits(GuestIndex{guest});
-  tally(*header.mutable_word()->mutable_tally());
+  if (header.has_word()) tally(*header.mutable_word()->mutable_tally());
 }
 
 void Destination::carry_out(Borrow borrow) {
   Vm& vm = *group()[borrow.guest];
   importer_->seal(borrow.guest, borrow.loan);
-  borrower_->note_handover(borrow.guest, borrow.loan);
   if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
-  vm.execution().set_lease(Instant{}, kNever);  // The last loan's would turn its clients away.
-  vm.output().stop_redirecting();
-  unasked_.erase(borrow.guest);
+  vm.output().redirect(std::nullopt);
   held_still_.erase(borrow.guest);
+  stopped_at_.erase(borrow.guest);
   vm.start();
 }
 
 void Destination::carry_out(SetLease lease) {
   group()[lease.guest]->execution().set_lease(lease.until, lease.turn_away_at);
-  borrower_->note_lease(lease.guest, lease.until, lease.turn_away_at);
 }
 
 void Destination::carry_out(ReleaseOutput output) {
@@ -338,40 +309,26 @@ void Destination::carry_out(TakeLastCheckpoint take) {
 
 void Destination::carry_out(Pause pause) {
   hold_still(pause.guest);
-  group()[pause.guest]->execution().abandon();
   borrower_->end(pause.guest);
   stopping_.insert(pause.guest);
 }
 
-void Destination::carry_out(SendHome home) {
-  unasked_.erase(home.guest);
-  send_clients_home(home.guest);
-}
-
 void Destination::carry_out(RollBack roll_back) {
-  Vm& vm = *group()[roll_back.guest];
-  const Instant turn_away_at = protocol_.state().facts.lease_end + kLapseGrace;
-  vm.execution().set_lease(Instant{}, turn_away_at);
-  vm.metadata().standing = Standing::kArriving;
-  vm.metadata().migration = id_;
-  borrower_->note_departure(roll_back.guest, turn_away_at);
-  if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);
+  group()[roll_back.guest]->execution().set_lease(Instant{}, kNever);
   borrower_->roll_back(roll_back.guest);
   importer_->unseal(roll_back.guest);
-  if (!vm.output().redirected())
-    unasked_[roll_back.guest] = {now(), count_leases() + kLeaseSlack, turn_away_at};
+  send_clients_home(roll_back.guest);
   wake(Duty::kWork);
 }
 
 void Destination::hold_still(GuestIndex guest) {
   held_still_.try_emplace(guest, *group()[guest]);
-  borrower_->note_stop(guest);
+  stopped_at_.try_emplace(guest, stopped_since(guest));
 }
 
 void Destination::send_clients_home(GuestIndex guest) {
   const uint64_t home = importer_->offer().guests(static_cast<int>(raw(guest))).address();
-  group()[guest]->output().redirect(Endpoint::unpack(home), kNever);
-  if (borrower_) borrower_->note_sent_home(guest);
+  group()[guest]->output().redirect(Endpoint::unpack(home));
 }
 
 void Destination::carry_out(SetExpiry expiry) {
@@ -385,7 +342,6 @@ void Destination::carry_out(NoteRound noted) {
 }
 
 void Destination::carry_out(Resume resume) {
-  borrower_->note_residence(resume.guest);
   let_go(resume.guest);
   obey(resume);
   dismiss(*group()[resume.guest]);
@@ -394,7 +350,6 @@ void Destination::carry_out(Resume resume) {
 void Destination::let_go(GuestIndex guest) {
   if (importer_) importer_->finish(guest);
   held_still_.erase(guest);
-  unasked_.erase(guest);
   if (borrower_) borrower_->end(guest);
 }
 

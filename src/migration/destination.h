@@ -59,34 +59,26 @@ class Destination final : public Participant, public Reclaimable {
   void free_tables();
 
  private:
-  // A guest that was returned without a recall, so that the source may still send its clients here.
-  struct Unasked {
-    Instant returned_at;    // Or kNever, if the Returned may have been lost with its link.
-    Instant lease_over_at;  // The source's, at the latest.
-    Instant turn_away_at;   // Its clients wait here no longer than this.
-  };
-
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
   void guest_signalled(Vm& vm) override;
-  void guest_exited(Vm& vm) override;
+  void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;
   uint64_t idle_frames() const override;
 
   Status on_offer(const wire::Offer& offer);
   bool consider_offer();
-  Status check_guests();  // It may release the lock.
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
   void watch_guests();
   void report_overdue();
-  Instant count_leases();
-  void send_home_those_due();
   void tally(wire::Tally& tally);
+  Instant stopped_since(GuestIndex guest) const;
+  bool down(GuestIndex guest) const;
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
@@ -96,7 +88,6 @@ class Destination final : public Participant, public Reclaimable {
   void carry_out(protocol::RepeatCheckpoints repeat) { borrower_->repeat(repeat.guest); }
   void carry_out(protocol::TakeLastCheckpoint take);
   void carry_out(protocol::Pause pause);
-  void carry_out(protocol::SendHome home);
   void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::Resume resume);
@@ -104,10 +95,6 @@ class Destination final : public Participant, public Reclaimable {
   void carry_out(protocol::Quarantine quarantine) { give_up_copy(quarantine); }
   void carry_out(const auto& order) { obey(order); }
   void give_up_copy(const auto& order) {
-    if (borrower_) {
-      borrower_->note_departure(order.guest, kNever);
-      borrower_->note_sent_home(order.guest);
-    }
     obey(order);
     let_go(order.guest);
     stopping_.insert(order.guest);
@@ -125,9 +112,9 @@ class Destination final : public Participant, public Reclaimable {
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
-  std::map<GuestIndex, Unasked> unasked_;  // Until their clients are sent home.
-  Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
-  uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
+  PerGuest<Duration> longest_waits_;          // As tallied over this link.
+  std::map<GuestIndex, Instant> stopped_at_;  // From the end of one loan to the next.
+  uint64_t frames_given_up_ = 0;              // Those that were idle when it gave way.
 };
 
 }  // namespace caravan

@@ -43,36 +43,25 @@ void Exporter::send_offer() {
     vm.sample(source_.now());  // It may have begun to run since the host last looked.
     guests_[guest].private_pages = pages_left(guest);
     guests_[guest].once_shared = vm.memory().pages() - pages_left(guest) + vm.splits();
-    situation_.guests[guest].lendable = vm.lending() != nullptr;
-    situation_.heavy |= vm.heavy();
     situation_.guests[guest].pages = vm.memory().pages();
     *offer_.add_growth() = growth(guest);
     offer_.set_splits_per_s(offer_.splits_per_s() + vm.splits_per_s());
   }
   situation_.footprint = sender_.footprint();
   situation_.max_stall = max_stall();
-  if (const Status fits = check_stop(); !fits.ok())
-    return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
+  if (!group_.lendable() ||
+      policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0) {
+    const char* const why = group_.lendable() ? "the source has no frames to spare for a loan"
+                                              : "these VMs cannot be lent";
+    if (const Status fits = planner_.check_stop(situation_, why); !fits.ok())
+      return source_.tell(protocol::GiveUp{message_of(fits), protocol::Verdict::kRefused});
+  }
   offer_.set_bandwidth_bits_per_s(bandwidth_bits_per_s());
   offer_.set_max_stall_us(max_stall() / 1us);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
-  offer_.set_commit_each(source_.terms().commit_each);
   if (linked()) *source_.send().mutable_offer() = offer_;  // Or else `resume` sends it.
   source_.tell(protocol::Offered{});
-}
-
-Status Exporter::check_stop() const {
-  if (group_.any_lendable() &&
-      policy::staging_pages(source_.host().store().room(), Lending::kMaxCheckpointPages) == 0)
-    return planner_.check_stop(situation_, situation_.guests.all(),
-                               "the source has no frames to spare for a loan");
-  const policy::Guests guests =
-      situation_.guests.where([](const auto& guest) { return !guest.lendable; });
-  if (guests.empty()) return ok();
-  return planner_.check_stop(
-      situation_, guests,
-      group_.any_lendable() ? "some of these VMs cannot be lent" : "these VMs cannot be lent");
 }
 
 wire::Growth Exporter::growth(GuestIndex guest) const {
@@ -167,12 +156,10 @@ void Exporter::measure(policy::Staging staging) {
   situation_.stuck_for = stuck_for(protocol_.state().copy, now);
   situation_.shares_left = sender_.shares_left();
   situation_.pages_sent = sender_.counts().pages_sent;
-  const auto* const open = std::get_if<protocol::source_commit::Open>(&protocol_.state().commit);
   for (const GuestIndex guest : group_.indexes()) {
     const Vm& vm = *group_[guest];
     policy::GuestFigures& figures = situation_.guests[guest];
     follow(guest);
-    figures.audited = open != nullptr && protocol::contains(open->progress.audited, guest);
     figures.splits_per_s = vm.splits_per_s();
     note_backlog(guest);
     Guest& meters = guests_[guest];
@@ -198,7 +185,7 @@ void Exporter::throttle(std::optional<double> ration) {
   guests_throttled_ = 0;
   if (!ration) {
     if (!std::exchange(throttle_, std::nullopt)) return;
-    for (const auto& vm : group_) vm->execution().set_dirty_limit(Execution::kUnlimited, kNever);
+    for (const auto& vm : group_) vm->execution().set_dirty_limit(Execution::kUnlimited);
     return;
   }
   if (!throttle_) throttle_.emplace(group_.size(), source_.now());
@@ -287,9 +274,7 @@ void Exporter::fill(Sender::Batch& batch, const policy::PageSources& sources) {
 
 bool Exporter::pack(Sender::Batch& batch, Message& message) {
   situation_.shares_left = sender_.shares_left();
-  const Result<bool> packed = batch.pack(message);
-  source_.give_up_unless(packed.status());
-  return packed.value_or(false);
+  return batch.pack(message);
 }
 
 bool Exporter::pack_map_or_shares(Message& message) {

@@ -40,7 +40,6 @@ class Exporter {
 
   // While it is paused no guest is due or slowed, and only pages that are asked for are sent.
   void set_paused(bool paused);
-  bool paused() const { return paused_; }
   void set_bandwidth(uint64_t bits_per_s) { gauge_.set_bandwidth(bits_per_s); }
   uint64_t bandwidth_bits_per_s() const { return gauge_.bandwidth_bits_per_s(); }
 
@@ -87,7 +86,6 @@ class Exporter {
     return protocol::is<protocol::source_loan::Lent>(protocol_.loan(guest));
   }
   void send_offer();
-  Status check_stop() const;  // Of the guests that will have no loan.
   Duration max_stall() const { return protocol_.state().facts.max_stall; }
   wire::Growth growth(GuestIndex guest) const;
   void end_dry_run_if_due();

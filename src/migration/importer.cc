@@ -41,8 +41,6 @@ void Importer::describe_room(wire::Capacity& capacity) const {
 Result<bool> Importer::admit(wire::Capacity& capacity) {
   describe_room(capacity);
   const FrameStore& store = host_.store();
-  for (const wire::Offer::Guest& guest : offer().guests())
-    RETURN_IF_ERROR(host_.backend().check(store, guest.boot(), guest.pages()));
   const policy::StoreFigures figures{store.capacity(), store.reserved(), store.short_of_disk()};
   ASSIGN_OR_RETURN(const uint64_t frames,
                    policy::admit(offer(), capacity, figures, destination_.terms().destination));
@@ -53,8 +51,6 @@ Result<bool> Importer::admit(wire::Capacity& capacity) {
 }
 
 Status Importer::place_shares() {
-  wants_huge_pages_ = std::ranges::all_of(
-      group_, [](const auto& vm) { return vm->memory().gains_from_huge_pages(); });
   audit_ = std::make_unique<Audit>(host_, group_, offer().audit_seed());
   for (bool more = true; more && in<Building>(); host_.environment().yield()) {
     ASSIGN_OR_RETURN(more, receiver_->place_some());
@@ -115,7 +111,7 @@ bool Importer::work() {
     return true;
   }
   if (in<Closed>()) return tidy_some();
-  return in<Receiving>() && (find_filled() || receiver_->protect_some() || audit_some());
+  return in<Receiving>() && (receiver_->protect_some() || audit_some());
 }
 
 // Building.
@@ -178,46 +174,18 @@ wire::Ready Importer::ready() const {
 // Filling.
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
-  note_changes(frames.private_pages());
   Result<std::vector<FrameId>> filled;
   host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
   RETURN_IF_ERROR(explain(filled.status()));
   destination_.prove_link();
-  if (wants_huge_pages_ && huge_pages_.follow(*filled, receive_rate_.per_second()))
-    destination_.wake(Duty::kWork);
+  if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
   return note_landed(frames.stamp());
 }
 
 Status Importer::forget(const wire::Stale& stale) {
-  note_changes(stale.pages());
   RETURN_IF_ERROR(explain(receiver_->forget(stale)));
   return note_landed(stale.stamp());
-}
-
-void Importer::note_changes(const google::protobuf::RepeatedPtrField<wire::Pages>& lists) {
-  for (const wire::Pages& list : lists) {
-    const GuestIndex guest{list.guest()};
-    if (protocol::contains(protocol_.state().facts.irreplaceable, guest) && !borrowed(guest))
-      destination_.tell(protocol::Outdated{guest});
-  }
-}
-
-// This runs well ahead of the audit, which has to hash the pages.
-bool Importer::find_filled() {
-  for (auto& [guest, next] : filling_) {
-    const GuestMemory& memory = group_[guest]->memory();
-    if (!borrowed(guest)) continue;  // It may have run on past a page that was absent.
-    while (next < memory.pages() && memory.present(PageNumber{next}))
-      next +=
-          memory.count_present(PageNumber{next}, std::min(kEntriesPerHold, memory.pages() - next));
-    if (next < memory.pages()) continue;
-    const protocol::Filled filled{guest};
-    filling_.erase(filled.guest);
-    destination_.tell(filled);
-    return true;
-  }
-  return false;
 }
 
 Status Importer::note_landed(uint32_t stamp) {
@@ -227,20 +195,14 @@ Status Importer::note_landed(uint32_t stamp) {
 void Importer::seal(GuestIndex guest, uint32_t loan) {
   receiver_->seal(guest);
   audit_->begin(guest, loan);
-  digests_sent_.erase(raw(guest));
-  if (group_[guest]->mortal()) filling_[guest] = 0;
 }
 
 void Importer::unseal(GuestIndex guest) {
   audit_->end(guest);  // First, since its sweeps make pages writable.
   receiver_->unseal(guest);
+  digests_sent_.erase(raw(guest));
   fetcher_.forget(guest);
   group_[guest]->memory().drop_faults();
-}
-
-bool Importer::may_have_leave(GuestIndex guest) const {
-  return offer().commit_each() ? digests_sent_.contains(raw(guest))
-                               : digests_sent_.count() == digests_sent_.size();
 }
 
 void Importer::finish(GuestIndex guest) {
@@ -317,9 +279,7 @@ bool Importer::audit_some() {
 }
 
 void Importer::report_if_audited(GuestIndex guest) {
-  if (!borrowed(guest) || !audit_->complete(guest) || digests_sent_.contains(raw(guest))) return;
-  if (!group_[guest]->execution().state_loaded() || group_[guest]->memory_lost()) return;
-  digests_sent_.insert(raw(guest));
+  if (!borrowed(guest) || !audit_->complete(guest) || !digests_sent_.insert(raw(guest))) return;
   *destination_.send(Lane::kBulk).mutable_digests() = audit_->digests(guest);
   destination_.tell(protocol::Audited{guest});
 }
@@ -330,9 +290,7 @@ void Importer::close() {
   if (templates_ != Templates::kArriving) return;
   reservation_.shrink_to(0);
   const auto stays = [](const auto& vm) { return vm->metadata().standing != Standing::kGone; };
-  const bool audited = std::ranges::none_of(group_, &Vm::spare);
-  templates_ =
-      std::ranges::any_of(group_, stays) && audited ? Templates::kToIndex : Templates::kDone;
+  templates_ = std::ranges::any_of(group_, stays) ? Templates::kToIndex : Templates::kDone;
 }
 
 bool Importer::tidy_some() {

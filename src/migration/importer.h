@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "base/meters.h"
@@ -38,14 +37,13 @@ class Importer {
   // migration's.
   void seal(GuestIndex guest, uint32_t loan);
   void unseal(GuestIndex guest);
-  // Whether the source has been sent all that it needs to give leave for the guest's last loan.
-  bool may_have_leave(GuestIndex guest) const;
   void finish(GuestIndex guest);
 
   void hear(const wire::Heartbeat& heartbeat);
   // Says how far the copy had come when the last link was lost.
   void describe(wire::Resumed& resumed) const;
   // Since when the guest has waited for a page, if it does.
+  Span last_wait(GuestIndex guest) const { return fetcher_.last_wait(guest); }
   std::optional<Instant> waiting_since(GuestIndex guest) const {
     return fetcher_.waiting_since(guest);
   }
@@ -63,7 +61,6 @@ class Importer {
 
   // No more guests will move. There is `work` to do until it is `tidy`.
   void close();
-  Reservation& reservation() { return reservation_; }
   bool tidy() const { return templates_ == Templates::kDone; }
   void free_tables();
 
@@ -85,8 +82,6 @@ class Importer {
   void announce_if_built();
   wire::Ready ready() const;
   void serve_faults(GuestIndex guest);
-  void note_changes(const google::protobuf::RepeatedPtrField<wire::Pages>& lists);
-  bool find_filled();
   bool audit_some();
   void report_if_audited(GuestIndex guest);
   bool tidy_some();
@@ -104,13 +99,11 @@ class Importer {
   StampsLanded stamps_;
   Fetcher fetcher_{group_};
   HugePages huge_pages_{host_.store(), host_.environment()};
-  bool wants_huge_pages_ = false;
   RateMeter receive_rate_{300ms};
 
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
   Bitmap digests_sent_;
-  std::map<GuestIndex, uint32_t> filling_;  // Borrowed mortal guests, and their first absent pages.
   Instant room_reported_at_{};
   // Template frames that arrived are indexed at the end, for later groups to link.
   enum class Templates { kArriving, kToIndex, kIndexing, kDone } templates_ = Templates::kArriving;

@@ -9,7 +9,7 @@ namespace caravan {
 
 void Lender::prepare() {
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
-  if (at_end(protocol_.state().commit) || !group_.any_lendable()) return;
+  if (at_end(protocol_.state().commit) || !group_.lendable()) return;
   checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
   staging_.grow_to(checkpoint_pages_);
 }
@@ -31,15 +31,13 @@ Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payl
   size_t first_page = 0;
   for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
     const size_t pages = checkpoint.written().pages_size();
-    const size_t in_payload = checkpoint.difference().empty() ? pages : 0;
-    checkpoint_bytes_ += checkpoint.difference().size();
-    if (pages > checkpoint_pages_ || (first_page + in_payload) * kPageBytes > payload.size()) {
+    if (pages > checkpoint_pages_ || (first_page + pages) * kPageBytes > payload.size()) {
       return protocol_error("a checkpoint of {} pages does not fit", pages);
     }
     if (pages > staging_.frames()) offer_together(std::exchange(staged, {}));
-    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, in_payload)));
+    ASSIGN_OR_RETURN(Staged next, stage(checkpoint, payload.pages(first_page, pages)));
     staged.push_back(std::move(next));
-    first_page += in_payload;
+    first_page += pages;
   }
   offer_together(std::move(staged));
   return ok();
@@ -62,15 +60,8 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
                 bytes,
                 read,
                 found};
-  std::string_view state = checkpoint.state();
-  if (!checkpoint.difference().empty()) {
-    staged.unpacked = unpack(checkpoint, staged);
-    if (!staged.unpacked) return staged;
-    staged.bytes = std::as_bytes(std::span(staged.unpacked->bytes));
-    state = staged.unpacked->state;
-  }
   if (!wanted(staged)) return staged;  // Its copy may be gone.
-  auto replacement = group_[guest]->lending()->stage(staged.written, state, staging_);
+  auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
   if (replacement.ok()) {
     staged.replacement = *std::move(replacement);
     frames_staged_ += staged.written.size();
@@ -80,18 +71,6 @@ Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkp
   return staged;
 }
 
-std::unique_ptr<Differences::Checkpoint> Lender::unpack(
-    const wire::Checkpoints::Checkpoint& checkpoint, const Staged& staged) {
-  if (!wanted(staged) || !group_[staged.guest]->heavy()) return nullptr;
-  Differences differences = std::exchange(differences_[staged.guest], {});
-  if (checkpoint.afresh()) differences = {};
-  std::optional<Differences::Checkpoint> unpacked;
-  host_.environment().unlocked(
-      [&] { unpacked = differences.unpack(staged.written, checkpoint.difference()); });
-  differences_[staged.guest] = std::move(differences);
-  return unpacked ? std::make_unique<Differences::Checkpoint>(*std::move(unpacked)) : nullptr;
-}
-
 void Lender::offer_together(std::vector<Staged> checkpoints) {
   fill(checkpoints);
   frames_staged_ = 0;
@@ -99,7 +78,6 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;
     const bool damaged = checkpoint.replacement && checkpoint.held != checkpoint.found;
-    if (damaged && group_[guest]->memory_lost()) continue;
     if (damaged)
       report(Mismatch::locate(guest, checkpoint.read, checkpoint.held, checkpoint.found));
     if (damaged || !checkpoint.replacement) source_.tell(protocol::Rejected{guest});
@@ -187,7 +165,6 @@ void Lender::judge(GuestIndex guest) {
   if (!digests.theirs || !audit_.complete(guest) || protocol_.state().facts.trouble) return;
   const std::optional<Mismatch> mismatch = audit_.compare(guest, *digests.theirs);
   digests = {.match = !mismatch};
-  if (mismatch && group_[guest]->memory_lost()) return;  // That is no fault of the other copy.
   mismatch ? report(*mismatch) : source_.tell(protocol::Audited{guest});
 }
 

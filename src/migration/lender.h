@@ -8,7 +8,6 @@
 #include "migration/participant.h"
 #include "migration/policy/situation.h"
 #include "migration/transfer/audit.h"
-#include "migration/transfer/differences.h"
 #include "migration/transfer/mismatch.h"
 
 namespace caravan {
@@ -26,7 +25,7 @@ class Lender {
         audit_(host_, group_, audit_seed, Audit::Keeps::kHashes),
         digests_(group_.size()) {}
 
-  // Sets frames aside for checkpoints to be staged in, if there are enough and any guest can be
+  // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
   // lent. It releases the lock.
   void prepare();
   void close() { staging_.shrink_to(0); }
@@ -65,8 +64,7 @@ class Lender {
     std::span<const uint32_t> read;
     Digest found;                                   // In the pages that were read, by the guest.
     Digest held;                                    // In the same pages, here.
-    std::unique_ptr<StagedCheckpoint> replacement;  // Null if it cannot be applied.
-    std::unique_ptr<Differences::Checkpoint> unpacked;  // A heavy guest's, which has its bytes.
+    std::unique_ptr<StagedCheckpoint> replacement;  // Null if unwanted, or frames ran out.
   };
 
   struct Digests {
@@ -79,9 +77,6 @@ class Lender {
   }
   Result<Staged> stage(const wire::Checkpoints::Checkpoint& checkpoint,
                        std::span<const std::byte> bytes);
-  // Empty if it cannot be unpacked, or is not wanted. It releases the lock.
-  std::unique_ptr<Differences::Checkpoint> unpack(const wire::Checkpoints::Checkpoint& checkpoint,
-                                                  const Staged& staged);
   void offer_together(std::vector<Staged> checkpoints);
   // Copies the written pages in, and works out each `held`. It releases the lock.
   void fill(std::span<Staged> checkpoints);
@@ -94,7 +89,6 @@ class Lender {
   const Group& group_ = source_.group();
   Audit audit_;  // Only checkpoints change a lent guest here, so the hashes that it keeps hold.
   PerGuest<Digests> digests_;
-  PerGuest<Differences> differences_{group_.size()};
   std::vector<Mismatch> mismatches_;  // The first of each guest.
 
   Reservation staging_{host_.store()};

@@ -15,18 +15,6 @@ class Liveness {
  public:
   explicit Liveness(Instant now) : began_at_(now), heard_at_(now) {}
 
-  // A new link may come up behind the queue that ended the last, and never see the path empty. So
-  // the last one's round trip stands for a while, and only then is the path believed to have grown.
-  Liveness for_new_link(Instant now) const {
-    Liveness next(now);
-    if (remembers()) {
-      next.earlier_ = earlier_;
-    } else if (shortest_) {
-      next.earlier_ = {*shortest_, echoed_ + kPathMemory};
-    }
-    return next;
-  }
-
   void fill(wire::Heartbeat& heartbeat, Instant now) const {
     heartbeat.set_sent_ns(now.time_since_epoch().count());
     heartbeat.set_echo_ns(peer_sent_ns_);
@@ -46,14 +34,15 @@ class Liveness {
     slowest_ = std::max(slowest_ - slowest_ / kHeartbeatsRemembered, taken);
   }
 
+  // About what its clock shows. Nothing but a report may go by that.
+  int64_t peer_ns(Instant now) const {
+    return std::min(peer_sent_ns_, int64_t{1} << 62) + (now - heard_at_ + round_trip() / 2).count();
+  }
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
   // The shortest seen, which is that of an empty link.
-  Duration round_trip() const {
-    const Duration own = shortest_.value_or(Duration::zero());
-    return remembers() ? std::min(own, earlier_.round_trip) : own;
-  }
+  Duration round_trip() const { return shortest_.value_or(Duration::zero()); }
   // The first round trip may have met an outage, so a path counts as short until a second is over.
   Duration proven_round_trip() const {
     return echoed_ >= first_answer_at_ ? round_trip() : Duration::zero();
@@ -63,15 +52,6 @@ class Liveness {
 
  private:
   static constexpr int kHeartbeatsRemembered = 5s / kTickInterval;
-  // No guest may be lent on a path that has grown until this is over, which must leave it time.
-  static constexpr Duration kPathMemory = kPatience / 4;
-
-  struct Earlier {
-    Duration round_trip{};
-    Instant until{};
-  };
-
-  bool remembers() const { return std::max(echoed_, began_at_) < earlier_.until; }
 
   Instant began_at_;
   Instant heard_at_;
@@ -80,7 +60,6 @@ class Liveness {
   int64_t peer_sent_ns_ = 0;
   std::optional<Duration> shortest_;
   Duration slowest_{};
-  Earlier earlier_;
 };
 
 }  // namespace caravan

@@ -20,9 +20,7 @@ bool Participant::produce(Lane lane, Message& message) {
   if (std::deque<wire::Header>& queued = outbox(lane); !queued.empty()) {
     message.header = std::move(queued.front());
     queued.pop_front();
-    if (message.header.has_word()) strike_out_dead(*message.header.mutable_word()->mutable_alive());
-    if (message.header.has_abort())
-      strike_out_dead(*message.header.mutable_abort()->mutable_alive());
+    if (message.header.has_word()) strike_out_dead(*message.header.mutable_word());
   } else if (!produce_more(lane, message)) {
     return false;
   }
@@ -31,15 +29,15 @@ bool Participant::produce(Lane lane, Message& message) {
 }
 
 // A word must be true when it is sent, and may have waited for the link.
-void Participant::strike_out_dead(google::protobuf::RepeatedField<uint32_t>& alive) const {
+void Participant::strike_out_dead(wire::Word& word) const {
   const auto dead = [&](uint32_t guest) {
     return look()(GuestIndex{guest}) != protocol::Holding::kRunnable;
   };
+  auto& alive = *word.mutable_alive();
   alive.erase(std::remove_if(alive.begin(), alive.end(), dead), alive.end());
 }
 
 void Participant::consume(Lane lane, const Message& message) {
-  if (lane == Lane::kControl) heard_at_ = now();
   if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.
@@ -76,7 +74,7 @@ void Participant::tick() {
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
   heartbeat.set_link_proven(!unproven_since_);
-  tell(protocol::Tick{lease(), doubt_grace_for(liveness_.proven_round_trip())});
+  tell(protocol::Tick{lease()});
   on_tick(heartbeat);
   *send().mutable_heartbeat() = std::move(heartbeat);
 }
@@ -99,16 +97,10 @@ void Participant::link_failed(const Status& why) {
   wake(Duty::kAttend);
 }
 
-// Nothing has begun, so a peer that etcd no longer shows alive is not worth waiting for.
-void Participant::first_link_failed(const Status& why) {
-  link_up_ = false;
-  tell(protocol::LinkLost{tidy_text(message_of(why)), /*reset=*/true, protocol::Verdict::kRefused});
-}
-
 void Participant::relinked() {
   control_.clear();
   bulk_.clear();
-  liveness_ = liveness_.for_new_link(now());
+  liveness_ = Liveness(now());
   link_up_ = true;
   unproven_since_ = now();
   on_new_link();

@@ -48,7 +48,6 @@ class Participant : public GuestObserver {
   void await_link() { liveness_ = Liveness(now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
   void link_failed(const Status& why);
-  void first_link_failed(const Status& why);  // There has never been one.
   // There is a new link, and no call for the last is still under way.
   void relinked();
   bool link_up() const { return link_up_; }
@@ -69,7 +68,7 @@ class Participant : public GuestObserver {
   void give_up_unless(const Status& status);
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);
-  // Pages have landed by this link, or the migration is paused.
+  // Pages have landed by this link.
   void prove_link();
   void wake(Duty duty) const { wake_(duty); }
 
@@ -78,11 +77,12 @@ class Participant : public GuestObserver {
   const protocol::Terms& terms() const { return terms_; }
   Instant now() const { return host_.environment().now(); }
   Duration round_trip() const { return liveness_.round_trip(); }
+  Duration slowest_round_trip() const { return liveness_.slowest_round_trip(); }
   Duration lease() const {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
-  Instant heard_at() const { return heard_at_; }  // By the control lane.
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
+  int64_t peer_ns() const { return liveness_.peer_ns(now()); }
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
@@ -99,10 +99,7 @@ class Participant : public GuestObserver {
   virtual void on_new_link() {}
 
   auto look() const {
-    return [this](GuestIndex guest) {
-      // A destination has no copies until it has admitted the group.
-      return raw(guest) < group_.size() ? holding_of(*group_[guest]) : protocol::Holding::kNothing;
-    };
+    return [this](GuestIndex guest) { return holding_of(*group_[guest]); };
   }
   // Steps a protocol, and wakes every duty if that has come to a new phase.
   template <typename Protocol>
@@ -140,7 +137,7 @@ class Participant : public GuestObserver {
  private:
   Status receive(Lane lane, const Message& message);
   void check_liveness();
-  void strike_out_dead(google::protobuf::RepeatedField<uint32_t>& alive) const;
+  void strike_out_dead(wire::Word& word) const;
   const std::string& peer() const { return sends_memory() ? terms_.destination : terms_.source; }
   std::deque<wire::Header>& outbox(Lane lane) { return lane == Lane::kControl ? control_ : bulk_; }
 
@@ -148,7 +145,6 @@ class Participant : public GuestObserver {
   const protocol::Terms terms_;
   const Wake wake_;
   Group group_;
-  Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
   std::deque<protocol::Event> events_;     // The first is the one that is being stepped.

@@ -14,6 +14,9 @@ using namespace protocol::source_commit;
 using namespace protocol::source_loan;
 using api::Migration;
 
+// Heartbeats alone cannot show a shorter one.
+constexpr Duration kNoticeableSilence = 5 * kTickInterval;
+
 Migration::State state_for(Verdict verdict) {
   switch (verdict) {
     case Verdict::kAborted:
@@ -72,7 +75,8 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       exporter_(exporter),
       lender_(lender),
       heard_(std::move(start)),
-      stalls_(source.group().size()) {
+      stalls_(source.group().size()),
+      ran_on_loan_at_(source.group().size()) {
   for (const auto& vm : source.group())
     heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
 }
@@ -81,51 +85,78 @@ void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_word()) note(header.word().tally());
-  if (header.has_heartbeat()) note(header.heartbeat().tally());
+  if (header.has_heartbeat()) {
+    note(header.heartbeat().tally());
+    note_stops_on_loan();
+    note_running(header.heartbeat().tally());
+  }
+  if (header.has_running() && header.running().guest() < state_.loans.size() &&
+      runs_on_loan(GuestIndex{header.running().guest()})) {
+    stalls_.run(GuestIndex{header.running().guest()}, source_.now());
+    ran_on_loan_at_[GuestIndex{header.running().guest()}] = source_.now();
+  }
+  if (header.has_returned() && header.returned().written().guest() < state_.loans.size()) {
+    const GuestIndex guest{header.returned().written().guest()};
+    const Duration before = std::min<uint64_t>(header.returned().stopped_for_us(), 1h / 1us) * 1us;
+    const Instant since = source_.now() - source_.round_trip() / 2 - before;
+    runs_on_loan(guest) ? stalls_.stop(guest, std::min(last_ran(guest), since))
+                        : stalls_.backdate(guest, since);
+  }
 }
 
-void Report::hear_waits(const wire::Header& header) {
-  if (ended_at_) return;
-  const Instant now = source_.now();
-  if (header.has_heartbeat()) stalls_.hear(header.heartbeat(), now, source_.round_trip());
-  const wire::Waits& waits = header.has_word()       ? header.word().tally().waits()
-                             : header.has_returned() ? header.returned().waits()
-                                                     : header.heartbeat().tally().waits();
-  if (waits.at_ns() != 0) stalls_.hear(waits, /*of_all=*/header.has_heartbeat(), now);
+bool Report::runs_on_loan(GuestIndex guest) const {
+  const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+  return lent != nullptr && !lent->standing_until;
+}
+
+// A lent guest answers nobody while it is down, or while the link does not work both ways.
+void Report::note_running(const wire::Tally& tally) {
+  const Instant both_ways_at = source_.now() - source_.unanswered_for() + source_.round_trip();
+  for (const GuestIndex guest : source_.group().indexes()) {
+    std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
+    if (ran_at && std::ranges::count(tally.guests_down(), raw(guest)) == 0)
+      ran_at = std::max(*ran_at, both_ways_at);
+  }
+}
+
+Instant Report::last_ran(GuestIndex guest) const {
+  const Instant at = ran_on_loan_at_[guest].value_or(source_.now());
+  return source_.now() - at >= kNoticeableSilence ? at : source_.now();
+}
+
+void Report::note_stops_on_loan() {
+  for (const GuestIndex guest : source_.group().indexes()) {
+    const Instant since = last_ran(guest);
+    if (source_.now() - since >= kNoticeableSilence) stalls_.note(guest, source_.now() - since);
+  }
 }
 
 void Report::follow(GuestIndex guest) {
-  const source_loan::State& loan = protocol_.loan(guest);
-  if (is<Pausing>(loan)) stalls_.pause(guest, source_.now());
-  if (const auto* const lent = std::get_if<Lent>(&loan)) stalls_.hand_over(guest, lent->loan);
-  if (at_end(loan) && !source_.group()[guest]->metadata().quarantined)
-    stalls_.settle(guest, source_.now());
+  std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
+  if (runs_on_loan(guest)) {
+    ran_at = ran_at.value_or(source_.now());
+    return;
+  }
+  const bool runs = is<Home, Reconciling, Gone>(protocol_.loan(guest)) &&
+                    !source_.group()[guest]->metadata().quarantined;
+  if (ran_at || !runs) stalls_.stop(guest, last_ran(guest));
+  ran_at.reset();
+  if (runs) stalls_.run(guest, source_.now());
 }
 
 uint32_t Report::count_on_loan() const {
-  return std::ranges::count_if(state_.loans, [](const source_loan::State& loan) {
-    const auto* const lent = std::get_if<Lent>(&loan);
-    return lent != nullptr && lent->runs();
-  });
+  return std::ranges::count_if(ran_on_loan_at_, [](const auto& at) { return at.has_value(); });
 }
 
 bool Report::excused() const {
   return paused_by_ || obstacle() == Migration::ETCD ||
-         !is<Open, Recording, Abandoning, InDoubt, Deciding>(state_.commit);
+         !is<Open, Recording, Abandoning, InDoubt>(state_.commit);
 }
 
 void Report::note(const wire::Capacity& capacity) {
   const uint64_t linked = std::min(capacity.linked_frames(), exporter_.sender().footprint());
   heard_.set_linked_bytes(linked * kPageBytes);
   heard_.set_destination_free_bytes(capacity.free_frames() * kPageBytes);
-}
-
-void Report::note(const Listed& listed) {
-  for (const GuestIndex guest : listed.gone) {
-    if (!is<Gone>(protocol_.loan(guest))) gone_unheard_of_.insert(guest);
-  }
-  if (!listed.peers_word) return;
-  for (const GuestIndex guest : listed.peers_word->alive) gone_unheard_of_.erase(guest);
 }
 
 void Report::note(const wire::Tally& tally) {
@@ -135,6 +166,10 @@ void Report::note(const wire::Tally& tally) {
   heard_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);
   heard_.mutable_fault_ms()->set_p99(tally.fault_p99_us() / 1e3);
   heard_.mutable_fault_ms()->set_max(tally.fault_max_us() / 1e3);
+  for (const auto& [guest, wait_us] : tally.longest_wait_us()) {
+    if (guest < state_.loans.size())
+      stalls_.note(GuestIndex{guest}, std::min<uint64_t>(wait_us, 1h / 1us) * 1us);
+  }
 }
 
 void Report::note_mismatches() {
@@ -150,12 +185,12 @@ void Report::note_mismatches() {
 }
 
 void Report::tick() {
+  note_stops_on_loan();
   reverse_rate_.sample(source_.bytes_received(), source_.now());
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
     asking_etcd_since_ = recording->since;
-  } else if (is<Abandoning, Deciding>(state_.commit) ||
-             (copying != nullptr && copying->awaits_registry)) {
+  } else if (is<Abandoning>(state_.commit) || (copying != nullptr && copying->awaits_registry)) {
     asking_etcd_since_ = asking_etcd_since_.value_or(source_.now());
   } else {
     asking_etcd_since_.reset();
@@ -210,20 +245,6 @@ std::string Report::reason_for_waiting() const {
   return absl::StrJoin(reasons, "; ");
 }
 
-std::string Report::fate_of_lost(GuestIndex guest) const {
-  const std::string& vm = source_.terms().name(guest);
-  const std::string& there = source_.terms().destination;
-  if (last_word_ ? std::ranges::count(last_word_->spares(), raw(guest)) == 0
-                 : exporter_.pages_left(guest) > 0) {
-    return fmt::format(
-        "; VM {} is lost: its memory died with its process, and {} has no whole copy", vm, there);
-  }
-  return fmt::format(
-      "; the memory of VM {0} died with its process, and {1} {2} the only copy, in quarantine: see "
-      "`caravan vm revive {0} --host {1}`",
-      vm, there, last_word_ ? "has" : "may have");
-}
-
 Migration Report::status() const {
   Migration status = heard_;
   status.set_state(phase());
@@ -245,8 +266,7 @@ Migration Report::status() const {
     status.clear_vms_throttled();
   }
   describe_guests(status);
-  stalls_.describe(status, source_.now(),
-                   /*on_lease=*/!ended_at_ && source_.now() < state_.facts.lease_end);
+  describe_stalls(status);
   name_suspects(status);
   return status;
 }
@@ -257,9 +277,7 @@ void Report::describe_guests(Migration& status) const {
   for (const GuestIndex guest : source_.group().indexes()) {
     const source_loan::State& loan = state_.loans[raw(guest)];
     const auto* const gone = std::get_if<Gone>(&loan);
-    if (gone != nullptr && gone->moved && !(unconfirmed && gone_unheard_of_.contains(guest)))
-      status.add_committed_vms(source_.terms().name(guest));
-    if (gone != nullptr && gone->lost) status.mutable_reason()->append(fate_of_lost(guest));
+    if (gone != nullptr && gone->moved) status.add_committed_vms(source_.terms().name(guest));
     if (source_.group()[guest]->metadata().quarantined)
       status.add_quarantined_vms(source_.terms().name(guest));
     if (lender_.audited(guest))
@@ -281,6 +299,13 @@ void Report::describe_guests(Migration& status) const {
     if (!status.guests().empty() && is<Home>(state_.loans[raw(guest)]))
       status.mutable_guests(static_cast<int>(raw(guest)))->set_phase(Shown::WAITING);
   }
+}
+
+void Report::describe_stalls(Migration& status) const {
+  const std::vector<Duration> stalls = stalls_.longest(ended_at_.value_or(source_.now()));
+  Migration::Stall& shown = *status.mutable_stall_ms();
+  shown.set_median(stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
+  shown.set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));
 }
 
 }  // namespace caravan

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "base/meters.h"
 #include "migration/exporter.h"
@@ -22,15 +21,7 @@ class Report {
 
   // Takes the figures that only the destination has from any of its messages.
   void hear(const wire::Header& header);
-  // These count until the very end, and also while there is no link to go on by.
-  void hear_waits(const wire::Header& header);
   void note(const wire::Capacity& capacity);
-  void note(const wire::Abort& last_word) { last_word_ = last_word; }
-  // Call it before the protocol hears of it.
-  void note(const protocol::Listed& listed);
-  void note_redirect(GuestIndex guest) {
-    stalls_.redirect(guest, source_.now(), source_.round_trip());
-  }
   // Call it with every effect that names a guest.
   void follow(GuestIndex guest);
   // While the guests' tables still show which pages they share.
@@ -54,9 +45,13 @@ class Report {
   api::Migration::State phase_of_copy() const;
   api::Migration::Obstacle obstacle() const;
   std::string reason_for_waiting() const;
-  std::string fate_of_lost(GuestIndex guest) const;
   void describe_guests(api::Migration& status) const;
+  void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
+  void note_running(const wire::Tally& tally);
+  void note_stops_on_loan();
+  Instant last_ran(GuestIndex guest) const;
+  bool runs_on_loan(GuestIndex guest) const;
   uint32_t count_on_loan() const;
 
   const Participant& source_;
@@ -66,8 +61,7 @@ class Report {
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.
   Stalls stalls_;
-  std::set<GuestIndex> gone_unheard_of_;  // Such as those that were deleted before any word.
-  std::optional<wire::Abort> last_word_;  // The destination's.
+  PerGuest<std::optional<Instant>> ran_on_loan_at_;  // As last known, for those that are on loan.
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;

@@ -20,10 +20,7 @@ Terms terms_of(const Source::Order& order, const Group& group, Instant now) {
               .timeout = order.options.timeout_ms() * 1ms,
               .resume_within = resume_within(order.options),
               .started_at = now};
-  for (const GuestIndex guest : group.indexes()) {
-    terms.vms.push_back(group[guest]->name());
-    if (group[guest]->mortal()) terms.mortal.push_back(guest);
-  }
+  for (const auto& vm : group) terms.vms.push_back(vm->name());
   return terms;
 }
 
@@ -93,16 +90,11 @@ Status Source::handle(Lane, const Message& message) {
     RETURN_IF_ERROR(group().check(header.returned().written()).status());
     returned_ = header.returned().written();
   }
-  report_.hear_waits(header);
-  if (header.has_abort()) report_.note(header.abort());
   if (is<Freeing, Closing, Closed>(copy)) return ok();
   if (protocol_.suspended() && header.has_resumed()) return on_resumed(header.resumed());
   if (protocol_.suspended() && header.has_heartbeat()) return ok();
   report_.hear(header);
-  if (header.has_heartbeat()) {
-    guests_booted_ = std::min<uint32_t>(header.heartbeat().guests_booted(), group().size());
-    return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
-  }
+  if (header.has_heartbeat()) return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
 
   if (is<Offering>(copy) && header.has_accept()) return on_accept(header.accept());
   if (is<Offering>(copy) && header.has_refuse())
@@ -161,22 +153,13 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
-  if (exporter_.paused() && protocol_.state().facts.peer_present()) prove_link();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
 
+// Besides its pages, each guest has to pass its audit, and to move.
 Remaining Source::remaining() const {
-  using namespace source_copy;
-  const State& copy = protocol_.state().copy;
-  const Sender& sender = exporter_.sender();
-  if (is<Surveying>(copy)) return {sender.guests_to_survey(), "the survey of the VMs stands still"};
-  if (is<Offering>(copy)) return {1, terms().destination + " has not answered the offer"};
-  auto left = static_cast<int64_t>(sender.frames_left());
-  if (is<SendingMaps>(copy))
-    return {left + sender.maps_left() + std::ssize(group()) - guests_booted_,
-            terms().destination + " has not got the VMs ready"};
-  // Besides its pages, each guest has to pass its audit, and to move.
+  auto left = static_cast<int64_t>(exporter_.sender().frames_left());
   for (const GuestIndex guest : group().indexes()) {
     if (!is<source_loan::Gone>(protocol_.loan(guest))) left += lender_.audited(guest) ? 1 : 2;
   }
@@ -189,15 +172,13 @@ void Source::guest_signalled(Vm& vm) {
 
 void Source::hand_over_due() {
   const Readiness ready = readiness_for_handover(protocol_, now());
-  const bool lends = exporter_.lends();
+  const bool on_loan = exporter_.lends();
   // Small guests can be ready one after another with nothing to send in between.
   size_t before = 0;
   do {
     before = pausing_.size();
-    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone)) {
-      const bool on_loan = lends && group()[guest]->lending() != nullptr;
+    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
       tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
-    }
   } while (pausing_.size() > before);
   Guests paused;
   for (const auto& [guest, stop] : pausing_) {
@@ -229,7 +210,6 @@ void Source::step(const Event& event) {
     return step(Failing{abort->reason});
   if (is<Failing>(event) && protocol_.suspended()) link_up_ = false;
   if (is<GiveUp>(event)) report_.note_mismatches();
-  if (const auto* listed = std::get_if<Listed>(&event)) report_.note(*listed);
   for (const Effect& effect : advance(protocol_, event)) {
     std::visit(
         [this](const auto& each) {
@@ -268,12 +248,12 @@ void Source::carry_out(HandOver handover) {
   handed.set_state(vm.execution().save_state());
   handed.set_loan(handover.loan);
   handed.set_on_loan(handover.on_loan);
+  handed.set_stopped_ns(peer_ns());
 }
 
 void Source::carry_out(Redirect redirect) {
   const uint64_t there = there_.guests(static_cast<int>(raw(redirect.guest))).address();
-  group()[redirect.guest]->output().redirect(Endpoint::unpack(there), redirect.until);
-  if (redirect.until > now()) report_.note_redirect(redirect.guest);
+  group()[redirect.guest]->output().redirect(Endpoint::unpack(there));
 }
 
 void Source::carry_out(NoteRound noted) {

@@ -92,10 +92,9 @@ class Source final : public Participant {
   Lender lender_;
   Report report_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
-  wire::Handover handover_;     // Guests that pause together go in one message.
-  wire::Ready there_;           // The guests' processes on the destination.
-  wire::Pages returned_;        // Those of the last Returned.
-  uint32_t guests_booted_ = 0;  // On the destination, while it builds.
+  wire::Handover handover_;  // Guests that pause together go in one message.
+  wire::Ready there_;        // The guests' processes on the destination.
+  wire::Pages returned_;     // Those of the last Returned.
 };
 
 }  // namespace caravan

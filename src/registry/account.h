@@ -21,8 +21,8 @@ struct Decision {
   std::optional<Outcome> outcome;
   std::optional<records::Arrivals> arrivals;
   std::map<std::string, records::Word> words;  // By host.
-  // Deleted, revived on another host or moved on, since the list of arrivals if there is one. Only
-  // an operator's order does those.
+  // Deleted, revived on another host or moved on since the list of arrivals. Only an operator's
+  // order does those.
   std::vector<std::string> gone;
 };
 
@@ -44,19 +44,9 @@ struct Account {
   // To follow a reason, for some of the VMs that are at risk.
   std::string warning(const std::vector<std::string>& vms) const;
   // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its
-  // `quarantined_vms` and `resolved_vms` count as confirmed, since the source has stopped waiting.
+  // `quarantined_vms` count as confirmed, since the source has stopped waiting for them.
   void apply_to(api::Migration& status) const;
 };
-
-// For a status that is not the source's own last word.
-void disown_figures(api::Migration& status);
-void vouch_for_figure(api::Migration& status, const std::string& field);
-inline bool has_figures(const api::Migration& status) { return status.unknown_figures().empty(); }
-
-// A VM that the destination has not vouched for may yet prove to have a copy on the source. Until
-// that is known, it is too early to call it missing, and without that warning it must not be called
-// committed.
-void withhold_missing(api::Migration& status);
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds);
 

@@ -43,23 +43,11 @@ Result<Decision> decision_after(Store& store, const Incarnation& self, Transacti
   RETURN_IF_ERROR(check_current(self, after));
   ASSIGN_OR_RETURN(Decision decision, decision_in(after, id));
   for (const records::Vm& vm : move.vms()) {
-    const bool at_the_other_end =
-        decision.arrivals ? stands(after, after_move(vm, move)) || stands(after, after_return(vm))
-                          : is_recorded_on(move.status().source(), after, vm) ||
-                                is_recorded_on(move.status().destination(), after, vm);
-    if (!at_the_other_end && !is_recorded_on(self.host, after, vm))
+    if (decision.arrivals && !stands(after, after_move(vm, move)) &&
+        !stands(after, after_return(vm)) && !is_recorded_on(self.host, after, vm))
       decision.gone.push_back(vm.name());
   }
   return decision;
-}
-
-Status write_word(Store& store, const Incarnation& self, const std::string& id,
-                  const records::Word& word, const Condition& due) {
-  const std::string key = keys::word(id, self.host);
-  return store
-      .transact({.conditions = {is_current(self), due, Condition::absent(KeyRange::only(key))},
-                 .writes = {{key, word.SerializeAsString()}}})
-      .status();
 }
 
 }  // namespace
@@ -124,13 +112,13 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
 
 Status Registry::give_word(const Incarnation& self, const std::string& id,
                            const records::Word& word) {
-  return write_word(*store_, self, id, word, Condition::equals(keys::outcome(id), keys::kCommit));
-}
-
-Status Registry::give_parting_word(const Incarnation& self, const std::string& id,
-                                   const records::Word& word) {
-  return write_word(*store_, self, id, word,
-                    Condition::equals(keys::open(self.host, id), keys::kSource));
+  const std::string key = keys::word(id, self.host);
+  return store_
+      ->transact(
+          {.conditions = {is_current(self), Condition::equals(keys::outcome(id), keys::kCommit),
+                          Condition::absent(KeyRange::only(key))},
+           .writes = {{key, word.SerializeAsString()}}})
+      .status();
 }
 
 }  // namespace caravan

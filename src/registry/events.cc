@@ -1,6 +1,5 @@
 #include "registry/events.h"
 
-#include <cstdlib>
 #include <optional>
 #include <set>
 
@@ -20,12 +19,6 @@ KeyRange from(const std::string& key) { return {key, KeyRange::under(keys::event
 // No writer can have known the revision of such a key.
 bool is_forged(const std::string& key, const Snapshot& snapshot) {
   return key >= first_key_of(raw(snapshot.revision));
-}
-
-// By its writer's clock. An agent that was cut off records events long after they happened.
-int64_t recorded_unix_ms(const std::string& key) {
-  const size_t start = std::min(key.size(), first_key_of(0).size() + 1);
-  return std::strtoll(key.c_str() + start, nullptr, 16);
 }
 
 Result<Revision> current_revision(Store& store) {
@@ -74,7 +67,7 @@ api::Event event_of(const std::string& who, const Deed& deed) {
 Status record_events(Store& store, std::span<const api::Event> events) {
   ASSIGN_OR_RETURN(Revision known, current_revision(store));
   return until_applied([&]() -> Result<bool> {
-    // The time also spares writers that saw the same revision from getting in each other's way.
+    // The time only spares writers that saw the same revision from getting in each other's way.
     const std::string stem =
         fmt::format("{}-{:012x}-{}-", first_key_of(raw(known)), unix_ms(), events.front().id());
     Transaction write{.conditions = {Condition::absent(from(stem))},
@@ -138,7 +131,7 @@ Result<std::vector<api::Event>> EventReader::latest() {
     for (const auto& [key, entry] : stretch.entries) {
       const Result<api::Event> event = event_in(stretch, key);
       if (!event.ok()) continue;
-      newest = std::max(newest.value_or(0), recorded_unix_ms(key));
+      newest = std::max(newest.value_or(0), event->time_unix_ms());
       if (matches(*event, filter_)) wanted.insert(event->id());
     }
     too_old = newest && *newest < filter_.since_unix_ms;

@@ -46,13 +46,6 @@ TEST_F(Events, TheNewestAreFoundHoweverMuchElseHasBeenWritten) {
   EXPECT_THAT(latest({.who = "bob"}), IsEmpty());
 }
 
-TEST_F(Events, ALateOneHidesNoRecentOnes) {
-  add("recent");
-  for (int i = 0; i < 2000; ++i) put("/other");
-  add("late", "a", 2h);
-  EXPECT_THAT(latest({.since_unix_ms = unix_ms() - 1h / 1ms}), ElementsAre("recent"));
-}
-
 TEST_F(Events, AFollowerGetsALateOneAndNoneTwice) {
   EventReader reader(store_, {.limit = 1});
   EXPECT_THAT(read(reader), IsEmpty());

@@ -176,9 +176,6 @@ class Registry {
                                              std::span<const std::string> names);
   // A host's first word stands.
   Status give_word(const Incarnation& self, const std::string& id, const records::Word& word);
-  // The source's, for a migration that it has aborted and has yet to close.
-  Status give_parting_word(const Incarnation& self, const std::string& id,
-                           const records::Word& word);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
   // has its ownership transferred before it closes. The source's account is the fuller one, so only
   // it may `overwrite` the status of a migration that is already closed. One that was never opened,

@@ -219,18 +219,12 @@ TEST_F(BoundaryTest, GuestsThatCannotBeLentStayPausedUntilTheCommitAndArriveWhol
   expect_guests_whole_on(to);
 }
 
-TEST_F(BoundaryTest, AGuestThatCannotBeLentLeavesLastAndCostsTheOthersNoLoan) {
-  add_guest("one", "");
-  add_guest("two", HeapGuest::kLendable);
-  std::vector<std::pair<uint32_t, bool>> handed;
-  tamper = [&](Message& message) {
-    for (const auto& each : message.header.handover().guests())
-      handed.emplace_back(each.guest(), each.on_loan());
-  };
+TEST_F(BoundaryTest, OneGuestThatCannotBeLentKeepsItsGroupFromALoan) {
+  add_guest("one", HeapGuest::kLendable);
+  add_guest("two", "");
   begin(Options::POSTCOPY);
   EXPECT_EQ(finish().state(), api::Migration::COMMITTED);
-  EXPECT_EQ(handed, (decltype(handed){{1, true}, {0, false}}));
-  EXPECT_GT(writes_on_loan, 0);
+  EXPECT_EQ(writes_on_loan, 0);
   expect_guests_whole_on(to);
 }
 

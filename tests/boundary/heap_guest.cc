@@ -85,7 +85,7 @@ void HeapGuest::notice_time() {
 
 bool HeapGuest::write(PageNumber page, uint8_t value) {
   if (!alive_ || run_state_ == RunState::kPaused || environment_.now() >= lease_end_ ||
-      (pages_dirtied_ >= dirty_limit_ && environment_.now() < dirty_limit_until_))
+      pages_dirtied_ >= dirty_limit_)
     return false;
   if (!at(page).writable) {
     fault_ = page;

@@ -75,10 +75,7 @@ class HeapGuest final : public GuestInstance,
   uint64_t steps() const override { return steps_; }
   void set_lease(Instant until, Instant) override { lease_end_ = until; }
   void set_expiry(Instant at) override { exit_at_ = at; }
-  void set_dirty_limit(uint64_t limit, Instant until) override {
-    dirty_limit_ = limit;
-    dirty_limit_until_ = until;
-  }
+  void set_dirty_limit(uint64_t limit) override { dirty_limit_ = limit; }
   uint64_t dirty_limit() const override { return dirty_limit_; }
   bool dying() const override { return false; }
 
@@ -108,8 +105,7 @@ class HeapGuest final : public GuestInstance,
   void stop_counting() override { counted_ = false; }
 
   Endpoint address() const override { return Endpoint::unpack(1); }
-  void redirect(Endpoint, Instant) override { redirected_ = true; }
-  void stop_redirecting() override { redirected_ = false; }
+  void redirect(std::optional<Endpoint> to) override { redirected_ = to.has_value(); }
   bool redirected() const override { return redirected_; }
   void hold() override { batches_ = {0}; }
   bool waiting() const override { return !batches_.empty() && batches_.back() > 0; }
@@ -117,7 +113,6 @@ class HeapGuest final : public GuestInstance,
   void seal() override { batches_.push_back(0); }
   void release() override;
   void release_all() override;
-  std::optional<PageNumber> awaited_page() const override { return std::nullopt; }
   void discard() override { hold(); }
 
   void begin(uint64_t) override { dirty_.clear(); }
@@ -156,7 +151,6 @@ class HeapGuest final : public GuestInstance,
   std::set<PageNumber> dirty_;
   uint64_t pages_dirtied_ = 0;
   uint64_t dirty_limit_ = kUnlimited;
-  Instant dirty_limit_until_ = kNever;
   std::optional<PageNumber> fault_;
 
   bool redirected_ = false;

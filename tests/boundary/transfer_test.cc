@@ -68,7 +68,7 @@ class TransferTest : public testing::Test, public Environment {
     batch.add_shares();
     for (int heat = 0; heat < kHeats; ++heat) batch.add_pages(kGuest, heat);
     Message message;
-    EXPECT_TRUE(batch.pack(message).value());
+    EXPECT_TRUE(batch.pack(message));
     return message;
   }
   Message stale() {

@@ -10,7 +10,7 @@ pytest.register_assert_rewrite("harness")
 # Only now are its asserts rewritten.
 from harness import MODES, Cluster, Fleet, apply_herd, fetch, free_address, wait_until  # noqa: E402
 
-pytest_plugins = ["faults.tally", "harness.qemu_fixtures"]
+pytest_plugins = ["faults.tally"]
 
 
 @pytest.fixture

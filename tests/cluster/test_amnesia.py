@@ -152,8 +152,6 @@ def test_of_two_copies_in_quarantine_either_will_do(cluster, chosen, other):
         wait_until(lambda: process_state(b.pid) == "T", "b to be about to commit")
         restore(cluster)
         start_agents(cluster)
-        host = b.show()
-        assert (host["vms_set_aside"], host["vms_in_doubt"], host["vms_arriving"]) == ([name], 0, 0)
         cluster.cli("vm", "revive", name, "--host", chosen)
         assert "has VM" in cluster.cli.error("vm", "revive", name, "--host", other, expect=FAILED)
         cluster.cli("vm", "discard", name, "--host", other)

@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from harness.network import Namespace, why_unavailable
+from faults.network import Namespace, why_unavailable
 from harness import (
     ABORTED,
     DONE,

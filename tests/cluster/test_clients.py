@@ -87,11 +87,9 @@ def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
     vms = cluster.vms()
     assert cluster.placement() == {("b", "running")}
     for name, writer in writers.items():
-        # A client is sent on once, and back and forth again each time that its guest is recalled.
-        recalls = cluster.hosts["a"].log().count(f'vm={name} msg="is handed over again"')
-        home, *trail = writer.client.trail
-        there = vms[name]["address"]
-        assert trail in [[there] + [home, there] * times for times in range(recalls + 1)]
+        # A client is sent on only once, unless a loan of its guest has ended early.
+        recalled = f'vm={name} msg="is handed over again"' in cluster.hosts["a"].log()
+        assert writer.client.trail[-1 if recalled else 1 :] == [vms[name]["address"]]
         assert writer.broken_requests == 0
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()

@@ -8,7 +8,6 @@ import re
 import pytest
 from harness import BIN, PATH, ROOT, SCENARIOS, Cli, output_of
 from harness.documents import assert_understood, commands_by_heading
-from harness.qemu import GUEST
 
 DOCUMENTS = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("*.md"))]
 DOCUMENTS += [f"docs/{path.name}" for path in sorted(ROOT.glob("docs/*.md"))]
@@ -18,7 +17,6 @@ def follow(script, folder):
     """Runs commands in what looks like the source folder, with a local cluster of their own."""
     (folder / "build").mkdir()
     (folder / "build/bin").symlink_to(BIN)
-    (folder / "build/qemu-guest").symlink_to(GUEST)
     (folder / "scenarios").symlink_to(SCENARIOS)
     cli = Cli(CARAVAN_HOME=folder / "home", PATH=PATH)
     try:
@@ -31,12 +29,6 @@ def test_the_readmes_drain(tmp_path):
     assert "Committed: 40 VMs" in follow(
         "".join(commands_by_heading("README.md").values()), tmp_path
     )
-
-
-def test_the_drain_of_real_guests(tmp_path, qemu_image):
-    qemu_image()  # Which builds the guest.
-    output = follow(commands_by_heading("docs/qemu.md")["On one machine, without root"], tmp_path)
-    assert "Committed: 2 VMs" in output and "\nhello\n" in output and "\nLinux " in output
 
 
 def test_the_guides_drains(tmp_path):

@@ -125,7 +125,6 @@ def test_a_roll_halts_when_too_many_hooks_fail(cluster, fleet):
     assert list(fleet.steps().values()) == ["failed", "failed", "pending", "pending"]
     assert fleet.hosts_that_are("cordoned") == {"oslo0", "oslo1"}
     assert "has not ended" in cluster.cli.error("fleet", "roll", expect=FAILED)
-    assert "has not ended" in cluster.cli.run("fleet", "roll", "--dry-run").stderr
 
 
 @pytest.mark.parametrize("spares, moves", [(0, {1: 32, 2: 8}), (1, {1: 40}), (3, {1: 40})])

@@ -29,9 +29,6 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
     version = re.search(r"^Version: (.*)", control, re.M)[1]
     assert output_of(unpacked / "usr/bin/caravan", "--version") == f"caravan {version}\n"
     assert re.search(r"^Depends: .*libgrpc\+\+", control, re.M)
-    assert re.findall(r"^(\w+): (?:.|\n )*qemu-system-x86", control, re.M) == ["Suggests"]
-    programs = {path.name for path in (unpacked / "usr/libexec/caravan").iterdir()}
-    assert programs == {"caravan", "caravan-guest", "caravan-keeper", "caravan-shim.so"}
     assert (unpacked / "DEBIAN/conffiles").read_text().split() == [
         "/etc/caravan/agent.toml",
         "/etc/caravan/operator.toml",
@@ -42,7 +39,6 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
         "caravan/prometheus/alerts.yml",
         "caravan/proto/agent.proto",
         "caravan/scenarios/lumenfield.toml",
-        "caravan/systemd/qemu.conf",
         "doc/caravan/operating.md",
     ):
         assert (unpacked / "usr/share" / path).is_file()
@@ -51,8 +47,6 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
 
     unit = unpacked / UNIT
     unit.write_text(unit.read_text().replace("=/usr/bin/", f"={unpacked}/usr/bin/"))
-    assert output_of("systemd-analyze", "verify", "--man=no", unit) == ""
-    shutil.copytree(unpacked / "usr/share/caravan/systemd", f"{unit}.d")
     assert output_of("systemd-analyze", "verify", "--man=no", unit) == ""
 
 

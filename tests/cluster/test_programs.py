@@ -6,11 +6,9 @@ import subprocess
 import tempfile
 import tomllib
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from harness import BAD_INPUT, BIN, ROOT, SCENARIOS, Cli, fetch
-from harness.qemu import READY, Connection, Scribes, shell
 
 NOBODY = 65534
 ENDINGS = {
@@ -25,7 +23,7 @@ def ordinary():
     """The command line of a user without privileges, and a folder with its copy of the project."""
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        for program in ("caravan", "caravan-guest", "caravan-keeper", "caravan-shim.so"):
+        for program in ("caravan", "caravan-guest"):
             shutil.copy(BIN / program, folder)
         shutil.copytree(SCENARIOS, folder / "scenarios")
         prefix = ("setpriv", "--ambient-caps=-all")  # Which ./dev gives, in a user namespace.
@@ -94,46 +92,6 @@ def test_an_ordinary_user_brings_a_cluster_up_and_down(ordinary):
         assert not Path(f"/proc/{pid}/exe").exists()
     assert "caravan up" in cli.error("host", "list")
     assert fetch(page, "/")[0] is None
-
-
-@pytest.mark.sanitize
-def test_an_ordinary_users_real_guests_keep_their_connections(ordinary, qemu_image):
-    cli, folder = ordinary
-    cli("up", "--hosts", 2, "--memory", "1GiB")
-    image = shutil.copy(qemu_image(), folder)
-    os.chmod(image, 0o644)
-    cli("template", "create", "linux", "--host", "h1", "--from", image)
-
-    def create(name, ip):
-        init = f"ip addr add {ip}/16 dev eth0; echo {READY}"
-        cli("vm", "create", name, "--host", "h1", "--template", "linux", "--init", init)
-
-    def connect(name):
-        return Connection(*cli("forward", name, 6379)["address"].split(":"))
-
-    create("one", "10.0.3.1")
-    create("two", "10.0.3.2")
-    with Scribes(SimpleNamespace(connect=connect), ["one", "two"]) as scribes:
-        for host in ("h2", "h1", "h2"):
-            assert cli("migrate", "one", "--to", host)["state"] == "committed"
-            scribes.wait_for_answers()
-    assert "+PONG" in shell(cli, "two", r"printf 'PING\r\nQUIT\r\n' | nc 10.0.3.1 6379")
-
-    # Another guest, with another MAC, takes over the IP and with that the forwarded port.
-    before = cli("forward", "two", 6379)
-    cli("vm", "delete", "two")
-    create("heir", "10.0.3.2")
-    assert cli("forward", "heir", 6379) == before and connect("heir")("DBSIZE") == 0
-    assert "in use" in cli.error("forward", "one", 6379, "--listen", before["address"])
-    create("stranger", "192.0.2.1")
-    assert "10.0.0.0/16" in cli.error("forward", "stranger", 6379)
-
-
-def test_the_demo_of_real_guests(qemu_image):
-    qemu_image()  # Which builds the guest.
-    demo = subprocess.run([ROOT / "scripts/demo-qemu"], capture_output=True, text=True)
-    assert demo.returncode == 0, demo.stderr
-    assert "Committed: 6 VMs" in demo.stdout and ":20000" in demo.stdout
 
 
 def test_the_demo():

@@ -38,11 +38,6 @@ def drain(tmp_path):
     return run
 
 
-def test_a_link_that_falls_in_mid_drain(drain):
-    fall = "there=5mbit,back=5mbit,at=50%"
-    drain("256KiB", BUSY | {"count": 40}, "--mbit", 100, "--weather", fall)
-
-
 def test_a_full_source_whose_link_dips_below_what_its_guests_write(drain):
     guests = BUSY | {"count": 6, "writes_per_s": 500, "zipf": 0}
     dip = "there=300kbit,at=50%,for=20s"

@@ -19,7 +19,7 @@ bool Etcd::would_write(const Call& call) const {
   if (is<Record>(call.request)) return !keys.leave;
   if (is<Decide, Abandon>(call.request)) return !keys.outcome;
   if (is<List>(call.request)) return !keys.arrivals;
-  return is<Vouch, Claim>(call.request) && !keys.words.at(raw(call.by));
+  return is<Vouch>(call.request) && !keys.words.at(raw(call.by));
 }
 
 // Writes of the last incarnation fail from here on, except for an `abort` and the whole group's
@@ -85,20 +85,6 @@ Event Etcd::serve(const Call& call) {
             if (!word) word = vouch.word;
             return Vouched{vouch.round.number};
           },
-          // The two words of the source have one key.
-          [&](const Claim& claim) -> Event {
-            std::optional<Word>& word = keys.words.at(raw(call.by));
-            if (!word && !keys.closed) word = Word{call.round, claim.alive};
-            return Claimed{claim.alive};
-          },
-          [&](const Inquire& inquire) -> Event {
-            Claimed claimed{keys.words.at(raw(Part::kSource)).value_or(Word{}).alive,
-                            among(keys.guests, deleted)};
-            if (!inquire.with) return claimed;
-            const uint32_t round = std::max(call.round, inquire.with->number);
-            claimed.listed = std::get<Listed>(serve({call.by, round, Read{*inquire.with}}));
-            return claimed;
-          },
       },
       call.request);
 }
@@ -111,7 +97,6 @@ Request for_etcd(Request request, const Guests& members) {
   };
   if (auto* const list = std::get_if<List>(&request)) renumber(list->arrivals);
   if (auto* const back = std::get_if<TakeBack>(&request)) renumber(back->guests);
-  if (auto* const claim = std::get_if<Claim>(&request)) renumber(claim->alive);
   if (auto* const vouch = std::get_if<Vouch>(&request))
     renumber(vouch->word.alive, vouch->word.refused);
   return request;
@@ -128,10 +113,6 @@ Event for_party(Event answer, const Guests& members) {
   if (auto* const listed = std::get_if<Listed>(&answer)) {
     renumber(listed->arrivals, listed->gone);
     if (listed->peers_word) renumber(listed->peers_word->alive, listed->peers_word->refused);
-  }
-  if (auto* const claimed = std::get_if<Claimed>(&answer)) {
-    renumber(claimed->alive, claimed->gone);
-    if (claimed->listed) claimed->listed = std::get<Listed>(for_party(*claimed->listed, members));
   }
   if (auto* const back = std::get_if<TakenBack>(&answer)) {
     renumber(back->guests);

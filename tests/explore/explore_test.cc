@@ -114,16 +114,6 @@ TEST(Exploration, TwoGuestsThatCommitEach) {
               IsSupersetOf({"committed", "parted", "taken back"}));
 }
 
-TEST(Exploration, OneGuestWhoseRoundIsAborted) {
-  EXPECT_THAT(explore({.guests = 1,
-                       .commit_each = true,
-                       .start = Start::kReady,
-                       .faults = 2,
-                       .writes = 1,
-                       .parts_stand_still = false}),
-              IsSupersetOf({"committed", "committed at the second try"}));
-}
-
 TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));
@@ -139,30 +129,6 @@ TEST(Exploration, TheCommitOfTwoRounds) {
   EXPECT_THAT(
       explore({.guests = 2, .commit_each = true, .start = Start::kAudited, .faults = 2}),
       IsSupersetOf({"committed", "parted", "taken back", "aborted in etcd", "quarantined"}));
-}
-
-TEST(Exploration, OneMortalGuest) {
-  EXPECT_THAT(explore({.guests = 1,
-                       .start = Start::kReady,
-                       .faults = 2,
-                       .writes = 1,
-                       .parts_stand_still = false,
-                       .mortal = true}),
-              IsSupersetOf({"committed", "taken back", "aborted alone", "a spare is left"}));
-}
-
-TEST(Exploration, TheCommitOfTwoMortalGuests) {
-  EXPECT_THAT(explore({.guests = 2, .start = Start::kAudited, .faults = 2, .mortal = true}),
-              IsSupersetOf({"committed", "parted", "taken back", "a spare is left"}));
-}
-
-TEST(Exploration, TheCommitOfTwoRoundsOfMortalGuests) {
-  EXPECT_THAT(explore({.guests = 2,
-                       .commit_each = true,
-                       .start = Start::kAudited,
-                       .faults = 2,
-                       .mortal = true}),
-              IsSupersetOf({"committed", "parted", "taken back", "a spare is left"}));
 }
 
 }  // namespace

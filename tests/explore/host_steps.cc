@@ -86,12 +86,8 @@ void World::Explorer::restart(World& world, Host<P>& host) {
 void World::Explorer::source() {
   const Host<SourceProtocol>& host = world_.source_;
   agents(&World::source_);
-  if (!host.parties.empty() &&
-      is<source_commit::InDoubt>(host.parties.front().protocol.state().commit))
-    may_happen("a tick on a long path",
-               [](World& next) { next.step(next.source_, 0, Tick{.doubt_grace = 1h}); });
   for (size_t i = 0; i < host.local.size(); ++i)
-    may("a guest on the source reports",
+    may("a guest pauses",
         [=](World& next) { tell(next, next.source_, pop(next.source_.local, i)); });
   for (const GuestIndex guest : world_.terms_->all_guests()) guest_on_source(guest);
   if (!host.linked) return;
@@ -101,18 +97,11 @@ void World::Explorer::source() {
   }
 }
 
-// Unless it is mortal, a lent guest's memory outlives its process for as long as the agent lives.
+// A lent guest's memory outlives its process for as long as the agent lives.
 void World::Explorer::guest_on_source(GuestIndex guest) {
   const Copy& copy = world_.copy_on(Part::kSource, guest);
   const auto kill = [=](World& next) { next.source_.copies[raw(guest)] = {.killed = true}; };
-  if (world_.scope_->mortal &&
-      (copy.standing == Standing::kLent || copy.standing == Standing::kResident)) {
-    may_fail("a mortal guest dies on the source", [&](World& next) {
-      const uint32_t loan = copy.standing == Standing::kLent ? copy.memory.loan : 0;
-      next.source_.copies[raw(guest)] = {.memory = {.loan = loan}, .killed = true};
-      if (next.source_.life == Life::kUp) next.source_.local.emplace_back(Died{guest});
-    });
-  } else if (copy.standing == Standing::kLent) {
+  if (copy.standing == Standing::kLent) {
     may_fail("a lent guest's process dies with the source's agent", [=](World& next) {
       next.crash_agent(next.source_);
       kill(next);
@@ -218,14 +207,11 @@ void World::Explorer::report(World& world, const Event& event) {
   Copy& copy = world.destination_.copies[raw(guest)];
   if (const auto* due = std::get_if<Checkpoint>(&event))
     return world.take_checkpoint(guest, due->last);
-  if (is<Filled, Audited>(event) &&
-      !is<destination_loan::Borrowed>(world.destination_.parties.front().protocol.loan(guest)))
-    return;
-  if (is<Filled>(event)) {
-    copy.filled = true;
-    world.destination_.local.emplace_back(Audited{guest});
+  if (is<Audited>(event)) {
+    if (!is<destination_loan::Borrowed>(world.destination_.parties.front().protocol.loan(guest)))
+      return;
+    world.send(&Link::bulk_back, {.event = event, .loan = copy.memory.loan});
   }
-  if (is<Audited>(event)) world.send(&Link::bulk_back, {.event = event, .loan = copy.memory.loan});
   if (is<Paused>(event)) copy.running = false;
   if (copy.standing == Standing::kNone && !copy.running) copy = {.killed = copy.killed};
   tell(world, world.destination_, event);

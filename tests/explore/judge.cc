@@ -49,13 +49,6 @@ void World::judge_word(Part host, const Word& word) {
   }
 }
 
-void World::judge_parting_word(const Guests& alive) {
-  for (const GuestIndex guest : alive) {
-    if (!copy_on(Part::kSource, guest).whole())
-      violation_ = "the source parts with the word that it has a guest alive, and has not";
-  }
-}
-
 // The one rule. Its only exception is an operator's order.
 void World::judge_end_of_copy(Part host, GuestIndex guest) {
   const Copy& copy = copy_on(host, guest);
@@ -63,9 +56,6 @@ void World::judge_end_of_copy(Part host, GuestIndex guest) {
   if (host == Part::kSource) {
     if (!contains(source_.vouched_for, guest))
       violation_ = "the source ends a whole copy without the destination's word";
-  } else if (copy.filled) {
-    if (!contains(destination_.vouched_for, guest))
-      violation_ = "the destination ends a whole copy of a mortal guest without the source's word";
   } else if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort) {
     if (!contains(destination_.vouched_for, guest))
       violation_ = "the destination ends a whole copy that has leave, without the source's word";
@@ -75,7 +65,6 @@ void World::judge_end_of_copy(Part host, GuestIndex guest) {
 // Before the commit, an `abort` may win, and so end the copies that the destination has.
 void World::judge_abort_by_source(uint32_t round) {
   if (round < etcd_.rounds.size() && etcd_.rounds[round].outcome) return;
-  if (scope_->mortal) return;  // It may not end those, and `judge_end_of_copy` sees to that.
   for (const GuestIndex guest : without(terms_->all_guests(), etcd_.deleted)) {
     const Copy& there = copy_on(Part::kDestination, guest);
     if (!copy_on(Part::kSource, guest).whole() && there.standing == Standing::kInDoubt &&
@@ -99,11 +88,7 @@ const char* World::unsafe() const {
     if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
-    const auto* const gone =
-        std::get_if<source_loan::Gone>(&source_.parties.front().protocol.loan(guest));
-    if (gone != nullptr && gone->lost && !here.killed)
-      return "P9: the source says that it has lost a guest that it has";
-    const bool given_up = gone != nullptr && !gone->lost;
+    const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
     // A copy in quarantine says that the source does not know.
     if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
@@ -141,9 +126,6 @@ const char* World::unsettled() const {
       if (copy.standing == Standing::kQuarantined) {
         if (copy_on(peer_of(host), guest).whole() || contains(etcd_.deleted, guest))
           return "P5: a copy stays in quarantine for no reason";
-      } else if (copy.standing == Standing::kSpare) {
-        if (copy_on(Part::kSource, guest).whole() || contains(etcd_.deleted, guest))
-          return "P5: a spare is kept for no reason";
       } else if (copy.whole() && (copy.standing != Standing::kResident || !executes(copy))) {
         return "a whole copy neither runs nor is in quarantine";
       }
@@ -164,12 +146,11 @@ const char* World::unsettled() const {
 std::string World::ending() const {
   const auto any = [&](auto wanted) { return std::ranges::any_of(etcd_.rounds, wanted); };
   if (needs_operator()) return "quarantined";
-  if (has(destination_.copies, Standing::kSpare)) return "a spare is left";
   if (parted()) return "parted";
   const Guests all = terms_->all_guests();
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
-    return leave_revoked_ ? "committed at the second try" : "committed";
+    return "committed";
   if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
   if (any([](const Keys& keys) { return keys.outcome.has_value(); })) return "aborted in etcd";
   return "aborted alone";

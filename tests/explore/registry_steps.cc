@@ -52,14 +52,12 @@ void World::Explorer::new_call(Host<P> World::*side, size_t index) {
   const Party<P>& party = (world_.*side).parties[index];
   const std::optional<Request> request = request_of(world_.*side, party);
   if (!request || is<CheckPeer>(*request)) return;  // Nothing may be known of the peer.
-  const uint32_t round = party.recovered_round.value_or(std::visit(
-      [](const auto& each) {
-        if constexpr (requires { each.round; }) return each.round.number;
-        return 0U;
-      },
-      *request));
+  const uint32_t round = party.recovered_round.value_or(
+      std::visit(Cases{[](Probe) { return 0U; }, [](CheckPeer) { return 0U; },
+                       [](const auto& each) { return each.round.number; }},
+                 *request));
   const Call call{Host<P>::kPart, round, for_etcd(*request, party.members)};
-  if (is<Probe, Read, Inquire>(*request)) {
+  if (is<Probe, Read>(*request)) {
     World told = world_;
     const Event answer = told.etcd_.serve(call);
     told.step(told.*side, index, answer);
@@ -72,8 +70,6 @@ void World::Explorer::new_call(Host<P> World::*side, size_t index) {
     (next.*side).parties[index].call = call;
     if (const auto* vouch = std::get_if<Vouch>(&call.request))
       next.judge_word(call.by, vouch->word);
-    if (const auto* claim = std::get_if<Claim>(&call.request))
-      next.judge_parting_word(claim->alive);
     const auto* const decide = std::get_if<Decide>(&call.request);
     if (call.by == Part::kSource &&
         (is<Abandon>(call.request) || (decide != nullptr && decide->proposal == Outcome::kAbort)))
@@ -84,8 +80,7 @@ void World::Explorer::new_call(Host<P> World::*side, size_t index) {
 template <typename P>
 bool World::Explorer::has_nothing_to_do(const Host<P>& host) {
   return host.life == Life::kUp && std::ranges::all_of(host.parties, [&](const Party<P>& party) {
-           const std::optional<Request> request = request_of(host, party);
-           return party.protocol.finished() && !party.call && (!request || is<Inquire>(*request));
+           return party.protocol.finished() && !party.call && !request_of(host, party);
          });
 }
 
@@ -113,9 +108,7 @@ void World::Explorer::destination_settles_records() {
     const bool last = round + 1 == rounds.size() || rounds[round + 1].guests.empty();
     const bool settled = keys.guests.empty() || keys.closed || keys.outcome == Outcome::kAbort ||
                          keys.words.at(raw(Part::kDestination));
-    const bool spares = std::ranges::count(host.copies, Standing::kSpare, &Copy::standing) > 0;
-    const bool wanted = has_copies_for(host.copies, round) || (!settled && (round == 0 || last)) ||
-                        (round == 0 && spares);
+    const bool wanted = has_copies_for(host.copies, round) || (!settled && (round == 0 || last));
     if (!wanted ||
         std::ranges::count(host.parties, round, &Party<DestinationProtocol>::recovered_round) > 0)
       continue;

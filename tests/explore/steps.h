@@ -44,7 +44,6 @@ inline auto look_at(const std::vector<Copy>& copies, const Guests& members) {
   return [&](GuestIndex guest) {
     const Copy& copy = copies[raw(members[raw(guest)])];
     if (copy.standing == Standing::kQuarantined) return Holding::kQuarantined;
-    if (copy.standing == Standing::kSpare) return Holding::kSpare;
     return copy.whole() ? Holding::kRunnable : Holding::kNothing;
   };
 }
@@ -58,14 +57,6 @@ std::optional<Request> request_of(const Host<P>& host, const Party<P>& party) {
 template <typename P>
 void World::step(Host<P>& host, size_t index, const Event& event) {
   if (const auto* word = std::get_if<Word>(&event)) add_to(host.vouched_for, word->alive);
-  if (const auto* last_word = std::get_if<Abort>(&event))
-    add_to(host.vouched_for, last_word->alive);
-  if (const auto* claimed = std::get_if<Claimed>(&event);
-      claimed != nullptr && host.kPart == Part::kDestination) {
-    add_to(host.vouched_for, claimed->alive);
-    if (claimed->listed && claimed->listed->peers_word)
-      add_to(host.vouched_for, claimed->listed->peers_word->alive);
-  }
   if (const auto* listed = std::get_if<Listed>(&event); listed != nullptr && listed->peers_word)
     add_to(host.vouched_for, listed->peers_word->alive);
 
@@ -74,8 +65,7 @@ void World::step(Host<P>& host, size_t index, const Event& event) {
   for (const Effect& effect :
        party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
                            look_at(host.copies, members))) {
-    if (is<SetExpiry, NoteEpoch, HoldClients, Redirect, SendHome>(effect)) continue;
-    if (is<NoteCommit>(effect) && (host.kPart == Part::kSource || !scope_->mortal)) continue;
+    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect>(effect)) continue;
     if (is<Send>(effect) && (!host.linked || party.recovered_round)) continue;
     const GuestIndex* const guest = guest_in(effect);
     carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});

@@ -10,21 +10,20 @@
 namespace caravan::explore {
 namespace {
 
-const Terms& terms_for(size_t guests, bool commit_each, bool mortal) {
+const Terms& terms_for(size_t guests, bool commit_each) {
   constexpr size_t kMostGuests = 3;
   static const std::vector<Terms> kAll = [] {
     std::vector<Terms> all;
-    for (size_t i = 0; i < 4 * (kMostGuests + 1); ++i) {
+    for (size_t i = 0; i < 2 * (kMostGuests + 1); ++i) {
       all.push_back({.source = "h1",
                      .destination = "h2",
-                     .vms = std::vector<std::string>(i / 4, "vm"),
+                     .vms = std::vector<std::string>(i / 2, "vm"),
                      .commit_each = i % 2 == 1,
                      .resume_within = kDefaultResumeWithin});
-      if (i % 4 >= 2) all.back().mortal = all.back().all_guests();
     }
     return all;
   }();
-  return kAll.at(4 * guests + (mortal ? 2 : 0) + (commit_each ? 1 : 0));
+  return kAll.at(2 * guests + (commit_each ? 1 : 0));
 }
 
 Event as_event(const PeerMessage& message) {
@@ -44,7 +43,7 @@ Guests kept_for(uint32_t round, const Guests& members, const std::vector<Copy>& 
 }  // namespace
 
 World::World(const Scope& scope)
-    : terms_(&terms_for(scope.guests, scope.commit_each, scope.mortal)),
+    : terms_(&terms_for(scope.guests, scope.commit_each)),
       scope_(&scope),
       writes_left_(scope.writes),
       acknowledged_(scope.guests) {
@@ -53,8 +52,7 @@ World::World(const Scope& scope)
   source_.copies.assign(guests, {Standing::kResident, true});
   source_.parties.push_back({SourceProtocol(*terms_), all});
   destination_.copies.assign(guests, {Standing::kArriving, false, Instant{}});
-  destination_.parties.push_back(
-      {DestinationProtocol(terms_for(guests, scope.commit_each, false)), all});
+  destination_.parties.push_back({DestinationProtocol(*terms_), all});
   etcd_.rounds = {{all}};
   for (const Event& event : {Event(Offered{}), Event(Admitted{}), Event(Built{})}) {
     step(source_, 0, event);
@@ -75,8 +73,6 @@ void World::lend_and_audit() {
   source_.local = destination_.local = {};
   link_ = {};
   for (const GuestIndex guest : all) {
-    destination_.copies[raw(guest)].filled = scope_->mortal;
-    if (scope_->mortal) step(destination_, 0, Filled{guest});
     step(destination_, 0, Audited{guest});
     // Which guests share a round depends on when the source hears of each.
     if (terms_->commit_each) {
@@ -94,57 +90,51 @@ void World::send(std::vector<Message> Link::*lane, Message message) {
 void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestIndex guest) {
   Copy& copy = host.copies[raw(guest)];
   Copy::Memory& memory = copy.memory;
-  std::visit(Cases{
-                 [&](const Send& sent) {
-                   if (const auto* word = std::get_if<Word>(&sent.message))
-                     judge_word(Part::kSource, *word);
-                   if (const auto* last_word = std::get_if<Abort>(&sent.message))
-                     judge_parting_word(last_word->alive);
-                   send(&Link::forward, {as_event(sent.message)});
-                 },
-                 [&](Pause) {
-                   if (copy.killed && copy.memory.loan != 0)
-                     violation_ = "a guest that died on loan is sent again";
-                   host.local.emplace_back(Paused{guest});
-                 },
-                 [&](HandOver handover) {
-                   if (!copy.killed) copy.standing = Standing::kLent;
-                   copy.running = false;
-                   memory.loan = handover.loan;
-                   send(&Link::forward,
-                        {HandedOver{guest, handover.loan, handover.on_loan},
-                         memory.differs ? std::optional(memory.version) : std::nullopt});
-                 },
-                 [&](ApplyCheckpoint) {
-                   if (copy.killed) violation_ = "a checkpoint is acknowledged against a dead copy";
-                   memory.version = *arriving_;
-                   const uint64_t number = std::visit(
-                       [](const auto& loan) -> uint64_t {
-                         if constexpr (requires { loan.checkpoint; })
-                           return *std::optional<uint64_t>(loan.checkpoint);
-                         return 0;
-                       },
-                       host.parties.front().protocol.loan(guest));
-                   send(&Link::forward, {Applied{guest, number}});
-                 },
-                 [&](Resend) { memory.differs |= arriving_.has_value(); },
-                 [&](NoteRound noted) { copy.round = noted.round; },
-                 [&](Resume) {
-                   if (copy.killed) return;
-                   copy = {Standing::kResident, true, kNever, std::nullopt, memory};
-                   std::erase_if(host.local, [&](const Event& e) { return *guest_in(e) == guest; });
-                 },
-                 [&](Quarantine) {
-                   if (copy.whole())
-                     copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
-                 },
-                 [&](In<Retire, Destroy, Discard> auto) {
-                   judge_end_of_copy(Part::kSource, guest);
-                   copy = {.killed = copy.killed};
-                 },
-                 []<typename E>(const E&) requires(!In<E, Retire, Destroy, Discard>){},
-             },
-             effect);
+  std::visit(
+      Cases{
+          [&](const Send& sent) {
+            if (const auto* word = std::get_if<Word>(&sent.message))
+              judge_word(Part::kSource, *word);
+            send(&Link::forward, {as_event(sent.message)});
+          },
+          [&](Pause) { host.local.emplace_back(Paused{guest}); },
+          [&](HandOver handover) {
+            copy.standing = Standing::kLent;
+            copy.running = false;
+            memory.loan = handover.loan;
+            send(&Link::forward, {HandedOver{guest, handover.loan, handover.on_loan},
+                                  memory.differs ? std::optional(memory.version) : std::nullopt});
+          },
+          [&](ApplyCheckpoint) {
+            memory.version = *arriving_;
+            const uint64_t number = std::visit(
+                [](const auto& loan) -> uint64_t {
+                  if constexpr (requires { loan.checkpoint; })
+                    return *std::optional<uint64_t>(loan.checkpoint);
+                  return 0;
+                },
+                host.parties.front().protocol.loan(guest));
+            send(&Link::forward, {Applied{guest, number}});
+          },
+          [&](Resend) { memory.differs |= arriving_.has_value(); },
+          [&](NoteRound noted) { copy.round = noted.round; },
+          [&](Resume) {
+            if (copy.killed) return;
+            copy = {Standing::kResident, true, kNever, std::nullopt, memory};
+            std::erase_if(host.local,
+                          [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
+          },
+          [&](Quarantine) {
+            if (copy.whole())
+              copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
+          },
+          [&](In<Retire, Destroy, Discard> auto) {
+            judge_end_of_copy(Part::kSource, guest);
+            copy = {.killed = copy.killed};
+          },
+          []<typename E>(const E&) requires(!In<E, Retire, Destroy, Discard>){},
+      },
+      effect);
 }
 
 void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, GuestIndex guest) {
@@ -179,8 +169,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                        lent.memory.version != memory.version && !copy.killed)
                      violation_ = "P1: a guest is handed over with other memory than the source's";
                    copy.running = !copy.killed;
-                   copy.filled = false;
-                   report(scope_->mortal ? Event(Filled{guest}) : Audited{guest});
+                   report(Audited{guest});
                  },
                  [&](SetLease lease) { copy.lease_end = lease.until; },
                  [&](ReleaseOutput output) {
@@ -194,14 +183,9 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  [&](Pause) { report(Paused{guest}); },
                  [&](RollBack) {
                    if (copy.running) violation_ = "a guest is rolled back while it executes";
-                   if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort)
-                     violation_ = "a guest is rolled back while its leave may stand";
-                   leave_revoked_ |= std::exchange(copy.round, std::nullopt).has_value();
-                   if (copy.whole()) copy.standing = Standing::kArriving;
                    memory.reply_awaits = 0;
                    std::erase_if(host.local, [&](const Event& event) {
-                     return is<Filled, Audited, Checkpoint, Paused>(event) &&
-                            *guest_in(event) == guest;
+                     return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;
                    });
                  },
                  [&](NoteRound noted) {
@@ -214,14 +198,9 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    acknowledged_[raw(guest)] = ++memory.version;  // Its clients no longer wait.
                  },
                  [&](Quarantine) {
-                   if (copy.whole())
-                     copy.standing = copy.committed || !scope_->mortal ? Standing::kQuarantined
-                                                                       : Standing::kSpare;
-                   if (copy.standing == Standing::kSpare && !copy.filled)
-                     violation_ = "a copy that lacks pages is kept as a spare";
+                   if (copy.whole()) copy.standing = Standing::kQuarantined;
                    report(Paused{guest});
                  },
-                 [&](NoteCommit) { copy.committed = true; },
                  [&](Discard) { destroy(); },
                  [&](Destroy) { destroy(); },
                  [](const auto&) {},
@@ -241,7 +220,7 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
 
 void World::take_up(Host<SourceProtocol>& host, uint32_t round) {
   const Keys& keys = etcd_.rounds[round];
-  host.parties.push_back({recover_source(terms_for(keys.guests.size(), false, scope_->mortal),
+  host.parties.push_back({recover_source(terms_for(keys.guests.size(), false),
                                          kept_for(round, keys.guests, host.copies), keys.leave,
                                          now_, look_at(host.copies, keys.guests)),
                           keys.guests, round});
@@ -249,10 +228,9 @@ void World::take_up(Host<SourceProtocol>& host, uint32_t round) {
 
 void World::take_up(Host<DestinationProtocol>& host, uint32_t round) {
   const Guests& members = etcd_.rounds[round].guests;
-  const Guests kept = kept_for(round, members, host.copies);
-  host.parties.push_back({recover_destination(terms_for(members.size(), false, false), kept,
-                                              scope_->mortal ? kept : Guests{}),
-                          members, round});
+  host.parties.push_back(
+      {recover_destination(terms_for(members.size(), false), kept_for(round, members, host.copies)),
+       members, round});
 }
 
 }  // namespace caravan::explore

@@ -18,7 +18,7 @@ namespace caravan::explore {
 using namespace protocol;
 
 enum class Part { kSource, kDestination, kEtcd };
-enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt, kQuarantined, kSpare };
+enum class Standing { kNone, kResident, kLent, kArriving, kInDoubt, kQuarantined };
 enum class Life { kUp, kAgentDown, kDead };
 
 // One guest's copy on one host, with what is noted beside it. It outlives the host's agent.
@@ -38,10 +38,6 @@ struct Copy {
   std::optional<uint32_t> round;  // Once it has leave.
   Memory memory;
   bool killed = false;  // By a fault, and not by the protocol.
-  // For the judge, of a mortal guest on the destination: it has had all of its pages on a loan, and
-  // the source has sent none since.
-  bool filled = false;
-  bool committed = false;  // It is noted on the destination, where it tells a spare apart.
 
   bool whole() const { return standing != Standing::kNone; }
   bool awaits_outcome() const {
@@ -134,7 +130,6 @@ struct Scope {
   int faults;
   int writes = 0;                 // By clients, to a guest on loan.
   bool parts_stand_still = true;  // Or else only the whole world does.
-  bool mortal = false;            // The guests' memory dies with their processes.
 };
 
 struct Successor;
@@ -176,7 +171,6 @@ class World {
   // The judge.
   void judge_word(Part host, const Word& word);
   void judge_end_of_copy(Part host, GuestIndex guest);
-  void judge_parting_word(const Guests& alive);
   void judge_abort_by_source(uint32_t round);
   std::optional<Part> settled_owner(GuestIndex guest) const;
   bool parted() const;
@@ -207,7 +201,6 @@ class World {
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
   bool guest_died_before_list_ = false;  // On the destination. The group should go back whole.
-  bool leave_revoked_ = false;  // The destination has given back a guest whose leave it had taken.
   const char* violation_ = nullptr;
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.

@@ -23,15 +23,13 @@ target_link_libraries(simulate PRIVATE caravan::sim CLI11::CLI11)
 if(CARAVAN_SANITIZE)
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 500)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 50 --random-planner)
-  add_test(NAME Simulation.NoMortalGuestsLastCopyIsEnded COMMAND simulate --seeds 100 --mortals)
 else()
   add_test(NAME Simulation.EveryPromiseHolds COMMAND simulate --seeds 10000 --all-paths)
   add_test(NAME Simulation.APlannerCanCostOnlyTime COMMAND simulate --seeds 1500 --random-planner)
-  add_test(NAME Simulation.NoMortalGuestsLastCopyIsEnded COMMAND simulate --seeds 2000 --mortals)
 endif()
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 set_tests_properties(Simulation.EveryPromiseHolds Simulation.APlannerCanCostOnlyTime
-  Simulation.NoMortalGuestsLastCopyIsEnded PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+  PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 
 # Two runs of the program, so that nothing may hang on addresses, the real time or the other seeds.
 add_test(NAME Simulation.ASeedReplaysExactly COMMAND sh -c

@@ -5,8 +5,7 @@
 #include <algorithm>
 
 #include "agent/host/reconciler.h"
-#include "hypervisor/process/instance.h"
-#include "hypervisor/simulated/backend.h"
+#include "hypervisor/simulated/instance.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -52,28 +51,6 @@ class CopyHandle final : public GuestProcess {
   Copy& copy_;
 };
 
-// Simulated guests, of which some are mortal.
-class EitherKind final : public GuestKind {
-  static const GuestKind& of(std::string_view boot) {
-    return simulated_kind(Life::is_mortal(boot));
-  }
-
-  bool made(PageView) const override { return true; }
-  bool runs(std::string_view) const override { return true; }
-  Result<std::string> boot_for(PageView last_page, const GuestWishes& wishes) const override {
-    return simulated_kind().boot_for(last_page, wishes);
-  }
-  Result<std::unique_ptr<ProcessGuest>> create(Hypervisor& host,
-                                               const GuestSpec& spec) const override {
-    return of(spec.boot).create(host, spec);
-  }
-  std::unique_ptr<ProcessGuest> reopen(Hypervisor& host, GuestRegion region) const override {
-    const GuestKind& kind = of(region.boot());
-    return kind.reopen(host, std::move(region));
-  }
-  std::vector<std::string> command() const override { return {}; }
-} const kEitherKind;
-
 Fd reopen(int fd) { return Fd(::dup(fd)); }
 
 GuestRegion reopen(const GuestRegion& region) {
@@ -93,8 +70,7 @@ Agent& Agent::start(Machine& machine) {
 }
 
 Agent::Agent(Machine& machine)
-    : ProcessBackend({&kEitherKind}),
-      machine_(machine),
+    : machine_(machine),
       scheduler_(machine.world().scheduler),
       process_{machine.clock()},
       registry_(machine.world().etcd.connect(machine.name())) {}
@@ -153,8 +129,8 @@ void Agent::take_over_host() {
     if (orphan->is(Standing::kInDoubt)) chronicle.reach("an agent adopted a guest in doubt");
     if (orphan->applying_checkpoint()) chronicle.reach("an agent adopted half of a checkpoint");
     machine_.world().custody.agent_adopts(*orphan);
-    if (const auto vm = take_over(*hypervisor_, reopen(orphan->region())))
-      ProcessGuest::of(*vm).attach(watch(vm, *orphan));
+    if (const auto vm = SimulatedGuest::adopt(*hypervisor_, reopen(orphan->region())))
+      SimulatedGuest::of(*vm).attach(watch(vm, *orphan));
   }
   hypervisor_->finish_adoption();
 }
@@ -194,7 +170,8 @@ void Agent::serve_guests() {
 Result<std::unique_ptr<GuestProcess>> Agent::start_process(const std::shared_ptr<Vm>& vm) {
   Copy* copy = nullptr;
   unlocked([&] {
-    copy = &machine_.add_copy(reopen(ProcessGuest::of(*vm).region()), hypervisor_->store().arena());
+    copy =
+        &machine_.add_copy(reopen(SimulatedGuest::of(*vm).region()), hypervisor_->store().arena());
   });
   return watch(vm, *copy);
 }

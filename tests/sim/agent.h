@@ -23,7 +23,7 @@ enum class Gap { kBeforeWork, kAfterWork };
 //
 // It is never destroyed. A killed process runs no destructors, and these would open gates and free
 // frames behind the successor's back.
-class Agent final : Platform, HostLock, ProcessBackend {
+class Agent final : Platform, HostLock, SimulatedBackend {
  public:
   static Agent& start(Machine& machine);
 

@@ -34,7 +34,6 @@ constexpr const char* kRarePaths[] = {
     "a guest was inside its gate when that closed",
     "a guest came back with pages that had no receipt",
     "a guest was lent again",
-    "a guest whose round was aborted was given back",
     "a leave was declined",
     "a migration resumed",
     "a migration resumed after leave was given",
@@ -97,7 +96,6 @@ struct Report {
     std::_Exit(0);
   };
   World world(seed, {campaign.trace, fail});
-  world.mortals = campaign.mortals;
   if (campaign.random_planner) {
     plant_random_planner(world.dice);
     world.settles_within = 24h;  // It may take a minute for each page. Standstill sees to that.

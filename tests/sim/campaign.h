@@ -27,7 +27,6 @@ struct Campaign {
   unsigned jobs = 1;
   size_t most_failures = 10;    // It stops early after so many.
   bool random_planner = false;  // See random_planner.h.
-  bool mortals = false;         // See World.
   bool trace = false;
 };
 

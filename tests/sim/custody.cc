@@ -40,13 +40,11 @@ void Custody::agent_adopts(const Copy& copy) {
   if (Holding* const holding = find(copy)) holding->agent = &copy.machine().agent().process();
 }
 
-// A lent copy was not executing, so its memory is whole for as long as an agent holds it, unless it
-// is mortal.
+// A lent copy was not executing, so its memory is whole for as long as an agent holds it.
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
   if (holding == nullptr) return;
-  if (holding->standing != Standing::kLent || world_.oracle.lives().at(copy.name()).mortal())
-    holding->until = world_.scheduler.now();
+  if (holding->standing != Standing::kLent) holding->until = world_.scheduler.now();
   if (holding->agent->dead) drop(*holding);
 }
 
@@ -73,25 +71,19 @@ void Custody::follow(Holding& holding) {
   const Standing standing = holding.copy->metadata().standing;
   if (standing == Standing::kGone) return end(holding);
   const Standing before = std::exchange(holding.standing, standing);
-  const Life& life = world_.oracle.lives().at(holding.copy->name());
-  // A copy that is rolled back is whole no more, so that counts as its end. A mortal one is kept.
-  if (before == Standing::kInDoubt && standing == Standing::kArriving && !holding.until) {
-    world_.chronicle.reach("a guest whose round was aborted was given back");
-    if (!life.mortal()) check_end(holding);
-    holding.whole_since.reset();
-  }
   // A resident that was killed between two steps can still be handed over, and is whole again then.
-  if (holding.until && standing == Standing::kLent && !life.mortal())
+  if (holding.until && standing == Standing::kLent)
     holding.until = holding.whole_since = std::nullopt;
   if (holding.until || standing == Standing::kCreating || standing == Standing::kArriving) return;
   if (!holding.whole_since) holding.whole_since = world_.scheduler.now();
 
+  const Life& life = world_.oracle.lives().at(holding.copy->name());
   // It need not be the latest: a host that has stood still may only now be taking an old leave.
   if (standing != Standing::kResident)
     holding.move = &world_.oracle.move(holding.copy->metadata().migration.str());
   if (holding.move == nullptr) return;
   Move::Member& member = holding.move->member(life.spec.name);
-  member.leave_accepted |= standing == Standing::kInDoubt && !holding.spare();
+  member.leave_accepted |= standing == Standing::kInDoubt;
   if (standing != Standing::kResident) return;
   const Machine& host = holding.copy->machine();
   if (before == Standing::kInDoubt && member.refused && life.revived_on != host.name()) {
@@ -129,9 +121,7 @@ void Custody::check_end(const Holding& holding) {
   const Move& move = *holding.move;
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");
   const Move::Member& member = move.member(life.spec.name);
-  if (life.mortal() && &host == move.destination && member.parted_with) return;
-  if (member.fate == Move::Fate::kAborted && &host == move.destination && !life.mortal()) return;
-  if (holding.spare() && has_moved_on(life, move, world_.oracle.moves())) return;
+  if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
   if (!member.vouched_for_by.contains(move.other_end(host).name()) &&
       !has_moved_on(life, move, world_.oracle.moves())) {
@@ -142,8 +132,7 @@ void Custody::check_end(const Holding& holding) {
 void Custody::abort_won(const Move& move, const Move::Member& member, const Etcd::Caller& caller) {
   const Life& life = *member.life;
   if (!life.promised) return;
-  // No abort may end a mortal guest's copy, and `check_end` sees to that.
-  if (caller.host == move.source->name() && member.leave_stands && !life.mortal() &&
+  if (caller.host == move.source->name() && member.leave_stands &&
       !life.whole_on(*move.source, caller.sent_at)) {
     world_.chronicle.violation("P3: {} proposed abort, though it had lost {}, which has leave",
                                caller.host, life.spec.name);
@@ -175,16 +164,6 @@ void Custody::check_word(Move& move, const Word& word, Time sent_at) {
   }
 }
 
-void Custody::check_parting_word(Move& move, const Word& word, Time sent_at) {
-  for (const std::string& name : word.alive) {
-    Move::Member& member = move.member(name);
-    member.parted_with = true;
-    if (member.life->promised && !member.life->whole_on(*word.speaker, sent_at))
-      world_.chronicle.violation("P3: {} parts with the word that it has {}, and does not",
-                                 word.speaker->name(), name);
-  }
-}
-
 void Custody::hear(Move& move, const Word& word) {
   for (const std::string& name : word.alive)
     move.member(name).vouched_for_by.insert(word.speaker->name());
@@ -193,17 +172,11 @@ void Custody::hear(Move& move, const Word& word) {
 void Custody::read_words(Move& move, const Etcd::Caller& caller) {
   for (const Machine* const speaker : {move.source, move.destination}) {
     if (speaker->name() != caller.host) continue;
-    std::set<std::string> rounds = move.rounds();
-    rounds.insert(move.id);
-    for (const std::string& round : rounds) {
+    for (const std::string& round : move.rounds()) {
       if (move.words_in_etcd.contains({round, caller.host})) continue;
       const std::optional<Word> word = word_in(world_.etcd, round, *speaker);
       if (!word) continue;
       move.words_in_etcd.emplace(round, caller.host);
-      if (speaker == move.source && outcome_in(world_.etcd, round) != Outcome::kCommit) {
-        check_parting_word(move, *word, caller.sent_at);
-        continue;
-      }
       check_word(move, *word, caller.sent_at);
       hear(move, *word);
     }
@@ -215,8 +188,6 @@ void Custody::sent(const Crossing& crossing) {
   Move& move = world_.oracle.move(crossing.migration);
   if (const std::optional<Word> word = word_in(crossing, move))
     check_word(move, *word, world_.scheduler.now());
-  if (const std::optional<Word> word = parting_word_in(crossing, move))
-    check_parting_word(move, *word, world_.scheduler.now());
 }
 
 void Custody::delivered(const Crossing& crossing) {

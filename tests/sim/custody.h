@@ -21,9 +21,6 @@ struct World;
 // Before that only the destination ends a copy: one that has no leave, or whose `abort` has won.
 // And nobody proposes `abort` to the cost of a copy that it could know to be the only one.
 //
-// The destination ends a mortal guest's copy that has leave, or is a spare, only on the source's
-// word, which is its parting word if no commit has won.
-//
 // The one exception is an operator's order.
 class Custody final : Tap {
  public:
@@ -49,7 +46,6 @@ class Custody final : Tap {
   void drop(Holding& holding);
   void check_end(const Holding& holding);
   void check_word(Move& move, const Word& word, Time sent_at);
-  void check_parting_word(Move& move, const Word& word, Time sent_at);
   static void hear(Move& move, const Word& word);
 
   World& world_;

@@ -50,10 +50,6 @@ bool must_be_kept(const Vm& vm, Machine& machine) {
   if (!vm.metadata().quarantined) return false;
   const Move& move = machine.world().oracle.move(vm.metadata().migration.str());
   const Move::Member& member = move.member(vm.name());
-  if (vm.spare()) {
-    const std::optional<Word> word = word_in(machine.world().etcd, move.id, *move.source);
-    return member.life->mortal() && (!word || std::ranges::count(word->alive, vm.name()) == 0);
-  }
   return member.life->whole_on(machine, machine.world().scheduler.now()) &&
          move.runner(member) == move.source && !has_word(move, member, machine);
 }

@@ -43,14 +43,12 @@ void resolve_quarantines(World& world) {
       const std::shared_ptr<Vm> vm = machine.agent().hypervisor().find(name);
       const Move::Member& member = holding.move->member(name);
       const Machine& other = holding.move->other_end(machine);
-      const bool stranded = holding.spare() || holding.move->runner(member) == &other ||
-                            holding.move->left_to_operator(member);
+      const bool stranded =
+          holding.move->runner(member) == &other || holding.move->left_to_operator(member);
       if (!vm || !is_quarantined(*vm) || life.deleted() || !stranded ||
           life.whole_on(other, world.scheduler.now()))
         continue;
-      const bool outdated = holding.spare() && life.last_compared.first != holding.copy;
-      (member.taken_over_by == nullptr && !outdated ? revive(machine, name)
-                                                    : discard(machine, name))
+      (member.taken_over_by == nullptr ? revive(machine, name) : discard(machine, name))
           .IgnoreError();
       break;
     }

@@ -61,11 +61,6 @@ std::optional<Word> word_in(const Crossing& crossing, const Move& move) {
   return Word{crossing.forward ? move.source : move.destination, names_of(word.alive(), move)};
 }
 
-std::optional<Word> parting_word_in(const Crossing& crossing, const Move& move) {
-  if (!crossing.forward || !crossing.header.has_abort()) return std::nullopt;
-  return Word{move.source, names_of(crossing.header.abort().alive(), move)};
-}
-
 bool voids_leave(const Crossing& crossing, const std::string& round) {
   const wire::Header& header = crossing.header;
   return !crossing.forward &&

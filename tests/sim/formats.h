@@ -30,7 +30,6 @@ std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round);
 std::optional<Names> list_in(Etcd& etcd, const std::string& round);
 std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker);
 std::optional<Word> word_in(const Crossing& crossing, const Move& move);
-std::optional<Word> parting_word_in(const Crossing& crossing, const Move& move);
 // Whether it tells the source that the destination holds no leave for that round.
 bool voids_leave(const Crossing& crossing, const std::string& round);
 // Whether it is one of the steps from the leave to the last word.

@@ -24,12 +24,6 @@ struct Holding {
   std::optional<Time> whole_since;  // One that arrives is whole once it has leave.
   std::optional<Time> until;        // When it was ended, or destroyed by faults.
   bool given_up = false;            // By an operator.
-
-  // The destination keeps it in quarantine, though it has seen no commit.
-  bool spare() const {
-    const Metadata& noted = copy->metadata();
-    return standing == Standing::kInDoubt && noted.quarantined && !noted.committed;
-  }
 };
 
 // All that the oracle knows of one VM, whichever hosts it passes through.
@@ -44,9 +38,6 @@ struct Life {
   Copy* copy_that_is(Standing standing) const;
   bool whole_on(const Machine& machine, Time time) const;
   bool free_since(Time time) const;  // To execute, at any moment from then until now.
-  // A guest's memory dies with its process if the name of its set says so.
-  static bool is_mortal(std::string_view boot) { return boot.find("mortal") != boot.npos; }
-  bool mortal() const { return is_mortal(spec.set); }
   bool deleted() const { return !promised && !record; }
   Copy& latest_on(const Machine& machine) const;  // There must have been one.
 

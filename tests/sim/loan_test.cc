@@ -125,12 +125,9 @@ TEST_F(Loan, NoGuestRunsOnADestinationThatHasGivenUpInTheMiddleOfARound) {
   ++etcd_cuts(full);
   AWAIT(copy(vms[0], full).is(Standing::kInDoubt));
 
-  // No renewal passes the Failing, so the handover must come within the lease of this one.
-  const int grants = count(Kind::kGrant);
-  AWAIT(count(Kind::kGrant) > grants);
   // The destination has no frame for this split, so the page still maps its share there.
-  held = every(Kind::kFailing);
   ASSERT_TRUE(write(busy, 0));
+  held = every(Kind::kFailing);
   AWAIT(count(Kind::kHandover) == 2);
   EXPECT_FALSE(world.await([&] { return copy(busy, full).may_execute(); }, kWithinLease / 2));
   EXPECT_FALSE(read(busy, 0, kWithinLease / 2));
@@ -265,22 +262,6 @@ TEST_F(Loan, ATakeBackLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy) {
   AWAIT(copy(only_there, destination).is(Standing::kResident));
   EXPECT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_THAT(move->ending->committed_vms(), testing::ElementsAre(only_there));
-}
-
-TEST_F(Stage, ASlowedGuestGoesOnWhileItsAgentIsFrozen) {
-  image.pages = 400;
-  CHECK(create_template(source, image).ok());
-  const WorkloadSpec busy{.set = "busy", .private_fraction = 0.9, .writes_per_s = 5000, .zipf = 0};
-  const Names vms = create_set(source, image, busy, 1).value();
-  const ControlBlock& control = copy(vms[0], source).control();
-  start(vms, Options::PRECOPY);
-  ASSERT_TRUE(world.await([&] { return control.pages_dirtied >= control.dirty_limit; }, 1min));
-
-  ++source.agent().process().freezes;
-  const uint64_t steps = control.steps;
-  EXPECT_TRUE(world.await([&] { return control.steps > steps; }, kLongestStop - kSlowestWrite));
-  world.scheduler.thaw(source.agent().process());
-  ASSERT_TRUE(cancel(*move).ok());
 }
 
 }  // namespace

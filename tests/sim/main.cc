@@ -14,7 +14,6 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", campaign.jobs, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
   app.add_flag("--random-planner", campaign.random_planner, "Every planner answers at random");
-  app.add_flag("--mortals", campaign.mortals, "Most guests' memory dies with their process");
   app.add_flag("--trace", campaign.trace, "Tell all that happens");
   app.add_flag("--all-paths", all_paths, "Count the rare paths, and fail if one is never reached");
   CLI11_PARSE(app, argc, argv);
@@ -32,9 +31,9 @@ int main(int argc, char** argv) {
   fmt::print("{} seeds, {} failed, digest {:016x}\n", findings.seeds, findings.failures.size(),
              findings.digest);
   if (!findings.failures.empty()) {
-    fmt::print("To replay one: {} --trace{}{} --from {}\n", argv[0],
+    fmt::print("To replay one: {} --trace{} --from {}\n", argv[0],
                campaign.random_planner ? " --random-planner" : "",
-               campaign.mortals ? " --mortals" : "", findings.failures.begin()->first);
+               findings.failures.begin()->first);
   }
   return passed ? 0 : 1;
 }

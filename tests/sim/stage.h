@@ -37,9 +37,9 @@ class Stage : public testing::Test, Tap {
     if (!violation_expected) check_ending(world);
   }
 
-  Names make_guests(uint32_t count, double private_fraction = 0, std::string_view set = "set") {
+  Names make_guests(uint32_t count, double private_fraction = 0) {
     CHECK(create_template(source, image).ok());
-    const WorkloadSpec idle{.set = fmt::format("{}{}", set, world.oracle.lives().size()),
+    const WorkloadSpec idle{.set = fmt::format("set{}", world.oracle.lives().size()),
                             .private_fraction = private_fraction,
                             .writes_per_s = 0,
                             .reads_per_s = 0};

@@ -73,19 +73,18 @@ class Story {
 
   WorkloadSpec make_up_workload(uint32_t pages) {
     const double small = std::min(1.0, 64.0 / pages);
-    return {
-        .seed = dice_.bits(),
-        .set = fmt::format("{}{}", world_.mortals && dice_.chance(0.8) ? "mortal" : "set", ++sets_),
-        .private_fraction = small * dice_.real(0, 0.4),
-        .private_overlap = dice_.real(0, 1),
-        .merged_fraction = small * dice_.one_of({0.0, 0.0, 0.2}),
-        .writes_per_s = dice_.chance(0.1) ? 0 : dice_.scale(5, 500),
-        .reads_per_s = dice_.chance(0.1) ? 0 : dice_.scale(5, 300),
-        .write_bytes = dice_.one_of<uint64_t>({8, 100}),
-        .cow_fraction = dice_.scale(0.01, 1),
-        .split_limit = small * dice_.real(0, 1),
-        .zipf = dice_.one_of({0.0, 0.99}),
-        .lockstep_reads = dice_.chance(0.4)};
+    return {.seed = dice_.bits(),
+            .set = fmt::format("set{}", ++sets_),
+            .private_fraction = small * dice_.real(0, 0.4),
+            .private_overlap = dice_.real(0, 1),
+            .merged_fraction = small * dice_.one_of({0.0, 0.0, 0.2}),
+            .writes_per_s = dice_.chance(0.1) ? 0 : dice_.scale(5, 500),
+            .reads_per_s = dice_.chance(0.1) ? 0 : dice_.scale(5, 300),
+            .write_bytes = dice_.one_of<uint64_t>({8, 100}),
+            .cow_fraction = dice_.scale(0.01, 1),
+            .split_limit = small * dice_.real(0, 1),
+            .zipf = dice_.one_of({0.0, 0.99}),
+            .lockstep_reads = dice_.chance(0.4)};
   }
 
   void add_set(Machine& machine) {

@@ -63,53 +63,6 @@ TEST_F(Words, AGuestThatDiesWhileTheWordWaitsIsLeftOutOfItAndQuarantined) {
   EXPECT_FALSE(copy(vms[1], source).is(Standing::kLent));
 }
 
-TEST_F(Words, ALateWordDoesNotNameAGuestThatHasMovedOnAndIsHalfWayBack) {
-  start_and_freeze_before_the_word();
-  const std::string first = move->id;
-  ++etcd_cuts(destination);
-  world.scheduler.thaw(destination.agent().process());
-  world.scheduler.sleep(10ms);  // The word has gone over the link, and is lost on its way to etcd.
-  --etcd_cuts(destination);
-  ASSERT_EQ(finish(), api::Migration::COMMITTED);
-  move = migrate(destination, source, vms, options).value();
-  ASSERT_EQ(finish(), api::Migration::COMMITTED);
-
-  held = every(Kind::kHandover);
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kReady) == 1);
-  ++etcd_cuts(destination);
-  world.scheduler.sleep(5s);
-  ASSERT_FALSE(word_in(world.etcd, first, destination));
-  --etcd_cuts(destination);
-  ASSERT_TRUE(world.await([&] { return word_in(world.etcd, first, destination).has_value(); }, 3s));
-  EXPECT_THAT(word_in(world.etcd, first, destination)->alive, IsEmpty());
-  finish();
-}
-
-TEST_F(Words, ACopyThatAnOperatorHasDealtWithIsNotSaidToBeInQuarantine) {
-  start_and_freeze_before_the_word();
-  destination.crash();
-  destination.restart();
-  finish();
-  ASSERT_TRUE(revive(source, vms[0]).ok());
-  AWAIT(report().quarantined_vms_size() == 1);
-  ASSERT_TRUE(discard(source, vms[1]).ok());
-  AWAIT(report().quarantined_vms().empty());
-  EXPECT_THAT(report().resolved_vms(), ElementsAre(vms[0], vms[1]));
-}
-
-TEST_F(Words, AGuestThatIsDeletedBeforeAnyWordIsNotSaidToBeConfirmed) {
-  start_and_freeze_before_the_word();
-  destination.crash();
-  remove_by_force(world, vms[0]);
-  ASSERT_TRUE(world.await([&] { return !copy(vms[0], source).is(Standing::kLent); }, 10s));
-  world.scheduler.sleep(1s);
-  EXPECT_EQ(report().state(), api::Migration::UNCONFIRMED);
-  EXPECT_THAT(report().committed_vms(), IsEmpty());
-  destination.restart();
-  finish();
-}
-
 TEST_F(Words, ANewAgentDoesNotRefuseWhatTheLastOneMayHaveRun) {
   start_and_freeze_before_the_word();
   destination.crash();
@@ -145,26 +98,6 @@ TEST_F(Words, TheSourceKeepsItsCopiesUntilTheWordComesInEtcd) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
   EXPECT_THAT(move->ending->quarantined_vms(), IsEmpty());
   cut_link(0);
-}
-
-TEST_F(Words, AStallIsOnlyABoundIfTheWordComesInEtcd) {
-  start_and_freeze_before_the_word();
-  cut_link(1);
-  world.scheduler.sleep(10s);
-  world.scheduler.thaw(destination.agent().process());
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
-  EXPECT_GE(move->ending->stall_ms().max(), 10'000);
-  EXPECT_TRUE(move->ending->stall_is_bound());
-  cut_link(0);
-}
-
-TEST_F(Words, ALateWordSaysThatTheGuestsHaveBeenRunning) {
-  start_and_freeze_before_the_word();
-  world.scheduler.sleep(1s);
-  world.scheduler.thaw(destination.agent().process());
-  EXPECT_EQ(finish(), api::Migration::COMMITTED);
-  EXPECT_LT(move->ending->stall_ms().max(), 100);
-  EXPECT_FALSE(move->ending->stall_is_bound());
 }
 
 TEST_F(Words, ALateWordEndsTheQuarantineThatACancelBegan) {

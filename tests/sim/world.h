@@ -32,7 +32,6 @@ struct World {
   // In a calm world no thread is held up in the middle of its work. That is for measuring, since
   // hold-ups are what brings out races.
   bool calm = false;
-  bool mortals = false;  // Most of a story's guests are mortal.
   // Once the faults are over. The slowest link needs much of it for a whole drain.
   Duration settles_within = 2min;
 

@@ -17,9 +17,7 @@
 #include "base/random.h"
 #include "base/signals.h"
 #include "base/units.h"
-#include "hypervisor/process/orphans.h"
-#include "hypervisor/qemu/kind.h"
-#include "hypervisor/simulated/backend.h"
+#include "hypervisor/simulated/orphans.h"
 #include "registry/etcd_store.h"
 
 namespace caravan {
@@ -108,7 +106,7 @@ Result<Spawner> make_spawner(const AgentOptions& options, const std::string& tok
     spdlog::warn("{}", message_of(made));
   remember_token(options, token);
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
-  return Spawner{token, std::move(log)};
+  return Spawner{guest_program(), token, std::move(log)};
 }
 
 records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
@@ -242,9 +240,7 @@ Status run_agent(const AgentOptions& options) {
   NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
-  const qemu::Kind qemu_kind(options.bridge, options.disks);
-  GuestProcesses processes(lock, store->arena(), spawner, guest_ports,
-                           {&qemu_kind, &simulated_kind()});
+  GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
   Hypervisor hypervisor(lock, std::move(store), processes);
   {
     const Locked locked(lock);

@@ -24,8 +24,6 @@ struct AgentOptions {
   std::string etcd_urls;
   Security security;
   std::optional<std::filesystem::path> store_file;  // Keeps the arena there, and not in memory.
-  std::string bridge;                               // That QEMU guests join.
-  std::filesystem::path disks;                      // Where their overlays are.
   Duration history = 7 * 24h;  // How long the registry keeps a migration that has ended.
 };
 

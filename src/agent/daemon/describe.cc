@@ -15,7 +15,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_address(vm.output().address().to_string());
   description.set_pid(vm.pid());
   description.set_steps(vm.execution().steps());
-  description.set_pages(vm.memory().ram_pages());
+  description.set_pages(vm.memory().pages());
   description.set_waiting_for_memory(vm.waiting_for_memory());
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
@@ -27,7 +27,6 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
     if (const auto outbound = migrations.find(description.migration()); outbound.ok())
       (*outbound)->locate(vm, description);
   }
-  if (const auto own = vm.instance().own_address()) description.set_address(own->to_string());
   return description;
 }
 

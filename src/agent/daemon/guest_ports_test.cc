@@ -1,6 +1,6 @@
 // GuestPorts with the registry as its ledger, as the agent has it.
 
-#include "hypervisor/process/guest_ports.h"
+#include "hypervisor/simulated/guest_ports.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -4,7 +4,7 @@
 
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
-#include "hypervisor/process/guest_ports.h"
+#include "hypervisor/simulated/guest_ports.h"
 
 namespace caravan {
 

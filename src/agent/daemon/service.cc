@@ -204,24 +204,6 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
   });
 }
 
-grpc::Status Service::OpenConsole(
-    Context* context, grpc::ServerReaderWriter<api::ConsoleReply, api::ConsoleRequest>* stream) {
-  api::ConsoleRequest request;
-  api::ConsoleReply reply;
-  std::optional<ConsoleSession> session;
-  const auto exchange = [&] {
-    if (!session) session.emplace(*host_);
-    return session->exchange(request);
-  };
-  if (!stream->Read(&request)) return grpc::Status::OK;
-  // It is recorded as it opens, since it may stay open for days.
-  grpc::Status outcome =
-      record(context, {"console", "VM " + request.name()}, serve(context, &reply, exchange));
-  while (outcome.ok() && stream->Write(reply) && stream->Read(&request))
-    outcome = serve(context, &reply, exchange);
-  return outcome;
-}
-
 grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
   return serve(context, reply, [&]() -> Result<api::Census> {
     const Locked locked(host_->lock);

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/random.h"
-#include "hypervisor/process/orphans.h"
+#include "hypervisor/simulated/orphans.h"
 
 namespace caravan {
 namespace {

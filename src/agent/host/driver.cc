@@ -74,7 +74,7 @@ void Driver::plug_in(std::shared_ptr<Carrier> link, std::function<void()> on_mes
   Locked locked(host_.lock);
   link_ = link;
   locked.unlock();
-  if (link) connect_ports(*link);
+  connect_ports(*link);
 }
 
 void Driver::relink_with(std::function<std::shared_ptr<Carrier>()> next) {
@@ -103,10 +103,7 @@ std::shared_ptr<Carrier> Driver::current_link() {
   return link_;
 }
 
-bool Driver::link_cut_off() {
-  const std::shared_ptr<Carrier> link = current_link();
-  return link && link->cut_off();
-}
+bool Driver::link_cut_off() { return current_link()->cut_off(); }
 
 void Driver::close_link() {
   if (const std::shared_ptr<Carrier> link = current_link()) link->close();

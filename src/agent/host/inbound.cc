@@ -16,17 +16,18 @@ constexpr Duration kPollInterval = 500ms;
 
 }  // namespace
 
-Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt)
-    : host_(host),
-      id_(std::move(id)),
-      source_(std::move(source)),
-      driver_(host, id_),
-      attempt_(attempt) {}
+Inbound::Inbound(Host& host, std::string id, std::string source)
+    : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
 
 void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
                   const std::optional<std::string>& ending) {
+  const bool known = !ending;
+  if (known) {
+    const MutexLock lock(mutex_);
+    attempt_ = 0;
+  }
   Destination::Ticket ticket =
-      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
+      known ? fetch_ticket() : Destination::Ticket{id_, source_, host_.name()};
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)
@@ -36,8 +37,6 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending) destination_->tell(protocol::GiveUp{*ending});
-    // A source that has had to dial again waits to hear what has landed, which is nothing.
-    if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
   }
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   driver_.plug_in(std::move(link));
@@ -109,9 +108,9 @@ void Inbound::finish() {
   destination_.reset();
   locked.unlock();
   if (!record_) return;
+  while (settlement.advance()) continue;
   // If the source is still there, its own account is the fuller one.
   constexpr Duration kSourcesTurn = 2s;
-  for (const Instant until = host_.lock.now() + kSourcesTurn; settlement.advance(until);) continue;
   host_.platform.sleep(kSourcesTurn);
   conclude(reason);
 }
@@ -135,8 +134,6 @@ void Inbound::publish() {
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status_->set_wire_bytes(traffic->received);
     status_->set_reverse_wire_bytes(traffic->sent);
-    vouch_for_figure(*status_, "wire_bytes");
-    vouch_for_figure(*status_, "reverse_wire_bytes");
   }
   const std::vector<std::string> moved = destination_->moved();
   status_->mutable_committed_vms()->Assign(moved.begin(), moved.end());
@@ -170,21 +167,14 @@ void Inbound::conclude(const std::string& reason, std::set<std::string> rounds) 
     if (const std::optional<MigrationEntry> entry = read(round)) settle(*entry);
     close(round, reason);
   }
-  // A source gives its parting word only on a record that is open.
-  if (whole && has_spares()) settle(*whole, kNever);
   close(id_, reason);
 }
 
-bool Inbound::has_spares() const {
-  const Locked locked(host_.lock);
-  return std::ranges::any_of(copies_left_by(host_, id_), &Vm::spare);
-}
-
-void Inbound::settle(const MigrationEntry& entry, Instant spares_until) {
+void Inbound::settle(const MigrationEntry& entry) {
   Locked locked(host_.lock);
   Settlement<protocol::DestinationProtocol> settlement(host_, entry);
   locked.unlock();
-  while (settlement.advance(spares_until)) continue;
+  while (settlement.advance()) continue;
 }
 
 // An open record is how everybody knows that a host may hold the only copy of a guest.
@@ -199,7 +189,6 @@ void Inbound::close(const std::string& id, const std::string& reason) {
       id == id_ ? status().value_or(entry->record.status()) : entry->record.status();
   last.set_reason(reason);
   *last.mutable_quarantined_vms() = entry->record.status().quarantined_vms();
-  *last.mutable_resolved_vms() = entry->record.status().resolved_vms();
   entry->account.apply_to(last);
   if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
   if (id == id_) {

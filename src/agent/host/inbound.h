@@ -13,8 +13,7 @@ namespace caravan {
 // A migration to this host, from the source's first connection to its record in the registry.
 class Inbound {
  public:
-  // With an `attempt`, it takes the links of later ones from the start.
-  Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt = {});
+  Inbound(Host& host, std::string id, std::string source);
 
   const std::string& id() const { return id_; }
 
@@ -36,8 +35,7 @@ class Inbound {
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
   // give `reason` unless every VM has arrived.
   void conclude(const std::string& reason, std::set<std::string> rounds = {});
-  bool has_spares() const;
-  void settle(const MigrationEntry& entry, Instant spares_until = {});
+  void settle(const MigrationEntry& entry);
   void close(const std::string& id, const std::string& reason);
   std::optional<MigrationEntry> read(const std::string& id) const;
 

@@ -9,7 +9,6 @@
 
 #include "agent/host/migrations.h"
 #include "agent/host/quarantine.h"
-#include "agent/host/vms.h"
 
 namespace caravan {
 namespace {
@@ -51,15 +50,10 @@ Status Migrations::recover() {
     if (vm->metadata().quarantined) keep_in_quarantine(*vm);
   }
   take_up(std::move(unsettled));
-  std::vector<VmId> unmade;
   for (const auto& vm : host_.hypervisor.select([](const Vm& each) { return each.idle(); })) {
-    if (vm->metadata().standing == Standing::kCreating) {
-      unmade.push_back(vm->metadata().id);
-      host_.hypervisor.destroy(*vm);
-    }
+    if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
     if (awaits_outcome(*vm)) keep_in_quarantine(*vm);
   }
-  erase_disks(host_, unmade);
   return ok();
 }
 

@@ -8,21 +8,29 @@
 #include "agent/host/fault_points.h"
 #include "agent/host/quarantine.h"
 #include "base/json/json.h"
-#include "migration/custody.h"
 
 namespace caravan {
 namespace {
 
 constexpr Duration kPublishInterval = 100ms;
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRedialMargin = 250ms;
 
-// A small group is over before a second stream could help it: one carries this much in a dozen
-// round trips.
+// A small group is over before a second stream could help it.
 size_t bulk_streams_for(const records::Migration& record) {
-  constexpr uint64_t kPagesPerStream = 1 << 13;
+  constexpr uint64_t kPagesPerStream = 1 << 16;
   uint64_t pages = 0;
   for (const records::Vm& vm : record.vms()) pages += vm.pages();
   return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
+}
+
+// Until the end, a VM that the destination has not vouched for may yet prove to have a copy here.
+// So it is too early to call it missing, and without that warning it must not be called committed.
+void withhold_missing(api::Migration& status) {
+  auto& committed = *status.mutable_committed_vms();
+  for (const std::string& name : status.missing_vms())
+    committed.erase(std::remove(committed.begin(), committed.end(), name), committed.end());
+  status.clear_missing_vms();
 }
 
 }  // namespace
@@ -37,9 +45,9 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
   for (const auto& vm : group) *record_.add_vms() = host.record_of(*vm);
   driver_.attach(source_.emplace(host.hypervisor, order, group, driver_.wake()));
   status_ = source_->status();
-  api::Migration& recorded = *record_.mutable_status() = status_;
-  recorded.clear_seconds();
-  disown_figures(recorded);
+  // So an account that is made from the record shows that it has no figures.
+  status_.clear_seconds();
+  *record_.mutable_status() = status_;
   if (drain_) host_.drain = id_;
 }
 
@@ -55,17 +63,14 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
 
 void Outbound::run(const HostEntry& destination) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
-  const Status opened = open(destination);
-  const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
-  if (!link.ok()) {
+  if (const auto link = connect(destination); !link.ok()) {
     const Locked locked(host_.lock);
-    // A destination that has not answered at all may only be cut off.
-    if (!opened.ok() || !absl::IsDeadlineExceeded(link.status()))
-      source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
-    source_->first_link_failed(link.status());
+    source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
+    source_->link_failed(link.status());
+  } else {
+    driver_.plug_in(*link, [this]() REQUIRES(host_lock) { pass_fault_point(); });
+    driver_.relink_with([this, destination] { return dial_again(destination); });
   }
-  driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
-  driver_.relink_with([this, destination] { return dial_again(destination); });
   driver_.run_to_end(record_, [this] { attend(); });
   {
     const Locked locked(host_.lock);
@@ -79,11 +84,12 @@ void Outbound::run(const HostEntry& destination) {
   if (!options_.dry_run()) settle();
 }
 
-Status Outbound::open(const HostEntry& destination) {
+Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  return options_.dry_run() ? ok() : host_.registry.open_migration(host_.self, record_);
+  if (!options_.dry_run()) RETURN_IF_ERROR(host_.registry.open_migration(host_.self, record_));
+  return dial(destination);
 }
 
 // A link that is cut off is kept until there is a new one.
@@ -100,7 +106,6 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
   wire::Hello hello;
-  hello.set_first_link(attempts_ > 0 && !had_link_);
   hello.set_attempt(attempts_++);
   hello.set_resume_within_ms(resume_within(options_) / 1ms);
   hello.set_source_incarnation(host_.self.number);
@@ -111,22 +116,13 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
     const Locked locked(host_.lock);
     hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
   }
-  // A dial takes as long as the path needs, and the migration's end does not wait for it.
-  const BackgroundCall<Result<std::shared_ptr<Carrier>>> dialling(
-      host_.platform,
-      [&platform = host_.platform, peer = Peer{name, address}, hello,
-       streams = bulk_streams_for(record_)] { return platform.dial(peer, hello, streams); });
-  std::optional<Result<std::shared_ptr<Carrier>>> link;
-  while (!(link = dialling.result(kPollInterval))) {
-    const Locked locked(host_.lock);
-    if (source_->finished()) return error(Code::kCancelled, "the migration has ended");
-  }
-  had_link_ |= link->ok();
-  if (link->ok()) return *link;
-  const Locked locked(host_.lock);
-  if (connected_in_vain(link->status()) && source_->rules().suspended())
-    source_->tell(protocol::LinkLost{message_of(link->status())});
-  return error(link->status().code(), "cannot reach host {}: {}", name, message_of(link->status()));
+  const Instant began = host_.lock.now();
+  auto link =
+      host_.platform.dial({name, address, connect_within_}, hello, bulk_streams_for(record_));
+  // The migration's end waits for a dial that is under way, so later ones are given less time.
+  if (!connect_within_) connect_within_ = kRedialMargin + (host_.lock.now() - began);
+  if (link.ok()) return link;
+  return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
 }
 
 // An open record is how everybody knows that a host may hold the only copy of a guest.
@@ -158,14 +154,9 @@ bool Outbound::follow_settlement() {
     report_recovery(entry);
   }
   const MutexLock lock(mutex_);
-  for (const std::string& name : std::exchange(*status_.mutable_quarantined_vms(), {})) {
-    const std::shared_ptr<Vm> vm = host_.hypervisor.find(name);
-    if (vm && holding_of(*vm) == protocol::Holding::kQuarantined) {
-      status_.add_quarantined_vms(name);
-    } else if (std::ranges::count(settlement_->discarded(), name) == 0) {
-      status_.add_resolved_vms(name);
-    }
-  }
+  auto& quarantined = *status_.mutable_quarantined_vms();
+  for (const std::string& name : settlement_->discarded())
+    quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), name), quarantined.end());
   return is_final(status_) && (!recovered_ || copies_left_by(host_, id_).empty());
 }
 

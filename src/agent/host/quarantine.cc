@@ -39,11 +39,8 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   // The very next epoch is that of a guest that its source takes back, and hosts must tell the two
   // apart.
   record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 2);
-  Status recorded =
-      with_storage(host, [boot = vm->execution().boot(), state = vm->execution().save_state()](
-                             const Storage& disks) { return disks.check_unchanged(boot, state); });
+  Status recorded;
   host.lock.unlocked([&] {
-    if (!recorded.ok()) return;
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
     recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()});
   });

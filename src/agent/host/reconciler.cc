@@ -6,7 +6,6 @@
 #include <map>
 
 #include "agent/host/quarantine.h"
-#include "agent/host/vms.h"
 
 namespace caravan {
 namespace {
@@ -48,7 +47,6 @@ Status Reconciler::end_deleted() {
         next_look_ = host_.lock.now();
       }
     }
-    erase_disks(host_, deleted);
   }
   return host_.registry.clear_tombstones(host_.name(), deleted);
 }

@@ -45,8 +45,7 @@ class Answerer {
     if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer_)};
     ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer_));
     if (check.reset && !alive)
-      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_),
-                    check.verdict};
+      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_)};
     return Reachable{};
   }
 
@@ -101,23 +100,6 @@ class Answerer {
     for (const std::string& name : names_of(vouch.word.refused)) word.add_refused(name);
     RETURN_IF_ERROR(host_.registry.give_word(host_.self, id_of(vouch.round), word));
     return Vouched{vouch.round.number};
-  }
-
-  Result<Event> operator()(const Claim& claim) const {
-    records::Word word;
-    for (const std::string& name : names_of(claim.alive)) word.add_alive(name);
-    RETURN_IF_ERROR(host_.registry.give_parting_word(host_.self, whole_.status().id(), word));
-    return Claimed{claim.alive};
-  }
-
-  Result<Event> operator()(const Inquire& inquire) const {
-    ASSIGN_OR_RETURN(Decision decision, host_.registry.decision(host_.self, whole_));
-    const Round all{0, terms_.all_guests()};
-    Claimed claimed{among(all, decision.words[peer_].alive()), among(all, decision.gone)};
-    if (!inquire.with) return claimed;
-    ASSIGN_OR_RETURN(const Event news, (*this)(protocol::Read{*inquire.with}));
-    if (const auto* listed = std::get_if<Listed>(&news)) claimed.listed = *listed;
-    return claimed;
   }
 
  private:

@@ -52,10 +52,8 @@ Settlement<Protocol>::Settlement(Host& host, const Decision& decision)
 template <typename Protocol>
 Protocol Settlement<Protocol>::recover(bool leave) {
   Guests kept;
-  Guests mortal;
   for (const GuestIndex guest : terms_.all_guests()) {
     const std::shared_ptr<Vm> vm = copy_of(guest);
-    if (vm && vm->mortal()) mortal.push_back(guest);
     if (!vm || !awaits_outcome(*vm) || is_quarantined(*vm) ||
         vm->metadata().migration.str() != record_.status().id())
       continue;
@@ -65,11 +63,10 @@ Protocol Settlement<Protocol>::recover(bool leave) {
     kept.push_back(guest);
   }
   if constexpr (std::same_as<Protocol, SourceProtocol>) {
-    terms_.mortal = mortal;
     return recover_source(terms_, kept, leave, host_.lock.now(),
                           std::bind_front(&Settlement::look, this));
   } else {
-    return recover_destination(terms_, kept, mortal);
+    return recover_destination(terms_, kept);
   }
 }
 
@@ -84,22 +81,19 @@ std::shared_ptr<Vm> Settlement<Protocol>::copy_of(GuestIndex guest) const {
   return ours || !vm->metadata().quarantined ? vm : nullptr;
 }
 
-// A guest that has moved on may be on its way back, and what has arrived of it is no whole copy.
 template <typename Protocol>
 Holding Settlement<Protocol>::look(GuestIndex guest) const {
   const std::shared_ptr<Vm> vm = copy_of(guest);
-  return vm && vm->metadata().standing != Standing::kArriving ? holding_of(*vm) : Holding::kNothing;
+  return vm ? holding_of(*vm) : Holding::kNothing;
 }
 
 template <typename Protocol>
-bool Settlement<Protocol>::advance(Instant until) {
+bool Settlement<Protocol>::advance() {
   Locked locked(host_.lock);
   const std::optional<Request> request =
       protocol_.registry_request(std::bind_front(&Settlement::look, this));
   if (hopeless_ || (!request && protocol_.finished())) return false;
   const bool finished = protocol_.finished();
-  const auto* const inquiry = finished ? std::get_if<Inquire>(&*request) : nullptr;
-  if (inquiry != nullptr && !inquiry->with && host_.lock.now() >= until) return false;
   if (!finished && !clock_) keep_time();
   locked.unlock();
 

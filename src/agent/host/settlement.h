@@ -20,8 +20,7 @@ class Settlement final : GuestObserver {
   Settlement(Host& host, const Decision& decision) REQUIRES(host_lock);
 
   // Does the next thing, or waits a moment. Returns false once there is nothing left to do.
-  // From `until` on, the wait for a parting word counts as nothing.
-  bool advance(Instant until = kNever);
+  bool advance();
 
   void tell(const protocol::Event& event) REQUIRES(host_lock);
   const Protocol& rules() const { return protocol_; }
@@ -42,7 +41,7 @@ class Settlement final : GuestObserver {
 
   Host& host_;
   const records::Migration record_;
-  protocol::Terms terms_;
+  const protocol::Terms terms_;
   Protocol protocol_;
   std::vector<std::string> discarded_;
   std::optional<size_t> last_request_;  // Its kind.

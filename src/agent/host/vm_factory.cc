@@ -15,22 +15,15 @@ class VmBatch {
   VmBatch(const VmBatch&) = delete;
   VmBatch& operator=(const VmBatch&) = delete;
   ~VmBatch() {
-    std::vector<VmId> unmade;
-    for (const auto& vm : vms_) {
-      unmade.push_back(vm->metadata().id);
-      host_.hypervisor.destroy(*vm);
-    }
+    for (const auto& vm : vms_) host_.hypervisor.destroy(*vm);
     if (!vms_.empty()) wait_for_frames(host_);
-    erase_disks(host_, unmade);
   }
 
   Status make() REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
-    const Vm& first = *vms_.front();
+    const GuestMemory& first = vms_.front()->memory();
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
-      RETURN_IF_ERROR(add(first.memory().pages(),
-                          [&](PageNumber page) { return first.memory().identify(page); }));
-      RETURN_IF_ERROR(inherit(first));
+      RETURN_IF_ERROR(add(first.pages(), [&](PageNumber page) { return first.identify(page); }));
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare());
@@ -50,15 +43,9 @@ class VmBatch {
   Status add(uint32_t pages, absl::FunctionRef<Result<FrameId>(PageNumber)> origin)
       REQUIRES(host_lock) {
     const api::CreateVmsRequest::Guest& guest = request_.guests(static_cast<int>(vms_.size()));
-    ASSIGN_OR_RETURN(const FrameId last, origin(PageNumber{pages - 1}));
-    const VmId id{host_.platform.fresh_seed()};
-    ASSIGN_OR_RETURN(const std::string boot,
-                     host_.hypervisor.backend().boot_for(
-                         host_.store().arena().read(last),
-                         {guest.boot(), guest.init(), guest.boot_is_required(), id}));
-    ASSIGN_OR_RETURN(
-        const std::shared_ptr<Vm> vm,
-        host_.hypervisor.create({guest.name(), id, Epoch{1}, pages, boot, Standing::kCreating}));
+    ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm,
+                     host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
+                                              Epoch{1}, pages, guest.boot(), Standing::kCreating}));
     vm->activity = Activity::kCreating;
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {
@@ -69,30 +56,17 @@ class VmBatch {
     return ok();
   }
 
-  // These two are for the VM that was added last. Its parent is stopped.
-  Status inherit(const Vm& parent) REQUIRES(host_lock) {
-    RETURN_IF_ERROR(vms_.back()->execution().inherit(parent.execution()));
-    return make_disk(parent.execution().boot());
-  }
-  Status make_disk(std::optional<std::string_view> parent) REQUIRES(host_lock) {
-    const Vm& vm = *vms_.back();
-    return with_storage(host_, [&](const Storage& disks) {
-      return disks.create(vm.name(), vm.execution().boot(), parent);
-    });
-  }
-
   Status map_template() REQUIRES(host_lock) {
     const TemplateIndex& index = host_.store().templates();
     const std::optional<TemplateSlot> slot = index.held_as(request_.template_name());
     if (!slot) return no_template();
     const TemplateIndex::Entry& entry = index.entries().at(*slot);
     const TemplateIdentity identity = entry.identity;
-    RETURN_IF_ERROR(add(identity.pages, [&](PageNumber page) -> Result<FrameId> {
+    return add(identity.pages, [&](PageNumber page) -> Result<FrameId> {
       if (raw(page) % kSliceEntries == 0 && (!index.held(*slot) || entry.identity != identity))
         return no_template();
       return entry.frames[page];
-    }));
-    return make_disk(std::nullopt);
+    });
   }
 
   Status no_template() const {
@@ -103,9 +77,8 @@ class VmBatch {
   Status fork_parent() REQUIRES(host_lock) {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
-          RETURN_IF_ERROR(add(parent.memory().pages(),
-                              [&](PageNumber page) { return parent.memory().share(page); }));
-          return inherit(parent);
+          return add(parent.memory().pages(),
+                     [&](PageNumber page) { return parent.memory().share(page); });
         });
   }
 
@@ -168,9 +141,8 @@ class VmBatch {
     if (failure == vms_.end()) return ok();
     if ((*failure)->alive())
       return host_.out_of_memory(fmt::format("the private pages of {}", (*failure)->name()), 0);
-    const std::string why = (*failure)->execution().last_words();
-    return error(Code::kInternal, "VM {} exited as it started{}{}; see {}", (*failure)->name(),
-                 why.empty() ? "" : ": ", why, host_.guest_log.string());
+    return error(Code::kInternal, "VM {} exited as it started; see {}", (*failure)->name(),
+                 host_.guest_log.string());
   }
 
   Status record_owners() {

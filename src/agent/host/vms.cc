@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <endian.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <future>
@@ -33,16 +32,15 @@ Status stream_pages(Host& host, const GuestMemory& memory,
                     absl::FunctionRef<Status(api::Chunk)> write) REQUIRES(host_lock) {
   constexpr uint32_t kChunkPages = 256;
   Status written;
-  for (uint32_t next = 0; next < memory.ram_pages() && written.ok();) {
-    std::vector<PageNumber> pages(std::min(kChunkPages, memory.ram_pages() - next));
+  for (uint32_t next = 0; next < memory.pages() && written.ok();) {
+    std::vector<PageNumber> pages(std::min(kChunkPages, memory.pages() - next));
     for (PageNumber& page : pages) page = PageNumber{next++};
     const std::unique_ptr<PageReader> reader = memory.read(pages);
     host.lock.unlocked([&] {
       api::Chunk chunk;
       chunk.mutable_data()->resize(pages.size() * kPageBytes);
       reader->copy_to(std::as_writable_bytes(std::span(*chunk.mutable_data())));
-      written = reader->failed() ? error(Code::kDataLoss, "the VM's process has died")
-                                 : write(std::move(chunk));
+      written = write(std::move(chunk));
     });
   }
   return written;
@@ -67,20 +65,6 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
   return work(*vm);
 }
 
-Status with_storage(Host& host, absl::FunctionRef<Status(const Storage&)> work) {
-  Status done;
-  if (const Storage* storage = host.hypervisor.backend().storage())
-    host.lock.unlocked([&] { done = work(*storage); });
-  return done;
-}
-
-void erase_disks(Host& host, std::span<const VmId> vms) {
-  for (const VmId vm : vms) {
-    const Status erased = with_storage(host, [&](const Storage& disks) { return disks.erase(vm); });
-    if (!erased.ok()) spdlog::warn("a deleted VM's disk is left: {}", message_of(erased));
-  }
-}
-
 void wait_for_frames(Host& host) {
   host.lock.wait_until(
       [&]() REQUIRES(host_lock) {
@@ -103,11 +87,6 @@ Status set_paused(Host& host, const api::Names& names, bool paused) {
                                    [](const auto& vm) { return !vm->paused() || vm->inert(); });
       },
       kStopLimit);
-  // Or else `vm pagemap` would show it sharing pages that it has written.
-  Reservation unreserved(host.hypervisor.store());
-  for (const auto& vm : vms) {
-    if (vm->paused() && vm->stopped() && vm->idle()) vm->memory().settle(unreserved);
-  }
   return ok();
 }
 
@@ -134,17 +113,6 @@ Status delete_vms(Host& host, const api::Names& names) {
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
   wait_for_frames(host);
-  // A record that another host had taken over meanwhile has left no tombstone. If these cannot be
-  // read now, the Reconciler reads them later.
-  std::vector<VmId> deleted;
-  with_storage(host, [&](const Storage&) -> Status {
-    ASSIGN_OR_RETURN(deleted, host.registry.tombstones_of(host.name()));
-    return ok();
-  }).IgnoreError();
-  std::erase_if(deleted, [&](VmId id) {
-    return std::ranges::count(records, raw(id), &records::Vm::uid) == 0;
-  });
-  erase_disks(host, deleted);
   return removed;
 }
 
@@ -174,8 +142,8 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
   if (vm->observer != nullptr) return host.idle(name).status();
   bool written = true;
-  for (uint32_t next = 0; next < vm->memory().ram_pages() && written;) {
-    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().ram_pages() - next));
+  for (uint32_t next = 0; next < vm->memory().pages() && written;) {
+    std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));
     host.lock.unlocked([&] {
@@ -185,26 +153,6 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
     });
   }
   return check_written(written);
-}
-
-Result<api::ConsoleReply> ConsoleSession::exchange(const api::ConsoleRequest& request) {
-  const Locked locked(host_.lock);
-  const bool first = name_.empty();
-  if (first) name_ = request.name();
-  ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host_.owned(name_));
-  if (vm->observer != nullptr) return host_.idle(name_).status();
-  Console* const console = vm->instance().console();
-  if (console == nullptr) return invalid("VM {} is simulated, and has no console", name_);
-  if (first) vm_ = vm;
-  if (vm_.lock() != vm) return error(Code::kFailedPrecondition, "VM {} has been away", name_);
-
-  if (first && !request.history()) console->read(position_);
-  if (!request.keys().empty() && !console->type(request.keys()))
-    return error(Code::kResourceExhausted, "VM {} has not taken the keys before these", name_);
-  api::ConsoleReply reply;
-  reply.set_printed(console->read(position_));
-  reply.set_busy(console->busy());
-  return reply;
 }
 
 }  // namespace caravan

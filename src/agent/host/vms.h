@@ -20,29 +20,11 @@ using ChunkWriter = std::function<bool(const api::Chunk&)>;
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
 
-// One caller's use of a VM's console.
-class ConsoleSession {
- public:
-  explicit ConsoleSession(Host& host) : host_(host) {}
-
-  Result<api::ConsoleReply> exchange(const api::ConsoleRequest& request);
-
- private:
-  Host& host_;
-  std::string name_;
-  std::weak_ptr<Vm> vm_;
-  uint64_t position_ = 0;
-};
-
 // These release the lock meanwhile.
 
 // Runs `work` with the VM stopped, and marked with `activity` so that nobody else changes it.
 Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) REQUIRES(host_lock);
-// Calls the host's Storage, if it has any.
-Status with_storage(Host& host, absl::FunctionRef<Status(const Storage&)> work) REQUIRES(host_lock);
-// For VMs that have tombstones, or were never made. A disk that cannot be deleted is only logged.
-void erase_disks(Host& host, std::span<const VmId> vms) REQUIRES(host_lock);
 // Returns once the frames of the VMs that were destroyed are free.
 void wait_for_frames(Host& host) REQUIRES(host_lock);
 

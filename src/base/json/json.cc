@@ -65,10 +65,6 @@ Json as_json(const Message& message) {
   for (int i = 0; i < type.field_count(); ++i) {
     object[type.field(i)->name()] = field_of(message, *type.field(i));
   }
-  for (const std::string name : object.value("unknown_figures", Json::array())) {
-    if (!object.contains(name)) continue;
-    for (Json& figure : object[name]) figure = nullptr;  // A number is a range of itself.
-  }
   return object;
 }
 

@@ -216,21 +216,6 @@ Status AgentClient::get_page_map(const std::string& name, const Sink& sink) cons
   return download(&Stub::GetPageMap, name, sink);
 }
 
-Status AgentClient::open_console(api::ConsoleRequest request, const Typist& typist) const {
-  Result<std::optional<std::string>> keys = std::nullopt;
-  RETURN_IF_ERROR(work([&](grpc::ClientContext& context) {
-    const auto stream = stub_->OpenConsole(&context);
-    for (api::ConsoleReply reply; stream->Write(request) && stream->Read(&reply);) {
-      keys = typist(reply);
-      if (!keys.ok() || !*keys) break;
-      request.set_keys(**keys);
-    }
-    stream->WritesDone();
-    return stream->Finish();
-  }));
-  return keys.status();
-}
-
 Result<api::Census> AgentClient::survey(const Names& staying) const {
   return checked(work(&Stub::Survey, to_request(staying)), host_);
 }

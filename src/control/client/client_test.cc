@@ -287,19 +287,7 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   EXPECT_EQ(last.state(), api::Migration::COMMITTED);
   EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
   EXPECT_EQ(last.wire_bytes(), 7);
-  EXPECT_THAT(last.unknown_figures(), testing::Contains("wire_bytes"));
   EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
-}
-
-TEST_F(ClientTest, DoesNotCallAVmCommittedThatTheDestinationsWordLeftOut) {
-  open_migration();
-  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
-  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
-  must(registry_.give_word(b_.self, "m1", {}));
-  const api::Migration status = must(show_migration(client_, "m1"));
-  EXPECT_EQ(status.state(), api::Migration::UNCONFIRMED);
-  EXPECT_THAT(status.committed_vms(), testing::IsEmpty());
-  EXPECT_THAT(status.reason(), testing::HasSubstr("b has said that it does not have web"));
 }
 
 }  // namespace

@@ -21,12 +21,11 @@ std::string silence_of(const api::Migration& status) {
 
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
-  if (!entry.open && (has_figures(entry.record.status()) || status.seconds() == 0))
-    return entry.record.status();
-  // The source's last figures are not those of the end.
-  if (entry.account.state && is_final(*entry.account.state)) disown_figures(status);
   if (!entry.open) {
-    status.set_reason(entry.record.status().reason());
+    // When it was the destination that closed the record, the source's last figures are newer.
+    const api::Migration& closed = entry.record.status();
+    if (closed.seconds() >= status.seconds()) return closed;
+    status.set_reason(closed.reason());
     entry.account.apply_to(status);
     return status;
   }
@@ -38,9 +37,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   // A host that may still have the only copies must not be switched off on this word.
   const Account& account = entry.account;
   const bool kept_there = account.keeper == status.destination() && !account.at_risk.empty();
-  if (kept_there || !status.missing_vms().empty() ||
-      (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
+  if (kept_there || (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
     status.set_state(api::Migration::UNCONFIRMED);
+  status.clear_missing_vms();  // Only the source can say that it has no copy.
   std::string reason = silence_of(status);
   if (is_final(status)) reason += "; the outcome is from the registry";
   if (kept_there) {
@@ -49,11 +48,6 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
     reason += fmt::format(", and only {} can have copies of {}", status.source(),
                           absl::StrJoin(account.left_out, ", "));
   }
-  if (!status.missing_vms().empty()) {
-    reason += fmt::format("; {} has said that it does not have {}", status.destination(),
-                          absl::StrJoin(status.missing_vms(), ", "));
-  }
-  withhold_missing(status);
   status.set_reason(reason);
   return status;
 }

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "control/client/parallel.h"
 
 namespace caravan {
 namespace {
 
-using Names = std::set<std::string>;
 using Templates = std::vector<api::Template>;
 
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
@@ -44,25 +42,13 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   return std::ranges::min(holders, {}, &HostEntry::cordoned).record.name();
 }
 
-// The templates whose last copy may go. A drain takes VMs to a host that maps their template
-// without holding it, and the template is no less in use for that.
-Result<Names> dispensable_templates(const Client& client) {
-  ASSIGN_OR_RETURN(const Templates all, list_templates(client));
-  Names names;
-  for (const api::Template& each : all) names.insert(each.name());
-  for (const api::Template& each : all) {
-    if (!each.held() && each.frames() > 0) names.erase(each.name());
-  }
-  return names;
-}
-
 // The agents guard the last copy themselves, should the fleet have changed since it was surveyed.
 void delete_copies(const Client& client, const Templates& copies, const PruneOrder& order,
-                   const Names& dispensable, Pruning& pruning) {
+                   Pruning& pruning) {
   const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
     if (order.dry_run) return ok();
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
-    return agent.delete_template(copy.name(), dispensable.contains(copy.name()));
+    return agent.delete_template(copy.name(), order.force);
   });
   for (size_t i = 0; i < copies.size(); ++i) {
     if (outcomes[i].ok()) {
@@ -134,16 +120,13 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
     for (const api::Template& copy : unused.value_or(Templates()))
       by_name[copy.name()].push_back(copy);
   }
-  ASSIGN_OR_RETURN(const Names dispensable, order.force ? dispensable_templates(client) : Names());
   Templates doomed;
   for (const auto& [name, unused] : by_name) {
     ASSIGN_OR_RETURN(const std::optional<std::string> keeper, keeper_of(client, unused));
-    for (const api::Template& copy : unused) {
-      const bool stays = copy.host() == keeper && !dispensable.contains(name);
-      (stays ? pruning.last_copies : doomed).push_back(copy);
-    }
+    for (const api::Template& copy : unused)
+      (copy.host() == keeper && !order.force ? pruning.last_copies : doomed).push_back(copy);
   }
-  delete_copies(client, doomed, order, dispensable, pruning);
+  delete_copies(client, doomed, order, pruning);
   return pruning;
 }
 

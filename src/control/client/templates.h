@@ -22,7 +22,7 @@ struct PruneOrder {
   std::string host;  // Empty is any.
   Selector selector;
   bool dry_run = false;
-  bool force = false;  // Last copies go too, of templates that no VM maps anywhere.
+  bool force = false;  // Last copies go too.
 };
 
 struct Pruning {

@@ -58,9 +58,6 @@ class Arena {
   // Fills each frame with its page of `bytes`, and passes over those of the zero frame.
   void copy_in(std::span<const FrameId> frames, std::span<const std::byte> bytes) const;
 
-  // Returns the memory behind frames that stay in use, for bytes that are kept somewhere else.
-  void hollow_out(FrameId first, uint32_t count = 1) const;
-
   bool absent(FrameId frame) const { return flag(frame).load(std::memory_order_acquire); }
   void set_absent(FrameId frame, bool absent) const {
     flag(frame).store(absent, std::memory_order_release);

@@ -31,14 +31,8 @@ std::optional<FreeList::Frame> FreeList::take() {
     return std::nullopt;
   }
   cursor = *frame;
-  const bool unmap = !cold && unmap_before_reuse_;
-  if (unmap) {
-    // Its neighbours would be next, and one call does for them all.
-    give_back(*frame, take_warm_after(*frame));
-    remove(FrameId{*frame});
-  }
   least_warm_ = std::min(least_warm_, warm_.count());
-  return Frame{FrameId{*frame}, (cold || unmap) && !disk_};
+  return Frame{FrameId{*frame}, cold && !disk_};
 }
 
 void FreeList::remove(FrameId frame) { CHECK(warm_.erase(raw(frame)) || cold_.erase(raw(frame))); }
@@ -67,7 +61,9 @@ bool FreeList::trim_some() {
   for (uint32_t spent = 0; surplus_ > 0 && spent < kSliceFrames;) {
     const std::optional<uint32_t> first = warm_.take(trim_cursor_);
     if (!first) break;
-    const uint32_t end = take_warm_after(*first);
+    uint32_t end = *first + 1;
+    while (end % kBlockFrames != 0 && end < warm_.size() && warm_.erase(end)) ++end;
+
     const uint32_t run = end - *first;
     disk_ ? give_back_to_disk(*first, end) : give_back(*first, end);
     trim_cursor_ = end;
@@ -76,12 +72,6 @@ bool FreeList::trim_some() {
   }
   least_warm_ = std::min(least_warm_, warm_.count());
   return surplus_ > 0 && !warm_.empty();
-}
-
-uint32_t FreeList::take_warm_after(uint32_t frame) {
-  uint32_t end = frame + 1;
-  while (end % kBlockFrames != 0 && end < warm_.size() && warm_.erase(end)) ++end;
-  return end;
 }
 
 void FreeList::give_back(uint32_t first, uint32_t end) {

@@ -44,17 +44,12 @@ class FreeList {
   // The same of the frames from `first` up to `end`.
   void assume_warm(uint32_t first, uint32_t end);
 
-  // From now on a warm frame is hollowed out as it is taken, which unmaps it from every process.
-  // That is for hosts where one may keep a mapping of a frame that is no longer its own.
-  void unmap_before_reuse() { unmap_before_reuse_ = true; }
-
   // Marks the warm frames that nobody has needed since the last call as surplus.
   void age();
   // Gives a slice of the surplus back to the system. Returns whether there is more.
   bool trim_some();
 
  private:
-  uint32_t take_warm_after(uint32_t frame);  // Gives the end of that run.
   void give_back(uint32_t first, uint32_t end);
   void give_back_to_disk(uint32_t first, uint32_t end);
 
@@ -69,7 +64,6 @@ class FreeList {
   uint32_t trim_cursor_ = 0;
   uint32_t least_warm_ = 0;
   uint32_t surplus_ = 0;
-  bool unmap_before_reuse_ = false;
 };
 
 }  // namespace caravan

@@ -1,1 +1,3 @@
-caravan_library(simulated USES caravan::process TEST_USES caravan::guest)
+caravan_library(simulated
+  USES caravan::hypervisor caravan::abi spdlog::spdlog
+  TEST_USES caravan::guest)

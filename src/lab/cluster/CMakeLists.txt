@@ -1,1 +1,1 @@
-caravan_library(cluster USES caravan::client caravan::network)
+caravan_library(cluster USES caravan::client)

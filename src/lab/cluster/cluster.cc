@@ -10,7 +10,6 @@
 #include "base/process.h"
 #include "base/units.h"
 #include "control/client/hosts.h"
-#include "lab/network/switch.h"
 #include "registry/permissions.h"
 #include "security/authority.h"
 
@@ -137,15 +136,6 @@ Status Cluster::start_etcd(const std::string& ip) {
   });
 }
 
-Result<std::string> Cluster::start_switch() {
-  const fs::path folder = switch_folder(directory_);
-  ASSIGN_OR_RETURN(Daemon daemon, Daemon::spawn(own_command({"switch", folder}), folder));
-  switch_.emplace(std::move(daemon));
-  RETURN_IF_ERROR(wait_until_ready("the switch", *switch_,
-                                   [&] { return connect_at(switch_socket(folder)).status(); }));
-  return switch_socket(folder);
-}
-
 Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
   if (!settings_.insecure) RETURN_IF_ERROR(admit(hosts));
   for (const HostSpec& host : hosts) RETURN_IF_ERROR(start_agent(host));
@@ -217,7 +207,6 @@ Status Cluster::detach() {
   etcd_->detach();
   for (auto& [name, agent] : agents_) agent.detach();
   if (page_) page_->detach();
-  if (switch_) switch_->detach();
   detached_ = true;
   return ok();
 }
@@ -225,7 +214,6 @@ Status Cluster::detach() {
 Cluster::~Cluster() {
   page_.reset();
   agents_.clear();
-  switch_.reset();
   etcd_.reset();
   if (!detached_) remove_tree(directory_).IgnoreError();
 }

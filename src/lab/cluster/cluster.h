@@ -52,12 +52,7 @@ class Cluster {
   Cluster& operator=(const Cluster&) = delete;
   ~Cluster();
 
-  // Runs this very program as `caravan switch`. Gives the --bridge for agents that are to use it.
-  Result<std::string> start_switch();
-  static std::filesystem::path switch_folder(const std::filesystem::path& directory) {
-    return directory / "switch";
-  }
-  // Runs it as each host's agent, and returns once all of them answer.
+  // Runs this very program as each host's agent, and returns once all of them answer.
   Status add_hosts(const std::vector<HostSpec>& hosts);
   // Runs it as `caravan web` too, on a free port of loopback.
   Result<Endpoint> serve_page();
@@ -88,7 +83,6 @@ class Cluster {
   std::optional<Daemon> etcd_;
   std::map<std::string, Daemon> agents_;
   std::optional<Daemon> page_;
-  std::optional<Daemon> switch_;
   bool detached_ = false;
 };
 

@@ -8,9 +8,6 @@ namespace caravan::policy {
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall) {
   if (guest.reply_held) return true;
-  // It stands still at its limit until all that it owes is acknowledged, and loses nothing by a
-  // rollback that anybody has seen.
-  if (guest.heavy) return guest.out_of_credit && guest.pages_dirtied > 0;
   if (guest.pages_dirtied > 0)
     return guest.out_of_credit || guest.time >= max_stall / kMergingPartOfStall;
   return (guest.steps > 0 && guest.time >= kReadersInterval) ||
@@ -35,10 +32,6 @@ uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages) {
 Staging staging_of(uint32_t frames_left, uint32_t staging_pages) {
   if (staging_pages == 0 || !allows_loan(frames_left)) return Staging::kNone;
   return frames_left < kDwindlingShare * staging_pages ? Staging::kDwindling : Staging::kAmple;
-}
-
-uint64_t least_allowance_if_heavy(uint32_t checkpoint_pages) {
-  return std::min(kHeavyCreditPages, checkpoint_pages / 2);
 }
 
 bool allows_loan(uint32_t checkpoint_pages) { return checkpoint_pages > kOvershootPages; }

@@ -19,7 +19,6 @@ struct SinceCheckpoint {
   bool reply_held = false;
   bool out_of_credit = false;
   bool acknowledged = true;  // That checkpoint, and so all before it.
-  bool heavy = false;
 };
 
 bool checkpoint_due(const SinceCheckpoint& guest, Duration max_stall);
@@ -38,8 +37,6 @@ bool worth_a_pause(const Gathered& message, double credit_pages);
 uint32_t staging_pages(uint32_t free_frames, uint32_t most_pages);
 // What the loans may count on, if this many of those frames are left.
 Staging staging_of(uint32_t frames_left, uint32_t staging_pages);
-// The least that a heavy guest may owe. Less would have it checkpointed in the middle of a request.
-uint64_t least_allowance_if_heavy(uint32_t checkpoint_pages);
 // Whether a guest can be kept within checkpoints of this size.
 bool allows_loan(uint32_t checkpoint_pages);
 

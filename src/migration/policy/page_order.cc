@@ -73,7 +73,8 @@ size_t control_pages(double proven_pages_per_s) {
 
 WhileMapping while_mapping(uint32_t message, double link_pages_per_s) {
   if (link_pages_per_s < kMapBoundPagesPerS) return WhileMapping::kOnlyMaps;
-  return message % 2 == 0 ? WhileMapping::kSharesFirst : WhileMapping::kMapsFirst;
+  return message % (kMapsBetweenShares + 1) == 0 ? WhileMapping::kSharesFirst
+                                                 : WhileMapping::kMapsFirst;
 }
 
 }  // namespace caravan::policy

@@ -75,7 +75,6 @@ TEST(PageOrder, SizesMessagesByTheLink) {
 
 TEST(PageOrder, PutsSharesBetweenMapsOnlyOnAFastLink) {
   EXPECT_EQ(while_mapping(4, 3'000), WhileMapping::kOnlyMaps);
-  EXPECT_EQ(while_mapping(2, 30'000), WhileMapping::kSharesFirst);
   EXPECT_EQ(while_mapping(3, 30'000), WhileMapping::kMapsFirst);
   EXPECT_EQ(while_mapping(4, 30'000), WhileMapping::kSharesFirst);
 }

@@ -86,14 +86,8 @@ Guests lendable(const Situation& now, const Guests& guests) {
   Guests lightest = guests;
   sort_lightest_first(now, lightest);
   double room = kLendableLoad * capacity(now) - writes_of(now, now.departed());
-  const bool tight = writes_of(now, guests) > room - kMarginForGreedy * capacity(now);
-  const double all_pages = now.total(&GuestFigures::pages, now.guests.all());
-  std::erase_if(lightest, [&](GuestIndex guest) {
-    const GuestFigures& its = now.guests[guest];
-    const bool greedy =
-        its.writes_per_s * all_pages > kMostAppetite * now.link.pages_per_s * its.pages;
-    return !its.lendable || (tight && greedy) || (room -= its.writes_per_s) < 0;
-  });
+  std::erase_if(lightest,
+                [&](GuestIndex guest) { return (room -= now.guests[guest].writes_per_s) < 0; });
   return lightest;
 }
 
@@ -184,7 +178,7 @@ void Planner::take_step(const Situation& now) {
 void Planner::choose_mode(const Situation& now) {
   Mode mode = asked_;
   if (!lends(now) || step_ > Step::kLend ||
-      (asked_ == Options::AUTO && (loans(now) < Loans::kLong || now.heavy))) {
+      (asked_ == Options::AUTO && loans(now) < Loans::kLong)) {
     mode = Options::PRECOPY;
   } else if (asked_ == Options::AUTO) {
     const bool wasteful =
@@ -226,22 +220,19 @@ Guests Planner::due(const Situation& now) {
   forget_those_who_left(now);
   const bool at_once = mode_ == Options::POSTCOPY;
   // Shares are never resent, so they cost nothing to send early, and spare every guest its faults.
-  if ((!at_once || now.heavy) && now.shares_left > 0) return {};
+  if (!at_once && now.shares_left > 0) return {};
   if (wave_.empty() && ready_.empty()) form_wave(now);
   if (holds_back(now)) {
     wave_.insert(wave_.end(), ready_.begin(), ready_.end());  // Their copy must be kept up.
     ready_.clear();
     return {};
   }
-  if (!wave_.empty() && ready_.empty() && wave_may_leave(now)) {
-    const bool mixed = lends(now) && !wave_stands_still(now);
-    const auto leaves = [&](GuestIndex guest) { return !mixed || now.guests[guest].lendable; };
+  if (!wave_.empty() && (at_once || wave_is_ready(now))) {
     // The busiest have the most to lose on loan, so they go last.
     sort_lightest_first(now, wave_);
     last_wave_left_ = in_last_wave();
-    std::ranges::copy_if(wave_, std::back_inserter(ready_), leaves);
-    std::erase_if(wave_, leaves);
-    last_wave_ |= !wave_.empty();
+    ready_.assign(wave_.begin(), wave_.end());
+    wave_.clear();
   }
   if (ready_.empty()) return {};
 
@@ -257,19 +248,6 @@ Guests Planner::due(const Situation& now) {
   return due;
 }
 
-// Others are lent, but none of this wave can be.
-bool Planner::wave_stands_still(const Situation& now) const {
-  return lends(now) &&
-         std::ranges::none_of(wave_, [&](GuestIndex guest) { return now.guests[guest].lendable; });
-}
-
-bool Planner::wave_may_leave(const Situation& now) const {
-  if (!wave_stands_still(now)) return mode_ == Options::POSTCOPY || wave_is_ready(now);
-  const auto audited = [&](GuestIndex guest) { return now.guests[guest].audited; };
-  return wave_is_ready(now) && stop_time(now, wave_) < longest_stop(now.max_stall) &&
-         (commit_each_ || std::ranges::all_of(now.departed(), audited));
-}
-
 bool Planner::wave_is_ready(const Situation& now) const {
   const double backlog = backlog_of(now, wave_);
   const double resends = now.total(&GuestFigures::resends_per_s, wave_);
@@ -279,8 +257,7 @@ bool Planner::wave_is_ready(const Situation& now) const {
   if (must_converge(now))
     return step_ == Step::kFetch || (step_ == Step::kStop && (set_back_ || !lends(now)));
 
-  const double waste = gives_head_start(now.round_trip) ? kWasteWithHeadStart : kWasteForLoan;
-  const bool wasteful = resends > waste * now.link.pages_per_s;
+  const bool wasteful = resends > kWasteForLoan * now.link.pages_per_s;
   if (!affordable(now, wave_)) return set_back_;
   if (wasteful && backlog <= kCrawlShare * static_cast<double>(now.footprint)) return true;
   return set_back_ || coldest_heat(now, wave_) == kHottest;
@@ -289,7 +266,6 @@ bool Planner::wave_is_ready(const Situation& now) const {
 // Whether the wave's guests are better off rationed at home than lent with pages missing.
 bool Planner::must_converge(const Situation& now) const {
   if (mode_ == Options::PRECOPY || (last_wave_ && loans(now) < Loans::kLong)) return true;
-  if (!wave_.empty() && wave_stands_still(now)) return true;
   return last_wave_ && now.back.pages_per_s < kRations.front() * now.link.pages_per_s &&
          !affordable(now, wave_);
 }
@@ -301,12 +277,12 @@ bool Planner::holds_back(const Situation& now) const {
   const auto unfit = [](const GuestFigures& guest) {
     return guest.rests || guest.place == Place::kReturning;
   };
-  return std::ranges::any_of(now.guests, unfit);
+  return std::ranges::any_of(now.guests, unfit) ||
+         (loans(now) == Loans::kStarved && step_ < Step::kStop);
 }
 
 bool Planner::lends(const Situation& now) const {
-  const bool last_resort = loans(now) == Loans::kStarved || step_ == Step::kStop;
-  return loans(now) != Loans::kNone && !(last_resort && can_stop(now));
+  return loans(now) != Loans::kNone && !(step_ == Step::kStop && can_stop(now));
 }
 
 // Those that stand still together are the whole group, or else the one whose turn it is.
@@ -322,8 +298,8 @@ bool Planner::can_stop(const Situation& now) const {
   return stop_time(now, next_to_stop(now)) < longest_stop(now.max_stall);
 }
 
-Status Planner::check_stop(const Situation& now, Guests guests,
-                           std::string_view why_not_lent) const {
+Status Planner::check_stop(const Situation& now, std::string_view why_not_lent) const {
+  Guests guests = now.guests.all();
   if (commit_each_)
     guests = {
         std::ranges::max(guests, {}, [&](GuestIndex guest) { return now.guests[guest].pages; })};
@@ -378,6 +354,8 @@ std::string Planner::strategy(const Situation& now) const {
   const std::string load =
       fmt::format("VMs write {:.0f}% of what the link carries",
                   100 * writes_of(now, now.guests.all()) / now.link.pages_per_s);
+  if (loans(now) == Loans::kStarved)
+    return load + ": they stay at home while the way back carries next to nothing";
   if (now.staging == Staging::kDwindling)
     return load + ": the source is short of frames, so they are lent only for the commit";
   if (mode_ == Options::RELAY) {

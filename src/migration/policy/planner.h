@@ -24,8 +24,7 @@ enum class Loans {
 };
 Loans loans(const Situation& now);
 
-// As many of these guests as the way back has room for, the lightest first. Unless it has ample
-// room for all, that leaves out those that write much for their size.
+// As many of these guests as the way back has room for, the lightest first.
 Guests lendable(const Situation& now, const Guests& guests);
 
 // The lent guests that it has no room for, the heaviest first.
@@ -50,14 +49,11 @@ Duration stop_time(const Situation& now, const Guests& guests);
 //   postcopy   one wave, handed over at once
 //   relay      a wave for each guest, so that only one guest at a time has writes to resend; then
 //              one last wave of the guests whose writes the way back could not carry
-//   auto       precopy while the guests write too little for it to matter, the way back is
-//              too slow for loans, or guests are heavy, and otherwise relay
+//   auto       precopy while the guests write too little for it to matter, or the way back is
+//              too slow for loans, and otherwise relay
 //
 // Relay lends what the way back carries at present, and recalls guests when that shrinks. With no
 // way back to speak of, all are in its last wave, and it is a pre-copy.
-//
-// In every mode, guests that cannot be lent stay behind when their wave leaves. They are the last
-// wave, which converges, and leaves once all the others have passed the audit.
 //
 // Why it ends. A wave that does not shrink leaves with pages missing, if loans are cheap. If they
 // are not, or have failed, the plan takes a Step down, and only a link that has become twice as
@@ -89,7 +85,7 @@ class Planner {
   // What keeps it from ending, and what would help.
   std::string obstacle(const Situation& now) const;
   // For guests that cannot be lent: fails if the audit alone would stop them for too long.
-  Status check_stop(const Situation& now, Guests guests, std::string_view why_not_lent) const;
+  Status check_stop(const Situation& now, std::string_view why_not_lent) const;
 
  private:
   enum class Step {
@@ -107,8 +103,6 @@ class Planner {
   void form_wave(const Situation& now);
   void dissolve_wave();
   bool wave_is_ready(const Situation& now) const;
-  bool wave_stands_still(const Situation& now) const;
-  bool wave_may_leave(const Situation& now) const;
   bool in_last_wave() const {
     return last_wave_ || (mode_ == api::MigrationOptions::PRECOPY && !commit_each_);
   }

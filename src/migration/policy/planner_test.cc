@@ -25,10 +25,6 @@ GuestFigures writing(double writes_per_s, uint32_t backlog = 25'000) {
   return {.by_heat = {backlog}, .writes_per_s = writes_per_s};
 }
 
-GuestFigures sized(uint32_t pages, double writes_per_s) {
-  return {.pages = pages, .writes_per_s = writes_per_s};
-}
-
 GuestFigures lent(double writes_per_s) { return {.place = kAway, .writes_per_s = writes_per_s}; }
 
 TEST(Planner, LendsWhatTheWayBackCarries) {
@@ -43,11 +39,6 @@ TEST(Planner, LendsWhatTheWayBackCarries) {
       {"a slow way back", situation({writing(500), writing(600)}), guests({0}), {1000}},
       {"writes that merge", situation({writing(500), writing(600)}), guests({0, 1}), {1000, 0.5}},
       {"a busy one", situation({writing(500), writing(600), lent(9500)}), guests({0})},
-      {"a greedy one", situation({sized(1, 3000), sized(50, 4000), sized(50, 5000)}),
-       guests({1, 2})},
-      {"a greedy one that only just fits", situation({sized(1, 3000), sized(50, 7000)}),
-       guests({1})},
-      {"a greedy one with room", situation({sized(1, 3000), sized(50, 4000)}), guests({0, 1})},
       {"a trickle", situation({writing(1)}), {}, {7}},
       {"a starved one", situation({writing(9)}), {}, {3}},
   };
@@ -87,27 +78,6 @@ TEST(Planner, ChoosesAModeAndAWave) {
   }
 }
 
-TEST(Planner, AGuestThatCannotBeLentLeavesLastAndWhole) {
-  for (const Mode mode : {Options::PRECOPY, Options::POSTCOPY, Options::RELAY}) {
-    Situation now = situation({{.lendable = false}, {}});
-    GuestFigures& fixed = now.guests[GuestIndex{0}];
-    GuestFigures& other = now.guests[GuestIndex{1}];
-    Planner planner = planner_for(mode);
-    const auto due = [&] {
-      planner.review(now);
-      return planner.due(now);
-    };
-    EXPECT_EQ(due(), guests({1})) << mode;
-    other.place = Place::kAway;
-    EXPECT_EQ(due(), Guests{}) << mode;
-    other.audited = true;
-    fixed.backlog = fixed.by_heat[0] = 9000;
-    EXPECT_EQ(due(), Guests{}) << mode;
-    fixed.backlog = fixed.by_heat[0] = 0;
-    EXPECT_EQ(due(), guests({0})) << mode;
-  }
-}
-
 TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
   const struct {
     const char* what;
@@ -115,7 +85,6 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
     GuestFigures guest;
     bool due;
     uint32_t shares = 0;
-    Duration round_trip = 30ms;
   } kCases[] = {
       {"at once", Options::POSTCOPY, {.by_heat = {9000}}, true, 1},
       {"shares are left", Options::PRECOPY, {}, false, 1},
@@ -125,8 +94,6 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
       {"wasteful and short", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 210}, true},
       {"wasteful but long", Options::RELAY, {.by_heat = {3600}, .resends_per_s = 210}, false},
       {"short but thrifty", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 190}, false},
-      {"a head start", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 90}, true, 0, 1ms},
-      {"thriftier still", Options::RELAY, {.by_heat = {3400}, .resends_per_s = 70}, false, 0, 1ms},
       {"only the hottest", Options::RELAY, {.by_heat = {0, 0, 0, 0, 0, 0, 900}}, true},
       {"warm pages", Options::RELAY, {.by_heat = {0, 9000}}, false},
       {"the hottest, with too much work at stake",
@@ -134,11 +101,10 @@ TEST(Planner, HandsAWaveOverWhenCopyingMoreWouldNotPay) {
        {.by_heat = {0, 0, 0, 0, 0, 0, 40'000}, .writes_per_s = 1e6},
        false},
   };
-  for (const auto& [what, mode, guest, due, shares, round_trip] : kCases) {
+  for (const auto& [what, mode, guest, due, shares] : kCases) {
     Planner planner = planner_for(mode);
     Situation now = situation({guest});
     now.shares_left = shares;
-    now.round_trip = round_trip;
     EXPECT_EQ(plan(planner, now).size(), due ? 1 : 0) << what;
   }
 }
@@ -222,14 +188,26 @@ TEST(Planner, JudgesLoansByWhatHasBeenMeasuredAndWhatGuestsWrite) {
   }
 }
 
-TEST(Planner, StopsGuestsOnAStarvedWayBackIfThatIsBriefAndLendsThemIfNot) {
+TEST(Planner, KeepsAFinishedCopyAtHomeWhileTheWayBackIsStarvedButNotForEver) {
   Situation now = situation({writing(500, 0)});
   Planner planner = planner_for(Options::RELAY);
   now.back = {1};
+  EXPECT_EQ(plan(planner, now), Guests{});
+  now.stuck_for = 31s;
   EXPECT_EQ(plan(planner, now), guests({0}));
   EXPECT_FALSE(planner.lends(now));
-  now.shares_left = 1'000'000;
-  EXPECT_TRUE(planner.lends(now));
+}
+
+TEST(Planner, IsNotMadeToWaitAfreshByAWayBackThatClearsForAMoment) {
+  Situation now = situation({writing(500)});
+  Planner planner = planner_for(Options::RELAY);
+  for (const auto& [back, time] : {std::pair(1.0, 20s), {10'000, 1s}, {1, 20s}}) {
+    EXPECT_TRUE(planner.lends(now));
+    now.back = {back};
+    now.stuck_for += time;
+    plan(planner, now);
+  }
+  EXPECT_FALSE(planner.lends(now));
 }
 
 TEST(Planner, GetsFirmerWhileItIsStuckUntilTheLinkGetsBetter) {
@@ -251,11 +229,11 @@ TEST(Planner, StopsGuestsOnlyIfTheRestCanBeSentAndAuditedInTime) {
   now.footprint = 18'000'000;
   now.staging = Staging::kNone;
   Planner planner = planner_for(Options::AUTO);
-  EXPECT_THAT(message_of(planner.check_stop(now, now.guests.all(), "no loan")),
+  EXPECT_THAT(message_of(planner.check_stop(now, "no loan")),
               testing::HasSubstr("--max-stall 25s"));
   EXPECT_EQ(plan(planner, now), Guests{});
   now.max_stall = 25s;
-  EXPECT_TRUE(planner.check_stop(now, now.guests.all(), "no loan").ok());
+  EXPECT_TRUE(planner.check_stop(now, "no loan").ok());
   EXPECT_EQ(plan(planner, now), guests({0}));
 }
 

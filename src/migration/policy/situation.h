@@ -37,8 +37,6 @@ struct GuestFigures {
   double writes_per_s = 0;
   double resends_per_s = 0;  // Of those, the ones that add to the backlog.
   double splits_per_s = 0;
-  bool lendable = true;  // If not, it stands still from its handover until the commit.
-  bool audited = false;  // It is away, and waits only for the rest of its round.
 };
 
 // Rates are in pages a second, before compression.
@@ -76,7 +74,6 @@ struct Situation {
   LinkFigures link;
   ReturnFigures back;
   Staging staging = Staging::kNone;
-  bool heavy = false;         // Some guest is: see Lending::heavy.
   bool may_hand_over = true;  // A guest that left now would find a lease, and etcd.
   PerGuest<GuestFigures> guests;
   uint64_t footprint = 0;  // The frames of the whole group, as surveyed.

@@ -33,9 +33,6 @@ inline constexpr Duration kProbeTime = 600ms;
 
 // How long each rate remembers. The link's must follow a change, but not a single late heartbeat.
 inline constexpr Duration kDeliveryWindow = 300ms;
-// A message counts when all of it has come, so in either direction a slow link's must remember this
-// many pages.
-inline constexpr double kWindowPages = 200;
 // Guests write in bursts, and a loan lasts, so it is their long-run rate that counts.
 inline constexpr Duration kWritesWindow = 10s;
 // Resends rise as a wave is copied, and the decision to hand it over goes by their present rate.
@@ -49,6 +46,8 @@ inline constexpr Duration kHarvestTime = 2ms;
 // a round trip. It is believed once it covers a few messages' time.
 inline constexpr Duration kReturnWindow = 60ms;
 inline constexpr Duration kLeastReturnSample = 25ms;
+// A message counts when all of it has come, so on a slow way back it must remember this many pages.
+inline constexpr double kReturnWindowPages = 200;
 inline constexpr Duration kLongestReturnWindow = 2s;
 // A probe offers this many times what could be used. It lasts this long, besides the round trips in
 // which TCP gathers speed and those that the window needs, and it disturbs others only so often.
@@ -68,16 +67,10 @@ inline constexpr double kCostPriorPages = 300;
 
 // Resending less than this is not worth a loan, or the faults of an early handover.
 inline constexpr double kWasteForLoan = 0.02;
-// Those are few and short where a guest's hot pages can go ahead of it.
-inline constexpr double kWasteWithHeadStart = 0.008;
 // What lent guests may write in all, as a share of the way back, and when some are recalled. A few
 // per cent too much cost them as much of their work, and save sending far more twice.
 inline constexpr double kLendableLoad = 1.03;
 inline constexpr double kUnbearableLoad = 1.25;
-// A guest is *greedy* if it writes this many times its part of the link, by its size. It would bear
-// all of the loss on a full way back, so it is lent early only if all fit with this much to spare.
-inline constexpr double kMostAppetite = 4;
-inline constexpr double kMarginForGreedy = 0.1;
 // On a slower way back, the least credit and the queues that TCP needs use up the stall budget.
 inline constexpr double kLeastReturnPagesPerS = 300;
 // Guests are recalled when the way back has been too small for them in this many reviews in a row.
@@ -133,8 +126,9 @@ inline constexpr size_t kMostControlPages = 24;
 // a burst of hot pages, and every lent guest's receipts wait behind it.
 inline constexpr Duration kLongestPathForHeadStart = 1500us;
 // The destination takes longer to install a map than a link this fast takes to carry it, so shares
-// fill the gaps, in every other message.
+// fill the gaps.
 inline constexpr double kMapBoundPagesPerS = 10'000;
+inline constexpr uint32_t kMapsBetweenShares = 3;
 
 // ---- The credit of lent guests
 
@@ -152,8 +146,6 @@ inline constexpr Duration kCreditSettlingTime = 5ms;
 // Guests must be able to work at all, so it keeps this share of its first value, and these pages.
 inline constexpr double kLeastCreditShare = 0.1;
 inline constexpr double kLeastCreditPages = 16;
-// A real guest writes some 70 pages for one request, and they go as differences of a few bytes.
-inline constexpr uint32_t kHeavyCreditPages = 256;
 // One guest may owe this share of what nobody owes, which leaves room for the next that wakes.
 inline constexpr double kShareOfFreeCredit = 0.5;
 // Pages that a guest can dirty past its limit: its client pages, and a step that is under way.

@@ -7,6 +7,10 @@
 namespace caravan::protocol {
 namespace {
 
+void insert(Guests& guests, GuestIndex guest) {
+  guests.insert(std::ranges::upper_bound(guests, guest), guest);
+}
+
 Ended end(Ended ending, Turn& turn) {
   turn.raise(ending);
   return ending;
@@ -35,15 +39,6 @@ void enrol(const Round& round, Progress& progress, Turn& turn) {
     turn.order(NoteRound{guest, round.number});
     turn.raise(Enrolled{guest});
   }
-}
-
-void unenrol(const Round& round, Turn& turn) {
-  for (const GuestIndex guest : round.guests) turn.raise(Unenrolled{guest});
-}
-
-// A round with a record of its own can be aborted alone, and its guests can join a later one.
-bool outlives_abort_of(const Round& round, const Turn& turn) {
-  return round.number > 0 && !turn.facts.trouble;
 }
 
 void note_commit(const Progress& progress, Turn& turn) {
@@ -89,11 +84,9 @@ bool is_stale(const auto& state, const auto& event) {
 namespace source_commit {
 
 // An `abort` would have the destination end its copies, which may be the only ones of guests that
-// this host has lost. After a `commit`, each guest can go to whichever host has it. A mortal guest
-// counts as held, since no `abort` ends its copy there.
-Deciding decide(const Progress& progress, const Round& round, const Terms& terms, Look look) {
-  Guests held = runnable(round.guests, look);
-  for (const GuestIndex guest : among(progress.kept, terms.mortal)) insert(held, guest);
+// this host has lost. After a `commit`, each guest can go to whichever host has it.
+Deciding decide(const Progress& progress, const Round& round, Look look) {
+  const Guests held = runnable(round.guests, look);
   const bool leave_is_void = !std::ranges::includes(progress.kept, held);  // One has come home.
   if (held == round.guests || leave_is_void) return {progress, round, Outcome::kAbort};
   if (held.empty()) return {progress, round, std::nullopt};
@@ -150,11 +143,10 @@ Next on(const In<Open, Recording, Abandoning> auto&, const GiveUp&, Turn& turn) 
   return Over{abort(turn)};
 }
 
-// The destination may be silent, or this agent may have stood still and have an old answer. Guests
-// that come home now can go again, which those with leave perhaps cannot.
+// An agent that has stood still has an old answer, and guests that are due at home.
 Next on(Recording state, Recorded, Turn& turn) {
-  if (turn.facts.lease_end - turn.now < kLeastLeaseForLeave) {
-    for (const GuestIndex guest : state.round.guests) turn.raise(Wanted{guest});
+  if (turn.now >= turn.facts.lease_end) {
+    turn.raise(Tick{});
     return kStay;
   }
   enrol(state.round, state.progress, turn);
@@ -171,36 +163,30 @@ Next on(const In<InDoubt, Deciding> auto& state, const Reconnected&, Turn& turn)
 }
 
 Next on(const InDoubt& state, Declined, Turn& turn) {
-  unenrol(state.round, turn);
+  for (const GuestIndex guest : state.round.guests) turn.raise(Unenrolled{guest});
   return abandon(state.progress, state.round, turn);
 }
 
 Next on(const InDoubt& state, const GiveUp&, Turn& turn) {
-  return decide(state.progress, state.round, turn.terms, turn.look);
+  return decide(state.progress, state.round, turn.look);
 }
 
 // The guests have stopped for want of a lease, and only etcd can let them run anywhere.
-Next on(const InDoubt& state, Tick tick, Turn& turn) {
-  if (turn.now < turn.facts.lease_end + tick.doubt_grace) return kStay;
-  return decide(state.progress, state.round, turn.terms, turn.look);
+Next on(const InDoubt& state, Tick, Turn& turn) {
+  if (turn.now < turn.facts.lease_end) return kStay;
+  return decide(state.progress, state.round, turn.look);
 }
 
 // The destination will never propose `commit`, so unless this end has, there is no more doubt.
 Next on(const Deciding& state, Declined, Turn& turn) {
   if (state.proposal == Outcome::kCommit) return kStay;
-  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
-  return on(InDoubt{state.progress, state.round}, Declined{}, turn);
+  return Over{abort(turn)};
 }
 
-Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
-  if (decided.outcome == Outcome::kCommit) {
-    note_commit(state.progress, turn);
-    return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
-  }
-  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
-  unenrol(state.round, turn);
-  state.progress.kept.clear();
-  return between_rounds(state.progress, turn);
+Next on(const In<InDoubt, Deciding> auto& state, const Decided& decided, Turn& turn) {
+  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
+  note_commit(state.progress, turn);
+  return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
 }
 
 // It never had the leave, or has seen the outcome in etcd.
@@ -357,13 +343,8 @@ Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
   return kStay;
 }
 
-Next on(Proposing state, Decided decided, Turn& turn) {
-  if (decided.outcome == Outcome::kAbort) {
-    if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
-    unenrol(state.round, turn);
-    state.progress.kept.clear();
-    return Open{state.progress};
-  }
+Next on(const Proposing& state, Decided decided, Turn& turn) {
+  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
   note_commit(state.progress, turn);
   // A process can take seconds to exit, and the source should not wait for that.
   const Guests& kept = state.progress.kept;

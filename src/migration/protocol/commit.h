@@ -5,8 +5,7 @@
 //
 // The *outcome* is `commit` or `abort`. Nobody writes `commit` before the source has given leave.
 // So until then either end aborts by itself, and that is final. After that an end does only what
-// etcd or its peer says, however long that takes. An `abort` of the whole group ends the migration.
-// That of a round of `--commit each` only sends its guests home, to go with a later round.
+// etcd or its peer says, however long that takes.
 //
 // After a commit, the *arrivals* list the guests that the destination runs, and the source runs the
 // rest. Whichever host writes the list claims every guest that it holds. The source waits a while
@@ -30,7 +29,7 @@ struct Progress {
   Guests kept;     // Those of this round whose copies here still wait for their fate.
 };
 
-//     ┌───────────────────────┬───────────┬────────────┬─────────────┐  the round is over
+//     ┌───────────────────────┬───────────┬────────────┬─────────────┐  the round has moved
 //     ▼                       │           │            │             │
 //   Open ─▶ Recording ─▶ InDoubt ─▶ Deciding ─▶ Unconfirmed ─▶ Settling
 //     ▲         ▼             │
@@ -51,7 +50,7 @@ struct Settling { Progress progress; Round round; Guests arrivals; std::optional
 struct Over { Ended end; };
 
 using State = std::variant<Open, Recording, Abandoning, InDoubt, Deciding, Unconfirmed, Settling, Over>;
-Deciding decide(const Progress& progress, const Round& round, const Terms& terms, Look look);
+Deciding decide(const Progress& progress, const Round& round, Look look);
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state, const Facts& facts, Look look);
 inline bool at_end(const State& state) { return is<Over>(state); }

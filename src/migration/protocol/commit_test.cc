@@ -27,8 +27,7 @@ TEST(SourceCommit, GivingLeave) {
       {Recording{kBothAudited, kBoth}, Recorded{0},
        "InDoubt(Progress(0 0 [] [0 1]) Round(0 [0 1])), NoteRound(0 0), NoteRound(1 0), "
        "Send(Leave(Round(0 [0 1]))), !Enrolled(0), !Enrolled(1)", {.lease_end = at(11s)}},
-      {Recording{kBothAudited, kBoth}, Recorded{0}, "!Wanted(0), !Wanted(1)",
-       {.lease_end = at(10100ms)}},
+      {Recording{kBothAudited, kBoth}, Recorded{0}, "!Tick(0ms)", {.lease_end = at(10s)}},
       {Open{}, Recorded{0}, ""},
 
       {Recording{kBothAudited, kBoth}, Reconnected{}, ""},
@@ -58,8 +57,6 @@ TEST(SourceCommit, Deciding) {
       {in_doubt, LinkLost{}, ""},
       {in_doubt, Tick{}, "", {.lease_end = at(11s)}},
       {in_doubt, Tick{}, describe(aborting), {.lease_end = at(10s)}},
-      {in_doubt, Tick{.doubt_grace = 1s}, "", {.lease_end = at(9001ms)}},
-      {in_doubt, Tick{.doubt_grace = 1s}, describe(aborting), {.lease_end = at(9s)}},
       {in_doubt, Abort{}, kAborted},
       {in_doubt, Abort{"", 0}, won},
       {aborting, Abort{}, kAborted},
@@ -71,7 +68,7 @@ TEST(SourceCommit, Deciding) {
       {aborting, Decided{0, Outcome::kCommit}, won},
   }));
   // The first guest is lost, and the second has come home, so the leave is void.
-  EXPECT_EQ(decide({}, kBoth, {}, all_but({kA})).proposal, Outcome::kAbort);
+  EXPECT_EQ(decide({}, kBoth, all_but({kA})).proposal, Outcome::kAbort);
 }
 
 TEST(SourceCommit, OnlyAWordFreesACopy) {
@@ -139,11 +136,6 @@ TEST(SourceCommit, Rounds) {
        "Abandoning(Progress(1 0 [1] []) Round(1 [0]) 10000ms)"},
       {InDoubt{{1}, kFirst}, Declined{1},
        "Abandoning(Progress(1 0 [] []) Round(1 [0]) 10000ms), !Unenrolled(0)"},
-      {Deciding{{1}, kFirst, Outcome::kAbort}, Declined{1},
-       "Abandoning(Progress(1 0 [] []) Round(1 [0]) 10000ms), !Unenrolled(0)"},
-      {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort},
-       "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
-      {Deciding{a_kept, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
       {Abandoning{b_audited, kFirst}, Recorded{1}, ""},
       {Abandoning{b_audited, kFirst, at(9s)}, Tick{}, ""},
       {Abandoning{b_audited, kFirst, at(7s)}, Tick{}, "!RegistryAway"},
@@ -214,9 +206,6 @@ TEST(DestinationCommit, Proposing) {
       {proposing, Reconnected{}, ""},
       {proposing, Died{kA}, ""},
       {proposing, Decided{0, Outcome::kAbort}, kAborted},
-      {Proposing{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort},
-       "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
-      {Proposing{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
       {proposing, Decided{0, Outcome::kCommit}, listing},
       {proposing, Decided{0, Outcome::kCommit}, listing + ", !Died(1)", {}, {kB}},
       {proposing, Decided{1, Outcome::kCommit}, ""},

@@ -22,10 +22,6 @@ inline bool contains(const Guests& guests, GuestIndex guest) {
   return std::ranges::binary_search(guests, guest);
 }
 
-inline void insert(Guests& guests, GuestIndex guest) {
-  if (!contains(guests, guest)) guests.insert(std::ranges::upper_bound(guests, guest), guest);
-}
-
 inline Guests without(Guests guests, const Guests& others) {
   std::erase_if(guests, [&](GuestIndex guest) { return contains(others, guest); });
   return guests;
@@ -61,16 +57,14 @@ struct Declined { uint32_t round; };      // The destination has not taken that 
 // counts only in etcd, so the link does not carry it.
 struct Word { uint32_t round; Guests alive; Guests refused; };
 struct Failing { std::string reason; };   // It will abort, once the round is settled.
-// No further commit can win. It names the last round that did, since that may be news. The source's
-// is also its parting word (word.h): the mortal guests that it has alive as it speaks.
-struct Abort { std::string reason; std::optional<uint32_t> won; Guests alive; };
+// No further commit can win. It names the last round that did, since that may be news.
+struct Abort { std::string reason; std::optional<uint32_t> won; };
 using PeerMessage = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort>;
 
 // Requests to the registry. A request stands until it is answered.
 struct Probe {};                                   // Answered by Reachable.
-// By GiveUp if it is known to be gone. The fields are those of the LinkLost.
-struct CheckPeer { bool reset; Verdict verdict = Verdict::kAborted; };
+struct CheckPeer { bool reset; };                  // By GiveUp if it is known to be gone.
 struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
 struct Decide { Round round; Outcome proposal; };  // By Decided.
@@ -78,10 +72,8 @@ struct List { Round round; Guests arrivals; };     // Unless there is a list alr
 struct Read { Round round; };                      // By Listed or Decided, as far as it has come.
 struct TakeBack { Round round; Guests guests; };   // Makes the source their owner. By TakenBack.
 struct Vouch { Round round; Word word; };          // By Vouched.
-struct Claim { Guests alive; };                    // Records the parting word. By Claimed.
-struct Inquire { std::optional<Round> with; };     // Reads it, and that round. By Claimed.
-using Request = std::variant<
-    Probe, CheckPeer, Record, Abandon, Decide, List, Read, TakeBack, Vouch, Claim, Inquire>;
+using Request =
+    std::variant<Probe, CheckPeer, Record, Abandon, Decide, List, Read, TakeBack, Vouch>;
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
@@ -91,18 +83,16 @@ struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word
 // One that has no new epoch has been deleted.
 struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; };
 struct Vouched { uint32_t round; };
-struct Claimed { Guests alive; Guests gone; std::optional<Listed> listed; };
 
 // What happens on this host.
-struct Tick { Duration lease{}; Duration doubt_grace{}; };  // As the path needs them (timing.h).
+struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
-// It was reset, or else it fell silent. The verdict is for when no other link comes.
-struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; };
+struct LinkLost { std::string reason; bool reset = false; };  // Or else it fell silent.
 struct Reconnected {};                     // To the same peer, with what it had.
-struct Proven {};                          // This link has carried pages, or lasted, or is paused.
+struct Proven {};                           // This link has carried pages, or has lasted.
 struct StallLimit { Duration max_stall; };  // The operator's.
-// On every tick: how much is left of this phase, and what is in the way if that does not fall. It is excused
+// On every tick: how much is left to do, and what is in the way if that does not fall. It is excused
 // while it waits for an operator or for etcd, and when an operator changes its terms.
 struct Remaining { int64_t left; std::string obstacle; };
 struct Excused {};
@@ -123,8 +113,6 @@ struct Rejected { GuestIndex guest; };     // The source cannot apply its checkp
 struct Overdue { GuestIndex guest; };      // It has waited a whole lease for a page or a receipt.
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
 struct Died { GuestIndex guest; };
-struct Filled { GuestIndex guest; };       // A borrowed guest that is mortal has all of its pages.
-struct Outdated { GuestIndex guest; };     // It has been returned, and newer pages are about to land.
 
 // What one machine tells the others.
 struct Enrolled { GuestIndex guest; };     // It has leave to commit.
@@ -139,11 +127,10 @@ struct Ended { Verdict verdict; std::string reason; };  // No more guests will m
 
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
-    Reachable, Recorded, Decided, Listed, TakenBack, Vouched, Claimed,
+    Reachable, Recorded, Decided, Listed, TakenBack, Vouched,
     Tick, GiveUp, Cancelled, LinkLost, Reconnected, Proven, StallLimit, Remaining, Excused,
     ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
-    Filled, Outdated,
     Enrolled, Unenrolled, LoanEnded, RegistryAway, Moved, Deleted, Unvouched, Settled, Ended>;
 
 // Effects. They must be carried out in order: what a successor needs to know is noted beside a
@@ -159,7 +146,7 @@ struct NoteCommit { GuestIndex guest; };
 
 // The source's.
 struct HandOver { GuestIndex guest; uint32_t loan; bool on_loan; };  // Note that, and send its state.
-struct Redirect { GuestIndex guest; Instant until; };  // Send its clients to the destination.
+struct Redirect { GuestIndex guest; };     // Send its clients to the destination.
 struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
 struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
@@ -174,16 +161,14 @@ struct SetExpiry { GuestIndex guest; Instant at; };  // It ends itself then, sho
 struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };  // Up to that one.
 struct TakeLastCheckpoint { GuestIndex guest; };     // And leave it paused.
 struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that has had no receipt.
-struct SendHome { GuestIndex guest; };               // Its clients. The source will keep them.
-// Discard the output that is held, forget its round, and list the pages that the source may lack, for
-// each Returned to carry. Send its clients home as soon as the source cannot be sending them here.
+// Discard the output that is held, send its clients home, and list the pages that the source may
+// lack, for each Returned to carry.
 struct RollBack { GuestIndex guest; };
 
 using Effect = std::variant<
     Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
     HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Retire,
-    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, SendHome,
-    RollBack>;
+    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack>;
 
 // clang-format on
 

@@ -11,28 +11,18 @@ Next on(const auto&, const auto&, Turn&) { return kStay; }
 
 Next on(Up state, const LinkLost& lost, Turn& turn) {
   if (turn.terms.resume_within > 0s)
-    return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost,
-                     state.give_up_at.has_value()};
-  turn.raise(GiveUp{lost.reason, lost.verdict});
+    return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost};
+  turn.raise(GiveUp{lost.reason});
   return Over{};
-}
-
-// A new connection has come up, and has not carried so much as its greeting.
-Next on(Suspended state, const LinkLost&, Turn&) {
-  state.unproven = true;
-  return state;
 }
 
 // It stays suspended, since a round that is in doubt still has use for a link.
 Next on(const Suspended& state, Tick, Turn& turn) {
   if (turn.now >= state.give_up_at && !turn.facts.trouble) {
-    turn.raise(
-        GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
-                           format_duration(turn.terms.resume_within),
-                           state.unproven ? "; it connects but carries nothing, so check the "
-                                            "path's MTU, and that neither agent is frozen"
-                                          : ""),
-               state.cause.verdict});
+    turn.give_up(
+        "{}, and it did not come back within {}; if it connects but carries nothing, check the "
+        "path's MTU",
+        state.cause.reason, format_duration(turn.terms.resume_within));
   }
   return kStay;
 }
@@ -70,7 +60,7 @@ Next react(const State& state, const Event& event, Turn& turn) {
 
 std::optional<Request> request(const State& state) {
   if (const auto* suspended = std::get_if<Suspended>(&state))
-    return CheckPeer{suspended->cause.reset, suspended->cause.verdict};
+    return CheckPeer{suspended->cause.reset};
   return std::nullopt;
 }
 

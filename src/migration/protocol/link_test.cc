@@ -9,11 +9,11 @@ namespace {
 
 TEST(LinkState, Rules) {
   EXPECT_EQ("", failures<State>({
-      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no aborted) no)"},
-      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes aborted) no)"},
-      {Suspended{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes)"},
+      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no))"},
+      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes))"},
+      {Suspended{at(11s)}, LinkLost{}, ""},
       {Suspended{at(11s)}, Reconnected{}, "Up(11000ms)"},
-      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes)"},
+      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no))"},
       {Up{at(11s)}, Proven{}, "Up(-)"},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms), !GiveUp(aborted)"},
       {Over{}, Reconnected{}, ""},
@@ -21,7 +21,6 @@ TEST(LinkState, Rules) {
 
       {Suspended{at(11s)}, Tick{}, ""},
       {Suspended{at(10s)}, Tick{}, "!GiveUp(aborted)"},
-      {Suspended{at(10s), {.verdict = Verdict::kRefused}}, Tick{}, "!GiveUp(refused)"},
       {Suspended{at(10s)}, Tick{}, "", kTroubled},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms)", kTroubled},
 
@@ -37,8 +36,8 @@ TEST(LinkState, Rules) {
 
 TEST(LinkState, AsksAfterThePeerOnlyWhileItIsSuspended) {
   EXPECT_EQ(describe(request(Up{})), "-");
-  EXPECT_EQ(describe(request(Suspended{})), "CheckPeer(no aborted)");
-  EXPECT_EQ(describe(request(Suspended{.cause = {.reset = true}})), "CheckPeer(yes aborted)");
+  EXPECT_EQ(describe(request(Suspended{})), "CheckPeer(no)");
+  EXPECT_EQ(describe(request(Suspended{.cause = {.reset = true}})), "CheckPeer(yes)");
   EXPECT_EQ(describe(request(Over{})), "-");
 }
 

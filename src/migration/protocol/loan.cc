@@ -45,24 +45,13 @@ Next on(Pausing state, Tick, GuestIndex guest, Turn& turn) {
 Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
   turn.order(HandOver{guest, state.loan, state.on_loan});
   Lent lent{state.loan};
-  if (!state.on_loan) lent.resume_at = turn.now + longest_stop(turn.facts.max_stall);
+  if (!state.on_loan) lent.standing_until = turn.now + longest_stop(turn.facts.max_stall);
   return lent;
 }
 
-// Until it has started, its clients wait here. There they could wait for a handover that was lost.
-void redirect(const Lent& state, GuestIndex guest, Turn& turn) {
-  if (state.started && !state.has_leave)
-    turn.order(Redirect{guest, turn.facts.lease_end - kLeaseSlack});
-}
-
-Next on(Lent state, Running, GuestIndex guest, Turn& turn) {
-  state.started = state.runs();
-  redirect(state, guest, turn);
-  return state;
-}
-
-Next on(const Lent& state, Renew, GuestIndex guest, Turn& turn) {
-  redirect(state, guest, turn);
+// Until then they wait here. There they could wait for a handover that has been lost.
+Next on(const Lent& state, Running, GuestIndex guest, Turn& turn) {
+  if (!state.standing_until) turn.order(Redirect{guest});
   return kStay;
 }
 
@@ -71,24 +60,9 @@ Next on(Pausing state, const In<Wanted, LinkLost, GiveUp, Ended> auto&, GuestInd
   return Home{state.loan - 1, resume(guest, turn)};
 }
 
-// The death of its process here.
-
-void give_up_on_dead(GuestIndex guest, Turn& turn) {
-  turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.source);
-}
-
-bool is_lost(GuestIndex guest, const Turn& turn) {
-  return contains(turn.terms.mortal, guest) && turn.look(guest) == Holding::kNothing;
-}
-
+// One that was handed over is whole without its process here, and is better off where it is.
 Next on(const In<Home, Pausing, Reconciling> auto&, const Died&, GuestIndex guest, Turn& turn) {
-  give_up_on_dead(guest, turn);
-  return kStay;
-}
-
-// One that is still whole here, or that has leave, is better off where it is.
-Next on(const Lent& state, const Died&, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave && is_lost(guest, turn)) give_up_on_dead(guest, turn);
+  turn.give_up("the process of VM {} died on {}", turn.terms.name(guest), turn.terms.source);
   return kStay;
 }
 
@@ -97,8 +71,7 @@ Next on(const Lent& state, const Died&, GuestIndex guest, Turn& turn) {
 
 template <In<Lent, Recalling> S>
 Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& turn) {
-  if (checkpointing(state) != checkpoint.loan || checkpoint.number <= state.checkpoint ||
-      is_lost(guest, turn))
+  if (checkpointing(state) != checkpoint.loan || checkpoint.number <= state.checkpoint)
     return kStay;
   turn.order(ApplyCheckpoint{guest});
   S next = state;
@@ -107,10 +80,9 @@ Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& tu
 }
 
 Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
-  turn.order(Redirect{guest, kNever});  // It may commit without this host.
+  turn.order(Redirect{guest});  // Its digests may have overtaken the Running.
   state.has_leave = true;
-  if (!state.runs()) state.give_up_at = turn.now + kRegistryWait;
-  state.resume_at.reset();
+  if (state.standing_until) state.standing_until = turn.now + kRegistryWait;
   return state;
 }
 
@@ -135,8 +107,8 @@ Next on(const Lent&, Deleted, GuestIndex guest, Turn& turn) {
 State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
   turn.send(Recall{guest, state.loan, gently});
   turn.raise(LoanEnded{guest});
-  const bool never_ran = state.resume_at.has_value();
-  if (never_ran && turn.now >= *state.resume_at) {
+  const bool never_ran = state.standing_until && !state.has_leave;
+  if (never_ran && turn.now >= *state.standing_until) {
     // The next stop may well be as long, so it makes up for some of this one first.
     return Reconciling{state.loan, resume(guest, turn) + 2 * longest_stop(kLongestStop)};
   }
@@ -149,7 +121,7 @@ State recall(const Lent& state, bool gently, GuestIndex guest, Turn& turn) {
 
 Next on(const Lent& state, const In<Wanted, RegistryAway> auto&, GuestIndex guest, Turn& turn) {
   if (state.has_leave) return kStay;
-  return recall(state, /*gently=*/state.runs(), guest, turn);
+  return recall(state, /*gently=*/!state.standing_until, guest, turn);
 }
 
 Next on(const Lent& state, const In<LinkLost, GiveUp> auto&, GuestIndex guest, Turn& turn) {
@@ -163,9 +135,10 @@ Next on(const Lent& state, const In<Unenrolled, Ended> auto&, GuestIndex guest, 
 
 Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
   if (!state.has_leave &&
-      turn.now >= std::min(turn.facts.lease_end, state.resume_at.value_or(kNever)))
+      turn.now >= std::min(turn.facts.lease_end, state.standing_until.value_or(kNever)))
     return recall(state, /*gently=*/false, guest, turn);
-  if (state.give_up_at && turn.now > *state.give_up_at && !turn.facts.trouble) {
+  if (state.has_leave && state.standing_until && turn.now > *state.standing_until &&
+      !turn.facts.trouble) {
     turn.give_up("VM {} has no loan, and stood still for {} while {} did not reach etcd",
                  turn.terms.name(guest), format_duration(kRegistryWait), turn.terms.destination);
   }
@@ -175,7 +148,7 @@ Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
 // No later checkpoint is applied either, so the copy here stays the last that any client saw.
 Next on(Lent state, Rejected, GuestIndex guest, Turn& turn) {
   if (!state.has_leave) return recall(state, /*gently=*/false, guest, turn);
-  state.give_up_at = turn.now + kRegistryWait;
+  state.standing_until = turn.now + kRegistryWait;
   return state;
 }
 
@@ -208,11 +181,7 @@ Next on(const Recalling& state, Returned returned, GuestIndex guest, Turn& turn)
 }
 
 Next on(const Lent& state, Returned returned, GuestIndex guest, Turn& turn) {
-  if (returned.loan != state.loan) return kStay;
-  if (state.has_leave) {
-    turn.order(HoldClients{guest});  // The leave has crossed this, and will be declined.
-    return kStay;
-  }
+  if (returned.loan != state.loan || state.has_leave) return kStay;
   turn.raise(LoanEnded{guest});
   return on(Recalling{state.loan}, returned, guest, turn);
 }
@@ -225,18 +194,12 @@ Next on(const In<Home, Reconciling> auto&, const Ended&, GuestIndex guest, Turn&
 }  // namespace
 
 Next react(const State& state, GuestIndex guest, const Event& event, Turn& turn) {
-  Next next =
-      std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, turn); }, state, event);
-  // If it counted as being at home, its pages would be sent again, over the only good ones.
-  if (!is<Lent, Recalling>(state) || !next || !is<Home, Reconciling>(*next) ||
-      !is_lost(guest, turn))
-    return next;
-  give_up_on_dead(guest, turn);
-  return Gone{.moved = false, .lost = true};
+  return std::visit([&](const auto& s, const auto& e) { return on(s, e, guest, turn); }, state,
+                    event);
 }
 
 std::optional<uint32_t> checkpointing(const State& state) {
-  if (const auto* s = std::get_if<Lent>(&state); s != nullptr && s->runs()) return s->loan;
+  if (const auto* s = std::get_if<Lent>(&state); s != nullptr && !s->standing_until) return s->loan;
   if (const auto* s = std::get_if<Recalling>(&state); s != nullptr && s->checkpoint) return s->loan;
   return std::nullopt;
 }
@@ -295,7 +258,6 @@ Next on(const In<Borrowed, Returning, Revoking, Resident> auto&, const HandedOve
 // While it is here.
 
 Next on(const Borrowed& state, Grant, GuestIndex guest, Turn& turn) {
-  if (state.recalled) return kStay;
   return with_lease(state, guest, turn);
 }
 
@@ -378,17 +340,8 @@ Next on(Revoking state, Tick, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next on(const Borrowed& state, Unenrolled, GuestIndex guest, Turn& turn) {
-  put_off_expiry(guest, turn);
-  return revoke(state.loan, guest, turn);
-}
-
-Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
-  turn.order(SendHome{guest});
-  if (state.has_leave) {
-    state.recalled = true;
-    return state;
-  }
+Next on(const Borrowed& state, Recall recall, GuestIndex guest, Turn& turn) {
+  if (state.has_leave) return kStay;
   if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, turn);
   turn.order(TakeLastCheckpoint{guest});
   turn.raise(LoanEnded{guest});
@@ -397,11 +350,6 @@ Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
 
 Next on(const Returning& state, Recall, GuestIndex guest, Turn& turn) {
   return revoke(state.loan, guest, turn);
-}
-
-Next on(Revoking, Recall, GuestIndex guest, Turn& turn) {
-  turn.order(SendHome{guest});
-  return kStay;
 }
 
 Next on(Returning state, Checkpoint checkpoint, GuestIndex, Turn&) {
@@ -422,9 +370,7 @@ Next on(Revoking state, Paused, GuestIndex guest, Turn& turn) {
 }
 
 // Its handover, or the first Returned, was lost with a link.
-template <In<Arriving, Dropped> S>
-Next on(const S&, const Recall& recall, GuestIndex guest, Turn& turn) {
-  if (std::same_as<S, Arriving>) turn.order(SendHome{guest});
+Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest, Turn& turn) {
   turn.send(Returned{guest, recall.loan});
   return kStay;
 }
@@ -449,9 +395,7 @@ Next on(const Borrowed& state, Unvouched, GuestIndex guest, Turn& turn) {
 template <Present S, In<GiveUp, Ended> E>
 Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
   if (std::same_as<E, GiveUp> && has_leave(state)) return kStay;
-  const bool spare =
-      contains(turn.facts.irreplaceable, guest) && turn.look(guest) == Holding::kRunnable;
-  turn.order(spare ? Effect(Quarantine{guest}) : Destroy{guest});
+  turn.order(Destroy{guest});
   turn.raise(LoanEnded{guest});
   return Stopping{last_loan(state)};
 }

@@ -10,10 +10,6 @@
 // Until the guest has leave to commit, either end may end its loan at any time, and the migration
 // goes on. The destination then says which pages the source may not have seen it write. Those are
 // sent again, and the guest can be lent anew.
-//
-// The two ends never send its clients to each other. Until it gives leave, the source sends them on
-// only under the lease. The destination sends them home only once the source knows that the loan is
-// over, or can have given neither leave nor a lease that still runs.
 
 #include "migration/protocol/turn.h"
 
@@ -32,19 +28,14 @@ struct Lent {
   uint32_t loan = 0;
   bool has_leave = false;
   uint64_t checkpoint = 0;  // The last that was applied.
-  // It has neither a loan nor leave. It stands still until this, and then runs at home again.
-  std::optional<Instant> resume_at;
-  // It has leave, but no loan or a checkpoint that could not be applied. It stands still, and the
-  // migration is given up if the commit has not come by this.
-  std::optional<Instant> give_up_at;
-  bool started = false;  // The destination has said that it runs there.
-
-  bool runs() const { return !resume_at && !give_up_at; }
+  // Without a loan, or once a checkpoint could not be applied, it stands still until the commit, but
+  // no longer than this.
+  std::optional<Instant> standing_until;
 };
 struct Recalling { uint32_t loan; Instant lease_over_at; std::optional<uint64_t> checkpoint; };
 // It runs here, and the destination has yet to say what it wrote there.
 struct Reconciling { uint32_t loan; Instant rests_until{}; };
-struct Gone { bool moved; bool lost = false; };  // Or else deleted. One that is lost died while away.
+struct Gone { bool moved; };  // Or else deleted.
 
 using State = std::variant<Home, Pausing, Lent, Recalling, Reconciling, Gone>;
 std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
@@ -71,7 +62,6 @@ struct Borrowed {
   bool has_leave = false;
   Instant revoke_at;  // Unless it has leave.
   Checkpoints checkpoints;
-  bool recalled = false;  // In spite of its leave. The source may run it, so no lease is for it.
 };
 // It has been recalled gently, and waits for its last checkpoint's receipt.
 struct Returning { uint32_t loan; Instant revoke_at; Checkpoints checkpoints; bool last_taken; };

@@ -21,13 +21,10 @@ TEST(SourceLoan, TheWayOut) {
       {Reconciling{1}, Due{kA}, ""},
       {pausing, Tick{}, ""},
       {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {pausing, Paused{kA}, "Lent(2 no 0 - - no), HandOver(0 2 yes)"},
-      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms - no), HandOver(0 2 no)"},
-      {Lent{2}, Running{kA}, "Lent(2 no 0 - - yes), Redirect(0 10300ms)", kLeased},
+      {pausing, Paused{kA}, "Lent(2 no 0 -), HandOver(0 2 yes)"},
+      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms), HandOver(0 2 no)"},
+      {Lent{2}, Running{kA}, "Redirect(0)"},
       {Lent{2, false, 0, at(11s)}, Running{kA}, ""},
-      {Lent{.started = true}, Renew{}, "Redirect(0 10300ms)", kLeased},
-      {Lent{.has_leave = true, .started = true}, Renew{}, "", kLeased},
-      {Lent{2}, Renew{}, "", kLeased},
       {Recalling{2}, Running{kA}, ""},
 
       {pausing, Wanted{kA}, "Home(1 10200ms), Resume(0)"},
@@ -48,8 +45,8 @@ TEST(SourceLoan, WhileItIsAway) {
   const Lent lent{.loan = 2, .checkpoint = 3};
   const Lent with_leave{2, true, 3};
   EXPECT_EQ("", failures<State>({
-      {lent, Checkpoint{kA, 2, 4}, "Lent(2 no 4 - - no), ApplyCheckpoint(0)"},
-      {with_leave, Checkpoint{kA, 2, 6}, "Lent(2 yes 6 - - no), ApplyCheckpoint(0)"},
+      {lent, Checkpoint{kA, 2, 4}, "Lent(2 no 4 -), ApplyCheckpoint(0)"},
+      {with_leave, Checkpoint{kA, 2, 6}, "Lent(2 yes 6 -), ApplyCheckpoint(0)"},
       {lent, Checkpoint{kA, 2, 3}, ""},
       {lent, Checkpoint{kA, 1, 4}, ""},
       {Recalling{2, at(11s), 3}, Checkpoint{kA, 2, 4},
@@ -59,19 +56,19 @@ TEST(SourceLoan, WhileItIsAway) {
       {Reconciling{2}, Checkpoint{kA, 2, 4}, ""},
       {Home{2}, Checkpoint{kA, 2, 4}, ""},
 
-      {with_leave, Rejected{kA}, "Lent(2 yes 3 - 12000ms no)"},
-      {Lent{2, true, 3, {}, at(11s)}, Checkpoint{kA, 2, 4}, ""},
-      {Lent{2, true, 3, {}, at(11s)}, Tick{}, ""},
-      {Lent{2, true, 3, {}, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {Lent{2, true, 3, {}, at(9s)}, Tick{}, "", kTroubled},
+      {with_leave, Rejected{kA}, "Lent(2 yes 3 12000ms)"},
+      {Lent{2, true, 3, at(11s)}, Checkpoint{kA, 2, 4}, ""},
+      {Lent{2, true, 3, at(11s)}, Tick{}, ""},
+      {Lent{2, true, 3, at(9s)}, Tick{}, "!GiveUp(aborted)"},
+      {Lent{2, true, 3, at(9s)}, Tick{}, "", kTroubled},
       {Lent{2, false, 0, at(11s)}, Tick{}, "", kLeased},
       {Lent{2, false, 0, at(10s)}, Tick{},
        "Reconciling(2 19800ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)", kLeased},
 
-      {lent, Enrolled{kA}, "Lent(2 yes 3 - - no), Redirect(0 never)"},
-      {Lent{2, false, 0, at(11s)}, Enrolled{kA}, "Lent(2 yes 0 - 12000ms no), Redirect(0 never)"},
-      {with_leave, Moved{kA}, "Gone(yes no), Retire(0)"},
-      {with_leave, Deleted{kA}, "Gone(no no), Destroy(0)"},
+      {lent, Enrolled{kA}, "Lent(2 yes 3 -), Redirect(0)"},
+      {Lent{2, false, 0, at(11s)}, Enrolled{kA}, "Lent(2 yes 0 12000ms), Redirect(0)"},
+      {with_leave, Moved{kA}, "Gone(yes), Retire(0)"},
+      {with_leave, Deleted{kA}, "Gone(no), Destroy(0)"},
       {Gone{true}, Ended{}, ""},
   }));
 }
@@ -106,8 +103,7 @@ TEST(SourceLoan, TheWayHome) {
       {with_leave, LinkLost{}, ""},
       {with_leave, GiveUp{}, ""},
       {with_leave, Tick{}, ""},
-      {with_leave, Returned{kA, 2}, "HoldClients(0)"},
-      {with_leave, Returned{kA, 1}, ""},
+      {with_leave, Returned{kA, 2}, ""},
       {with_leave, Unenrolled{kA}, told, kLeased},
       {with_leave, Ended{}, told, kLeased},
       {with_leave, Ended{}, taken},
@@ -136,13 +132,13 @@ TEST(DestinationLoan, TheWayIn) {
       {Awaited{}, Admitted{}, "Arriving(0), SetExpiry(0 43500ms)"},
       {Arriving{}, Tick{}, "SetExpiry(0 43500ms)"},
       {Arriving{1}, HandedOver{kA, 2},
-       "Borrowed(2 yes no 10600ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
+       "Borrowed(2 yes no 10600ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
        "SetLease(0 10400ms 10600ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2, false},
-       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), Borrow(0 2 no), Send(Running(0)), "
+       "Borrowed(2 no no 10600ms Checkpoints(0 0)), Borrow(0 2 no), Send(Running(0)), "
        "SetLease(0 0ms 10600ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2},
-       "Borrowed(2 yes no 10200ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
+       "Borrowed(2 yes no 10200ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
        "SetLease(0 0ms 10200ms)"},
       {Borrowed{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
       {Returning{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
@@ -157,16 +153,16 @@ TEST(DestinationLoan, WhileItIsHere) {
   const Borrowed with_leave{2, true, true, at(9s), {5, 3}};
   EXPECT_EQ("", failures<State>({
       {running, Grant{},
-       "Borrowed(2 yes no 10600ms Checkpoints(5 3) no), SetLease(0 10400ms 10600ms)", kLeased},
+       "Borrowed(2 yes no 10600ms Checkpoints(5 3)), SetLease(0 10400ms 10600ms)", kLeased},
       {Borrowed{2}, Grant{},
-       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), SetLease(0 0ms 10600ms)", kLeased},
+       "Borrowed(2 no no 10600ms Checkpoints(0 0)), SetLease(0 0ms 10600ms)", kLeased},
       {Returning{2}, Grant{}, "", kLeased},
       {Revoking{2}, Grant{}, "", kLeased},
       {Arriving{2}, Grant{}, "", kLeased},
 
-      {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3) no)"},
-      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4) no), ReleaseOutput(0 4)"},
-      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
+      {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3))"},
+      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4)), ReleaseOutput(0 4)"},
+      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5)), ReleaseOutput(0 5)"},
       {running, Applied{kA, 3}, "!GiveUp(aborted)"},
       {running, Applied{kA, 6}, "!GiveUp(aborted)"},
       {Revoking{2}, Applied{kA, 4}, ""},
@@ -174,7 +170,7 @@ TEST(DestinationLoan, WhileItIsHere) {
       {Resident{}, Applied{kA, 4}, ""},
 
       {running, Tick{}, "SetExpiry(0 13500ms)"},
-      {running, Enrolled{kA}, "Borrowed(2 yes yes 10100ms Checkpoints(5 3) no), SetExpiry(0 never)"},
+      {running, Enrolled{kA}, "Borrowed(2 yes yes 10100ms Checkpoints(5 3)), SetExpiry(0 never)"},
       {with_leave, Reconnected{}, "RepeatCheckpoints(0)"},
       {Borrowed{2, false, true}, Reconnected{}, ""},
       {Arriving{}, Died{kA}, "!GiveUp(aborted)"},
@@ -191,25 +187,20 @@ TEST(DestinationLoan, TheWayBack) {
   const Returning returning{2, at(11s), {5, 3}, false};
   const Returning last_taken{2, at(11s), {5, 3}, true};
   const std::string revoked = "Revoking(2 20000ms), Pause(0), !LoanEnded(0)";
-  const std::string recalled = "Revoking(2 20000ms), SendHome(0), Pause(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {running, Overdue{kA}, revoked},
       {running, LinkLost{}, revoked},
-      {running, Recall{kA, 2}, recalled},
-      {Borrowed{2}, Recall{kA, 2, true}, recalled},
+      {running, Recall{kA, 2}, revoked},
+      {Borrowed{2}, Recall{kA, 2, true}, revoked},
       {Borrowed{2, true, false, at(10s)}, Tick{},
        "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
       {with_leave, Overdue{kA}, ""},
       {with_leave, LinkLost{}, ""},
-      {with_leave, Recall{kA, 2}, "Borrowed(2 yes yes 9000ms Checkpoints(5 3) yes), SendHome(0)"},
-      {Borrowed{2, true, true, at(9s), {}, true}, Grant{}, "", kLeased},
-      {with_leave, Unenrolled{kA},
-       "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
+      {with_leave, Recall{kA, 2}, ""},
       {with_leave, Tick{}, ""},
 
       {running, Recall{kA, 2, true},
-       "Returning(2 11000ms Checkpoints(5 3) no), SendHome(0), TakeLastCheckpoint(0), "
-       "!LoanEnded(0)"},
+       "Returning(2 11000ms Checkpoints(5 3) no), TakeLastCheckpoint(0), !LoanEnded(0)"},
       {returning, Checkpoint{kA, 2, 6, true}, "Returning(2 11000ms Checkpoints(6 3) yes)"},
       {returning, Applied{kA, 5}, "Returning(2 11000ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
       {last_taken, Applied{kA, 4}, "Returning(2 11000ms Checkpoints(5 4) yes), ReleaseOutput(0 4)"},
@@ -224,10 +215,10 @@ TEST(DestinationLoan, TheWayBack) {
 
       {Revoking{2, at(11s)}, Tick{}, ""},
       {Revoking{2, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {Revoking{2}, Recall{kA, 2}, "SendHome(0)"},
+      {Revoking{2}, Recall{kA, 2}, ""},
       {Revoking{2}, Paused{kA}, "Arriving(2), RollBack(0), Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 2}, "SendHome(0), Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 3}, "SendHome(0), Send(Returned(0 3))"},
+      {Arriving{2}, Recall{kA, 2}, "Send(Returned(0 2))"},
+      {Arriving{2}, Recall{kA, 3}, "Send(Returned(0 3))"},
       {Dropped{}, Recall{kA, 2}, "Send(Returned(0 2))"},
       {Resident{}, Recall{kA, 2}, ""},
   }));

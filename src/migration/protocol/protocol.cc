@@ -14,21 +14,7 @@ std::optional<GuestIndex> guest_named_by(const Event& event) {
       event);
 }
 
-// The guests of which the event shows that the destination's copy is not the one to keep.
-Guests replaced_by(const Event& event) {
-  if (is<Outdated, HandedOver>(event)) return {*guest_named_by(event)};
-  if (const auto* word = std::get_if<Word>(&event)) return word->alive;
-  if (const auto* last_word = std::get_if<Abort>(&event)) return last_word->alive;
-  const auto* const listed = std::get_if<Listed>(&event);
-  if (listed == nullptr) return {};
-  Guests guests = listed->peers_word ? listed->peers_word->alive : Guests{};
-  for (const GuestIndex guest : listed->gone) insert(guests, guest);
-  return guests;
-}
-
 void note(const Event& event, Facts& facts, Instant now) {
-  if (const auto* filled = std::get_if<Filled>(&event)) insert(facts.irreplaceable, filled->guest);
-  facts.irreplaceable = without(std::move(facts.irreplaceable), replaced_by(event));
   if (const auto* renew = std::get_if<Renew>(&event); renew != nullptr && granted(*renew) > 0s)
     facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
   if (const auto* grant = std::get_if<Grant>(&event))
@@ -97,22 +83,20 @@ SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave
   std::vector<source_loan::State> loans(terms.vms.size(), source_loan::Gone{});
   for (const GuestIndex guest : kept) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
   source_commit::Deciding commit =
-      source_commit::decide({.kept = kept}, {0, terms.all_guests()}, terms, look);
+      source_commit::decide({.kept = kept}, {0, terms.all_guests()}, look);
   if (!leave) commit.proposal = Outcome::kAbort;
   return {
       terms,
       {source_copy::Closed{}, loans, commit, {}, after_restart(terms.source, now + kLeaseWait)}};
 }
 
-DestinationProtocol recover_destination(const Terms& terms, const Guests& kept,
-                                        const Guests& mortal) {
+DestinationProtocol recover_destination(const Terms& terms, const Guests& kept) {
   std::vector<destination_loan::State> loans(terms.vms.size(), destination_loan::Dropped{});
   for (const GuestIndex guest : kept)
     loans.at(raw(guest)) = destination_loan::Borrowed{.has_leave = true};
   const destination_commit::Proposing commit{{.kept = kept}, {0, terms.all_guests()}};
-  Facts facts = after_restart(terms.destination, {});
-  facts.irreplaceable = among(kept, mortal);
-  return {terms, {destination_copy::Closed{}, loans, commit, {}, facts}};
+  return {terms,
+          {destination_copy::Closed{}, loans, commit, {}, after_restart(terms.destination, {})}};
 }
 
 }  // namespace caravan::protocol

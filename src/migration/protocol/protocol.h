@@ -38,7 +38,7 @@ class Protocol {
   // What it wants of the registry. Ask until there is an answer, one request at a time, and for
   // each try come here again. One that has finished may still owe its word, or await the peer's.
   std::optional<Request> registry_request(Look look) const {
-    if (state_.word.owed || at_end(state_.commit)) return request(state_.word, *terms_, look);
+    if (state_.word.owed || at_end(state_.commit)) return request(state_.word, look);
     if (std::optional<Request> wanted = request(state_.commit, state_.facts, look)) return wanted;
     if (std::optional<Request> wanted = request(state_.facts.link)) return wanted;
     return request(state_.copy);
@@ -80,7 +80,6 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 // leave, and the destination's copies all have it.
 SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave, Instant now,
                               Look look);
-DestinationProtocol recover_destination(const Terms& terms, const Guests& kept,
-                                        const Guests& mortal = {});
+DestinationProtocol recover_destination(const Terms& terms, const Guests& kept);
 
 }  // namespace caravan::protocol

@@ -32,7 +32,6 @@ concept Struct = std::is_aggregate_v<T> && !std::ranges::range<T>;
 template <Struct T>
 void for_each_field(const T& value, auto visit) {
   constexpr size_t kFields = [] {
-    if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}}; }) return 8;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}}; }) return 6;
     if constexpr (requires { T{{}, {}, {}, {}, {}}; }) return 5;
     if constexpr (requires { T{{}, {}, {}, {}}; }) return 4;
@@ -56,9 +55,6 @@ void for_each_field(const T& value, auto visit) {
   } else if constexpr (kFields == 5) {
     const auto& [a, b, c, d, e] = value;
     visit_all(a, b, c, d, e);
-  } else if constexpr (kFields == 8) {
-    const auto& [a, b, c, d, e, f, g, h] = value;
-    visit_all(a, b, c, d, e, f, g, h);
   } else if constexpr (kFields == 6) {
     const auto& [a, b, c, d, e, f] = value;
     visit_all(a, b, c, d, e, f);
@@ -73,7 +69,7 @@ std::string name_of() {
   return name.substr(name.rfind(':') + 1);
 }
 
-// Such as "Lent(1 no 0 - - no)". Reasons are for people, and are left out.
+// Such as "Lent(1 no 0 -)". Reasons are for people, and are left out.
 template <typename T>
 std::string describe(const T& value) {
   std::vector<std::string> parts;

@@ -51,10 +51,6 @@ constexpr Duration longest_stop(Duration max_stall) {
   return std::max(kLongestStop, max_stall) - 2 * kLeaseSlack;
 }
 inline constexpr Duration kSlowestWrite = 2500ms;
-// A guest at home is slowed for only this long after its agent last said so, in case that is
-// frozen.
-inline constexpr Duration kBrakeLease = 1s;
-static_assert(kSlowestWrite + kBrakeLease < kLongestStop);
 // A guest that has come home runs for this long before it can be stopped again.
 inline constexpr Duration kRest = 200ms;
 // P10: a migration that has come no nearer to its end for this long is given up.
@@ -71,14 +67,6 @@ inline constexpr Duration kDefaultResumeWithin = 30s;
 // A sound one needs milliseconds.
 inline constexpr Duration kConfirmationWait = 1500ms;
 static_assert(kSilenceLimit + kConfirmationWait < 5s, "a frozen destination costs no more than P4");
-
-// No leave is given on a lease that has less than this to go.
-inline constexpr Duration kLeastLeaseForLeave = kShortestLease / 2;
-// After leave, the source waits this much longer than the lease before it proposes `abort`, which
-// may cost the whole migration. On a short path P4 has no time for that.
-constexpr Duration doubt_grace_for(Duration shortest_round_trip) {
-  return shortest_round_trip < 10ms ? 0s : kSilenceLimit - kLeaseWait;
-}
 
 // Guests wait on the destination for etcd for this long, and then go home.
 inline constexpr Duration kRegistryWait = 2s;

@@ -23,7 +23,6 @@ struct Terms {
   Duration timeout{};  // Zero is never.
   Duration resume_within{};
   Instant started_at{};
-  Guests mortal;  // On the source: those whose memory dies with their process.
 
   const std::string& name(GuestIndex guest) const { return vms.at(raw(guest)); }
   Guests all_guests() const {
@@ -41,8 +40,7 @@ namespace link {
 
 // clang-format off
 struct Up { std::optional<Instant> give_up_at; };  // Until it is proven, the last wait goes on.
-// `unproven`: during this wait a new link has come up, and has been lost with nothing landed.
-struct Suspended { Instant give_up_at; LinkLost cause; bool unproven = false; };
+struct Suspended { Instant give_up_at; LinkLost cause; };
 struct Over {};  // The peer has said its last word, or there is to be no new link.
 using State = std::variant<Up, Suspended, Over>;
 // clang-format on
@@ -57,8 +55,6 @@ struct Facts {
   // On the destination, the end of the newest lease. On the source, when that is surely over.
   Instant lease_end{};
   bool peer_failing = false;  // It has said so.
-  // On the destination: its whole copies of mortal guests, for which the source has given no word.
-  Guests irreplaceable;
 
   Duration max_stall{};
 
@@ -66,9 +62,8 @@ struct Facts {
 };
 
 // What this host has of a guest at this very moment. A process that has been killed is nothing,
-// even while it exits. One that is silent or frozen can still run, so no timer comes into it. A
-// spare is a copy in quarantine for which no commit has won.
-enum class Holding { kNothing, kRunnable, kQuarantined, kSpare };
+// even while it exits. One that is silent or frozen can still run, so no timer comes into it.
+enum class Holding { kNothing, kRunnable, kQuarantined };
 using Look = absl::FunctionRef<Holding(GuestIndex)>;
 
 inline Guests held_as(Holding holding, Guests guests, Look look) {

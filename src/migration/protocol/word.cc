@@ -19,20 +19,15 @@ Guests quarantined(const State& state, Look look) {
                     : Guests{};
 }
 
-// The look cannot see orders that have yet to be carried out.
-void strike_out_ended(Guests& guests, const Turn& turn) {
-  const auto strike = [&]<typename Order>(const Order& order) {
-    if constexpr (In<Order, Destroy, Retire, Quarantine>) std::erase(guests, order.guest);
-  };
-  for (const Effect& effect : turn.effects) std::visit(strike, effect);
-}
-
 Next on(const State&, const auto&, Turn&) { return kStay; }
 
 Next on(const State& state, const Settled& settled, Turn& turn) {
   if (last_round(state) == settled.round.number) return kStay;
   Word word = word_on(settled, turn.look);
-  strike_out_ended(word.alive, turn);
+  // The look cannot see orders that have yet to be carried out.
+  for (const Effect& effect : turn.effects) {
+    if (const auto* destroy = std::get_if<Destroy>(&effect)) std::erase(word.alive, destroy->guest);
+  }
   turn.send(word);
   return State{settled, !settled.taken.empty() || !settled.refused.empty()};
 }
@@ -42,10 +37,9 @@ Next on(const State& state, const Reconnected&, Turn& turn) {
   return kStay;
 }
 
-Next on(State state, const Vouched& vouched, Turn&) {
+Next on(const State& state, const Vouched& vouched, Turn&) {
   if (last_round(state) != vouched.round) return kStay;
-  state.owed = false;
-  return state;
+  return State{state.last};
 }
 
 void discard(const State& state, uint32_t round, const Guests& guests, Turn& turn) {
@@ -66,33 +60,9 @@ Next on(const State& state, const Listed& listed, Turn& turn) {
   return kStay;
 }
 
-// The parting word. After the whole group's commit, the word on that round does for it.
-
-Next on(State state, const Ended& end, Turn& turn) {
-  if (end.verdict == Verdict::kCommitted) return kStay;
-  Guests alive = runnable(turn.terms.mortal, turn.look);
-  strike_out_ended(alive, turn);
-  turn.send(Abort{end.reason, last_round(state), alive});
-  state.parting_owed = end.verdict == Verdict::kAborted && !alive.empty() && last_round(state) != 0;
-  return state;
-}
-
-void discard_spares(const Guests& guests, Turn& turn) {
-  for (const GuestIndex guest : held_as(Holding::kSpare, guests, turn.look))
-    turn.order(Discard{guest});
-}
-
-Next on(const State&, const Abort& last_word, Turn& turn) {
-  discard_spares(last_word.alive, turn);
+Next on(const State& state, const Ended& end, Turn& turn) {
+  if (end.verdict != Verdict::kCommitted) turn.send(Abort{end.reason, last_round(state)});
   return kStay;
-}
-
-Next on(State state, const Claimed& claimed, Turn& turn) {
-  discard_spares(claimed.alive, turn);
-  discard_spares(without(claimed.gone, claimed.alive), turn);
-  if (claimed.listed) on(state, *claimed.listed, turn);
-  state.parting_owed = false;
-  return state;
 }
 
 }  // namespace
@@ -101,13 +71,9 @@ Next react(const State& state, const Event& event, Turn& turn) {
   return std::visit([&](const auto& each) { return on(state, each, turn); }, event);
 }
 
-std::optional<Request> request(const State& state, const Terms& terms, Look look) {
+std::optional<Request> request(const State& state, Look look) {
   if (state.owed) return Vouch{state.last->round, word_on(*state.last, look)};
-  if (state.parting_owed) return Claim{runnable(terms.mortal, look)};
-  std::optional<Round> awaited;
-  if (!quarantined(state, look).empty()) awaited = state.last->round;
-  if (!held_as(Holding::kSpare, terms.all_guests(), look).empty()) return Inquire{awaited};
-  if (awaited) return Read{*awaited};
+  if (!quarantined(state, look).empty()) return Read{state.last->round};
   return std::nullopt;
 }
 

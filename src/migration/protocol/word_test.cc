@@ -21,27 +21,16 @@ TEST(Word, IsWorkedOutAfreshEachTimeThatItIsGiven) {
       {State{kTookBoth, true}, Vouched{0}, describe(State{kTookBoth})},
       {State{kTookBoth, true}, Vouched{1}, ""},
   }));
-  EXPECT_EQ(describe(request({kTookBoth, true}, Terms{}, all_but({kB}))), "Vouch(Round(0 [0 1]) Word(0 [0] []))");
-  EXPECT_EQ(describe(request({kTookBoth}, Terms{}, all_but({}))), "-");
+  EXPECT_EQ(describe(request({kTookBoth, true}, all_but({kB}))), "Vouch(Round(0 [0 1]) Word(0 [0] []))");
+  EXPECT_EQ(describe(request({kTookBoth}, all_but({}))), "-");
 }
 
 TEST(Word, TheLastOneNamesTheRoundThatWon) {
   EXPECT_EQ("", failures<State>({
-      {State{}, Ended{Verdict::kAborted}, "Send(Abort(- []))"},
-      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0 []))"},
+      {State{}, Ended{Verdict::kAborted}, "Send(Abort(-))"},
+      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0))"},
       {State{kTookBoth}, Ended{Verdict::kCommitted}, ""},
   }));
-}
-
-TEST(Word, ThePartingOneNamesTheMortalGuestsThatAreAlive) {
-  const State owing{.parting_owed = true};
-  EXPECT_EQ("", failures<State>({
-      {State{}, Ended{Verdict::kAborted}, describe(owing) + ", Send(Abort(- [0]))", {}, {kB}},
-      {State{}, Ended{Verdict::kAborted}, "Send(Abort(- []))", {}, {kA, kB}},
-      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0 [0 1]))"},
-      {owing, Claimed{}, describe(State{})},
-  }, {.mortal = {kA, kB}}));
-  EXPECT_EQ(describe(request(owing, {.mortal = {kA, kB}}, all_but({kA}))), "Claim([1])");
 }
 
 // clang-format on
@@ -55,7 +44,7 @@ TEST(Word, EndsAQuarantine) {
     react(state, event, turn);
     return describe(turn.effects);
   };
-  EXPECT_EQ(describe(request(state, Terms{}, look)), "Read(Round(0 [0 1]))");
+  EXPECT_EQ(describe(request(state, look)), "Read(Round(0 [0 1]))");
   EXPECT_EQ(orders_on(Listed{}), "[]");
   EXPECT_EQ(orders_on(Listed{.peers_word = Word{0, {kA}, {kB}}}), "[Discard(0)]");
   EXPECT_EQ(orders_on(Listed{.gone = {kB}}), "[Discard(1)]");

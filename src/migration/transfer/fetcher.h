@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/meters.h"
@@ -23,6 +24,10 @@ class Fetcher {
   void forget(GuestIndex guest);
 
   std::optional<Instant> waiting_since(GuestIndex guest) const;
+  // The last wait of this guest that is over.
+  Span last_wait(GuestIndex guest) const {
+    return last_waits_.contains(guest) ? last_waits_.at(guest) : Span{};
+  }
   void tally(wire::Tally& tally) const;
 
  private:
@@ -36,6 +41,7 @@ class Fetcher {
 
   const Group& group_;
   std::vector<Waiter> waiters_;  // Few, since a guest stops at its fault.
+  std::map<GuestIndex, Span> last_waits_;
   uint64_t faults_ = 0;
   uint64_t requests_ = 0;
   Histogram latency_;

@@ -17,8 +17,9 @@ class Group : public PerGuest<std::shared_ptr<Vm>> {
 
   using PerGuest::PerGuest;
 
-  bool any_lendable() const {
-    return std::ranges::any_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
+  // Guests are lent all or none, since the plan and the commit are the whole group's.
+  bool lendable() const {
+    return std::ranges::all_of(*this, [](const auto& vm) { return vm->lending() != nullptr; });
   }
 
   // These turn a peer's numbers into ones that can be trusted.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
 #include <span>
 #include <utility>
@@ -27,16 +26,9 @@ class PageReaders {
   void copy_to(std::span<std::byte> to) const {
     for (const auto& [first, reader] : readers_) reader->copy_to(to.subspan(first * kPageBytes));
   }
-  // Whether the page at this place, or one that was added with it, was noise.
-  bool failed(size_t place) const {
-    return std::prev(std::ranges::upper_bound(readers_, place, {}, &Reader::first))
-        ->second->failed();
-  }
 
  private:
-  using Reader = std::pair<size_t, std::unique_ptr<PageReader>>;
-
-  std::vector<Reader> readers_;  // With their first places.
+  std::vector<std::pair<size_t, std::unique_ptr<PageReader>>> readers_;  // With their first places.
   size_t size_ = 0;
 };
 

@@ -70,9 +70,7 @@ void Sender::survey_slice(GuestIndex guest, uint32_t first_page, Survey& survey)
 }
 
 void Sender::describe(wire::Offer& offer) const {
-  uint64_t overhead = 0;
   for (const auto& vm : group_) {
-    overhead += vm->overhead_frames();
     wire::Offer::Guest& guest = *offer.add_guests();
     guest.set_name(vm->name());
     guest.set_pages(vm->memory().pages());
@@ -83,7 +81,7 @@ void Sender::describe(wire::Offer& offer) const {
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());
   offer.set_share_numbers(shares_.numbers());
-  offer.set_frames(footprint() + overhead);
+  offer.set_frames(footprint());
 }
 
 Status Sender::accept(const wire::Accept& accept) {
@@ -222,14 +220,13 @@ void Sender::Batch::add_private(GuestIndex guest, PageNumber page) {
   ++sender_.counts_.pages_sent;
 }
 
-Result<bool> Sender::Batch::pack(Message& message) {
+bool Sender::Batch::pack(Message& message) {
   if (shares_.size() + pages_ == 0) return false;
   frames_.set_stamp(
       sender_.stamps_.stamp({.shares = frames_.shares(), .pages = frames_.private_pages()}));
   const wire::Frames& frames = *message.header.mutable_frames() = std::move(frames_);
 
   Environment& environment = sender_.host_.environment();
-  std::optional<GuestIndex> dead;
   environment.concurrently([&, &group = sender_.group_, &arena = sender_.store_.arena()] {
     PageReaders pages;
     for (const wire::Pages& list : frames.private_pages())
@@ -242,14 +239,8 @@ Result<bool> Sender::Batch::pack(Message& message) {
       pages.copy_to(message.payload.pages(shares_.size(), pages.size()));
     });
     shares_.drop(shares_.size());
-    for (size_t place = 0; const wire::Pages& list : frames.private_pages()) {
-      if (pages.failed(std::exchange(place, place + list.pages_size())))
-        dead = GuestIndex{list.guest()};
-    }
   });
-  if (!dead) return true;
-  return error(Code::kDataLoss, "the process of VM {} died while its pages were being read",
-               sender_.group_[*dead]->name());
+  return true;
 }
 
 }  // namespace caravan

@@ -31,9 +31,8 @@ class Sender {
     void add_private_at(GuestIndex guest, PageNumber page);
     void add_share_at(GuestIndex guest, PageNumber page);
 
-    // Copies them, with the lock released. False if there are none. It fails if a guest's memory
-    // has died, and the message must then not be sent.
-    Result<bool> pack(Message& message);
+    // Copies them, with the lock released. False if there are none.
+    bool pack(Message& message);
 
    private:
     void add_share(ShareId share) REQUIRES(frames_lock);
@@ -60,8 +59,6 @@ class Sender {
   // another thread is at it.
   bool survey_some();
   bool surveyed() const { return surveyed_ == group_.size(); }
-  int64_t guests_to_survey() const { return std::ssize(group_) - surveyed_; }
-  int64_t maps_left() const { return std::ssize(maps_); }
   void describe(wire::Offer& offer) const;
   Status accept(const wire::Accept& accept);  // It releases the lock.
   bool pack_map(Message& message);

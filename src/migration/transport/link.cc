@@ -177,7 +177,6 @@ Link::Turn Link::wait_for_turn(const Pump& pump) {
   const bool bulk = pump.lane == Lane::kBulk;
   if (bulk && pump.rank == 0) choose_width(pump);
   if (pump.rank >= width_) {
-    bulk_wanted_.signal();  // It may have been woken in place of one that is still in use.
     called_up_.at(pump.rank).wait(kKeepAliveInterval);
     return Turn::kNotYet;
   }

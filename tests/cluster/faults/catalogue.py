@@ -6,7 +6,8 @@ import signal
 from typing import Callable
 
 import harness
-from harness.network import HUB
+
+from .network import HUB
 
 SOURCE, DESTINATION, ETCD, CLIENTS = "source", "destination", "etcd", "clients"
 PHASES = ("admitting", "copying", "lent", "auditing", "committing", "releasing")

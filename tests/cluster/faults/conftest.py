@@ -5,8 +5,7 @@ import pytest
 
 pytest.register_assert_rewrite("faults.drain", "faults.reports", "faults.trial")
 
-from harness.network import why_unavailable  # noqa: E402
-
+from .network import why_unavailable  # noqa: E402
 from .rig import Rig  # noqa: E402
 
 

@@ -18,7 +18,6 @@ from .guests import MOVER, RESIDENT, Guests
 from .history import longest_silence
 from .reports import (
     FINAL,
-    Listing,
     Operator,
     assert_exit_true,
     assert_listing_true,
@@ -85,7 +84,7 @@ class Drain:
         self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
         self.strikes = []
-        self.listings = []  # Of the VMs: every one that anybody has seen.
+        self.listings = []  # Of the VMs: every one that anybody has seen, with its time.
         self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
         words += ("--except", f"resident-{tag}-{source.name}", *mode_flags, *flags, "-o", "json")
@@ -169,10 +168,9 @@ class Drain:
 
     def look(self, names=None):
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
-        asked = time.monotonic()
         vms = self.rig.cli("vm", "list", expect=None)
         listing = {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
-        self.listings.append(Listing(asked, time.monotonic(), listing))
+        self.listings.append((time.monotonic(), listing))
         self.witnesses.learn(listing.values())
         return {name: listing[name] for name in names or self.movers if name in listing}
 
@@ -190,16 +188,6 @@ class Drain:
             for each in self.witnesses[name].history()
             if instant < each.sent and each.answered < math.inf
         }
-
-    def first_served(self, name, role, since):
-        """When that role's host first answered a request that the VM was sent since then."""
-        ip = self.rig.network.ip[self.hosts[role].name]
-        answers = (
-            each.answered
-            for each in self.witnesses[name].history()
-            if since < each.sent and each.address.partition(":")[0] == ip
-        )
-        return min(answers, default=math.inf)
 
     def fill_source(self, but_for_pages=0):
         source = self.hosts[SOURCE].show()
@@ -293,8 +281,8 @@ class Drain:
         for each in statuses:
             assert_status_true(each, vms)
         assert_one_ending([*statuses, *(report for _, report in endings)])
-        for listing in self.listings:
-            assert_listing_true(listing, vms, self.witnesses)
+        for at, listing in self.listings:
+            assert_listing_true(listing, at, vms, self.witnesses)
         # A copy that is kept stopped answers no client, but it is not gone. A process is no sign of
         # one, since those that only answer MOVED linger.
         for name, host in self.rig.hosts.items():

@@ -8,7 +8,8 @@ import shutil
 import signal
 
 from harness import Cluster, Daemon, wait_until
-from harness.network import Network
+
+from .network import Network
 
 HOSTS = ("a", "b", "c")
 MEMBERS = ("e1", "e2", "e3")

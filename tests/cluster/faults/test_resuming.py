@@ -4,7 +4,7 @@ import dataclasses
 import time
 
 import pytest
-from harness import ABORTED, DONE, apply_herd, wait_until
+from harness import ABORTED, DONE, wait_until
 
 from .catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
 from .drain import FEW, STREAMS, Drain
@@ -143,31 +143,6 @@ def test_a_drain_outlives_one_stream_that_stalls_for_good(drain, stream):
     assert_commits(drain, since)
     drain.rig.heal()
     drain.finish()
-
-
-def test_a_path_that_has_become_much_longer_is_dialled_again(drain):
-    source, destination = (drain.hosts[role].name for role in (SOURCE, DESTINATION))
-    run_until(drain, 0.2)
-    with drain.rig.network.delayed(destination, source, 0.6):
-        drain.rig.network.reset(source, destination)
-        wait_until_suspended(drain)
-        status = wait_for(drain, lambda status: status["state"] != "suspended")
-        assert status["state"] != "aborted", status
-    assert drain.wait_for_exit() == DONE, drain.report()
-    drain.rig.heal()
-    drain.finish()
-
-
-def test_a_cut_before_the_first_link_only_suspends_the_drain(rig):
-    apply_herd(rig, size="1MiB", count=2)
-    rig.network.cut([(rig.network.ip["a"], rig.network.ip["b"])])
-    id = rig.begin("drain", "a", "--to", "b")
-    status = rig.wait_for_migration(id, lambda status: status["state"] != "admitting")
-    assert status["state"] == "suspended" and "cannot reach host b" in status["reason"]
-    rig.heal()
-    assert rig.outcome(id)["state"] == "committed"
-    rig.cli("host", "uncordon", "a")
-    rig.assert_no_leaks()
 
 
 PATIENCE_S = 3

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-PATIENCE_S = int(os.environ.get("CARAVAN_PATIENCE_S", 60))
+PATIENCE_S = 60
 _UNSOUND = re.compile(r"broken invariant|Sanitizer|runtime error:|terminate called")
 
 

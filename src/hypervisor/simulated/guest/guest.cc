@@ -17,6 +17,9 @@ constexpr int kRequestsPerBatch = 64;
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
 constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 
+// This outlasts any lease, so that clients are sent home before they find the port closed.
+constexpr Duration kOutliveAgentBy = 3s;
+
 }  // namespace
 
 Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena,
@@ -42,8 +45,7 @@ Guest::Effects Guest::run(Instant now) {
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
 
-  uint64_t moved_to = control_.moved_to;
-  if (now >= control_.moved_until.load()) moved_to = 0;
+  const uint64_t moved_to = control_.moved_to;
   if (moved_to != 0) {
     answer_requests([&](Connection& client) {
       client.answer(redirect(*client.request(), Endpoint::unpack(moved_to)), 0);
@@ -69,7 +71,14 @@ Guest::Effects Guest::run(Instant now) {
   return effects_;
 }
 
-void Guest::agent_died(Instant now) { control_.hasten_exit(now); }
+void Guest::agent_died(Instant now) {
+  Instant exit_at = control_.exit_at;
+  // Only a migration slows a resident, and none outlives its agent.
+  if (exit_at == kNever) control_.dirty_limit = ControlBlock::kUnlimited;
+  if (exit_at == kNever || control_.retired) return;
+  // What the next agent has written meanwhile stands.
+  control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
+}
 
 void Guest::discard_if_told() {
   const uint64_t discards = control_.discards;
@@ -138,14 +147,12 @@ void Guest::take_steps() {
 
 bool Guest::throttled() {
   const uint64_t limit = control_.dirty_limit;
-  const Instant until = control_.dirty_limit_until;
-  if (control_.pages_dirtied < limit || now_ >= until) {
+  if (control_.pages_dirtied < limit) {
     waiting_at_limit_.reset();
     return false;
   }
   effects_.ring_agent |= waiting_at_limit_ != limit;
   waiting_at_limit_ = limit;
-  effects_.wake_at = std::min(effects_.wake_at, until);
   return true;
 }
 
@@ -199,7 +206,11 @@ void Guest::answer_requests(Answer answer) {
 
 // If the line is busy the access is simply tried again, when the agent rings for the earlier fault.
 void Guest::post(FaultLine& line, Access access, std::span<const PageNumber> pages) {
-  effects_.ring_agent |= line.post(access, pages);
+  if (line.count != 0) return;
+  line.access = access;
+  std::ranges::copy(pages, line.pages.begin());
+  line.count = pages.size();
+  effects_.ring_agent = true;
 }
 
 }  // namespace caravan

@@ -9,7 +9,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "hypervisor/memory/arena.h"
-#include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/connection.h"
 #include "hypervisor/simulated/guest/mmu.h"
 #include "hypervisor/simulated/guest/step_pacer.h"
@@ -17,7 +17,7 @@
 
 namespace caravan {
 
-// A whole VM without its process: the guest's side of hypervisor/process/abi/control_block.h. It
+// A whole VM without its process: the guest's side of hypervisor/simulated/abi/control_block.h. It
 // does no I/O, reads no clock and never blocks, so the guest program and the simulator run the same
 // code.
 class Guest {

@@ -1,4 +1,4 @@
-// The guest's side of each rule in hypervisor/process/abi/control_block.h.
+// The guest's side of each rule in hypervisor/simulated/abi/control_block.h.
 
 #include "hypervisor/simulated/guest/guest.h"
 
@@ -201,15 +201,12 @@ TEST(Guest, WaitsAtTheDirtyLimitAndRingsOnceForEach) {
   }
 }
 
-TEST(Guest, IsNoLongerSlowedOnceItsLimitHasLapsed) {
+TEST(Guest, IsNoLongerSlowedOnceItsAgentHasDied) {
   Rig rig("cow_fraction=0 zipf=0");
   rig.start();
   rig.control.dirty_limit = 410;
-  rig.control.dirty_limit_until = Instant(1s);
   for (int i = 0; i < 100; ++i, rig.now += 1ms) rig.run();
-  EXPECT_EQ(rig.control.pages_dirtied, 410);
-  rig.now = rig.run().wake_at;
-  EXPECT_EQ(rig.now, Instant(1s));
+  rig.guest->agent_died(rig.now);
   for (int i = 0; i < 100; ++i, rig.now += 1ms) rig.run();
   EXPECT_GT(rig.control.pages_dirtied, 410);
 }
@@ -252,18 +249,6 @@ TEST(Guest, RedirectsWhatItHasNotExecutedAfterWhatItHas) {
   rig.control.moved_to = 0;
   EXPECT_TRUE(rig.open_gate());
   EXPECT_EQ(rig.ask("PING"), kPong);
-}
-
-TEST(Guest, StopsRedirectingOnTime) {
-  Rig rig(kIdle);
-  rig.control.moved_to = kElsewhere;
-  rig.control.moved_until = rig.now + 1s;
-  EXPECT_EQ(rig.ask("PING"), kMoved);
-  rig.now += 1s;
-  EXPECT_EQ(rig.ask("PING"), "");
-  rig.control.moved_until = rig.now + 1s;
-  rig.run();
-  EXPECT_EQ(rig.take_output(), kMoved);
 }
 
 TEST(Guest, TurnsItsClientsAwayOnTimeWithoutTheRepliesThatItHolds) {

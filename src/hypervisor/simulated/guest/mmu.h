@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "hypervisor/memory/arena.h"
-#include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/memory.h"
 
 namespace caravan {

@@ -12,7 +12,7 @@
 #include "base/process.h"
 #include "base/socket.h"
 #include "base/units.h"
-#include "hypervisor/process/abi/doorbell.h"
+#include "hypervisor/simulated/abi/doorbell.h"
 #include "hypervisor/simulated/guest/guest.h"
 
 namespace caravan {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "hypervisor/memory/arena.h"
-#include "hypervisor/process/abi/guest_region.h"
+#include "hypervisor/simulated/abi/guest_region.h"
 #include "hypervisor/simulated/guest/twin.h"
 
 namespace caravan {

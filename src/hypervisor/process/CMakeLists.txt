@@ -1,1 +1,0 @@
-caravan_library(process USES caravan::hypervisor caravan::abi spdlog::spdlog)

@@ -1,0 +1,75 @@
+#include "hypervisor/simulated/execution.h"
+
+#include <bit>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace caravan {
+
+static_assert(ControlBlock::kUnlimited == Execution::kUnlimited);
+static_assert(std::endian::native == std::endian::little, "CpuState crosses the wire as it is");
+
+void SimulatedExecution::ring() const {
+  if (alive()) process_->ring();
+}
+
+void SimulatedExecution::kill() {
+  if (alive()) process_->kill();
+}
+
+void SimulatedExecution::enter_service() {
+  control_.started = true;
+  ring();
+}
+
+void SimulatedExecution::retire() {
+  control_.retired = true;
+  ring();
+}
+
+Execution::RunState SimulatedExecution::run_state() const {
+  if (!control_.gate.closing()) return RunState::kRunning;
+  return control_.gate.stopped() ? RunState::kPaused : RunState::kPausing;
+}
+
+void SimulatedExecution::resume() {
+  if (control_.gate.open_and_ring()) ring();
+}
+
+std::string SimulatedExecution::save_state() const {
+  return {reinterpret_cast<const char*>(&control_.cpu), sizeof(CpuState)};
+}
+
+Result<CpuState> SimulatedExecution::parse_state(std::string_view state) {
+  CpuState cpu;
+  if (state.size() != sizeof cpu)
+    return invalid("a state of {} bytes is not a CPU's", state.size());
+  std::memcpy(&cpu, state.data(), sizeof cpu);
+  return cpu;
+}
+
+Status SimulatedExecution::load_state(std::string_view state) {
+  ASSIGN_OR_RETURN(const CpuState cpu, parse_state(state));
+  set_cpu(cpu);
+  return ok();
+}
+
+void SimulatedExecution::set_cpu(const CpuState& cpu) {
+  CHECK(control_.gate.stopped());
+  control_.cpu = cpu;
+  control_.steps = cpu.steps;
+}
+
+void SimulatedExecution::set_lease(Instant until, Instant turn_away_at) {
+  const bool sooner = turn_away_at < control_.turn_away_at.exchange(turn_away_at);
+  if (control_.lease_end.exchange(until) <= environment_.now() || sooner) ring();
+}
+
+void SimulatedExecution::set_dirty_limit(uint64_t limit) {
+  const uint64_t before = control_.dirty_limit.exchange(limit);
+  const uint64_t dirtied = control_.pages_dirtied;
+  if (dirtied >= before && dirtied < limit) ring();
+}
+
+}  // namespace caravan

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "base/environment.h"
+#include "hypervisor/execution.h"
+#include "hypervisor/simulated/abi/guest_region.h"
+#include "hypervisor/simulated/backend.h"
+
+namespace caravan {
+
+// A simulated guest pauses at its Gate, which is at once unless it is in the middle of a batch.
+class SimulatedExecution final : public Execution {
+ public:
+  SimulatedExecution(const Environment& environment, const GuestRegion& region)
+      : environment_(environment), region_(region) {}
+
+  void attach(std::unique_ptr<GuestProcess> process) { process_ = std::move(process); }
+  void detach() { process_.reset(); }
+  void ring() const;
+
+  static Result<CpuState> parse_state(std::string_view state);
+  void set_cpu(const CpuState& cpu);
+
+  std::string_view boot() const override { return region_.boot(); }
+  bool alive() const override { return process_ != nullptr; }
+  bool dying() const override { return alive() && process_->dying(); }
+  bool booted() const override { return control_.booted; }
+  int pid() const override { return process_->pid(); }
+  void kill() override;
+
+  bool prepared() const override { return control_.prepared; }
+  void enter_service() override;
+  void retire() override;
+
+  RunState run_state() const override;
+  void pause() override { control_.gate.close(); }
+  void resume() override;
+  std::string save_state() const override;
+  Status load_state(std::string_view state) override;
+  uint64_t steps() const override { return control_.steps; }
+
+  void set_lease(Instant until, Instant turn_away_at) override;
+  void set_expiry(Instant at) override { control_.exit_at = at; }
+  void set_dirty_limit(uint64_t limit) override;
+  uint64_t dirty_limit() const override { return control_.dirty_limit; }
+
+ private:
+  const Environment& environment_;
+  const GuestRegion& region_;
+  ControlBlock& control_ = region_.control();
+  std::unique_ptr<GuestProcess> process_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "hypervisor/lending.h"
+#include "hypervisor/simulated/agent_area.h"
+#include "hypervisor/simulated/memory.h"
+
+namespace caravan {
+
+// A simulated guest keeps a ReadSet on loan. A checkpoint is staged in fresh frames, and applied by
+// way of a RedoLog.
+class SimulatedLending final : public Lending {
+ public:
+  SimulatedLending(FrameStore& store, const GuestRegion& region, SimulatedExecution& execution,
+                   AddressSpace& space)
+      : store_(store), region_(region), execution_(execution), space_(space) {}
+
+  // Completes a checkpoint that was cut short. This comes before references are counted.
+  static void redo_checkpoint(const GuestRegion& region);
+
+  void begin(uint64_t seed) override;
+  Checkpoint take_checkpoint() override;
+  void end() override { region_.control().tracks_reads = false; }
+  Result<std::unique_ptr<StagedCheckpoint>> stage(std::span<const PageNumber> written,
+                                                  std::string_view state,
+                                                  Reservation& reservation) override;
+
+ private:
+  class Staged;
+
+  void apply(const CpuState& cpu, std::span<const RedoLog::Page> pages);
+
+  FrameStore& store_;
+  const GuestRegion& region_;
+  SimulatedExecution& execution_;
+  AddressSpace& space_;
+};
+
+}  // namespace caravan

@@ -1,0 +1,46 @@
+#include "hypervisor/simulated/spawner.h"
+
+#include <poll.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/process.h"
+#include "base/socket.h"
+
+namespace caravan {
+
+Result<ProcessHandle> ProcessHandle::open(int pid) {
+  ASSIGN_OR_RETURN(Fd pidfd, watch_process(pid));
+  return ProcessHandle(pid, std::move(pidfd));
+}
+
+void ProcessHandle::kill() const { ::syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0); }
+
+// The pidfd comes last, since the number may have gone to another process once this one has exited.
+bool ProcessHandle::dying() const { return is_dying(pid_) || wait_for(fd(), POLLIN, 0s); }
+
+void ProcessHandle::reap() const {
+  while (!wait_for(fd(), POLLIN, 24h)) continue;
+  siginfo_t ending{};
+  ::waitid(P_PIDFD, fd(), &ending, WEXITED | WNOHANG);
+}
+
+Result<ProcessHandle> Spawner::spawn(const std::vector<std::string>& flags,
+                                     std::vector<int> descriptors) const {
+  std::vector<std::string> command = {program, "--agent", token};
+  command.insert(command.end(), flags.begin(), flags.end());
+  descriptors.insert(descriptors.begin(),
+                     {SpawnOptions::kDevNull, SpawnOptions::kDevNull, log.get()});
+  ASSIGN_OR_RETURN(const int pid, caravan::spawn(std::move(command), {std::move(descriptors)}));
+  Result<ProcessHandle> process = ProcessHandle::open(pid);
+  if (!process.ok()) {
+    ::kill(pid, SIGKILL);
+    wait_for_exit(pid);
+  }
+  return process;
+}
+
+}  // namespace caravan

@@ -1,1 +1,0 @@
-caravan_library(network USES caravan::base ${SLIRP})

@@ -1,0 +1,152 @@
+"""A private network: a namespace for each node, routed through one hub that can drop packets."""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+
+from harness import output_of
+
+HUB = "10.0.0.1"  # Where the operator and the guests' clients are.
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _check(result):
+    if result != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+def _open_current():
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+@contextlib.contextmanager
+def _coming_back():
+    home = _open_current()
+    try:
+        yield
+    finally:
+        _libc.setns(home, _CLONE_NEWNET)
+        os.close(home)
+
+
+class Namespace:
+    """It has no name, so it goes by itself with its last process."""
+
+    def __init__(self):
+        with _coming_back():
+            _check(_libc.unshare(_CLONE_NEWNET))
+            self._fd = _open_current()
+        self.path = f"/proc/{os.getpid()}/fd/{self._fd}"
+        self.prefix = ("nsenter", f"--net={self.path}")
+        self.run("ip link set lo up")
+        # It is inherited from the machine, and any other value breaks addresses that have a peer.
+        self.configure("conf/all/arp_ignore", 0)
+
+    def configure(self, setting, value):
+        with self.entered(), open(f"/proc/sys/net/ipv4/{setting}", "w") as file:
+            file.write(str(value))
+
+    @contextlib.contextmanager
+    def entered(self):
+        """Moves this thread here, and so the threads and processes that it starts."""
+        with _coming_back():
+            _check(_libc.setns(self._fd, _CLONE_NEWNET))
+            yield
+
+    def run(self, command, lines=()):
+        script = "\n".join([*lines, ""])
+        subprocess.run([*self.prefix, *command.split()], input=script, text=True, check=True)
+
+    def close(self):
+        os.close(self._fd)
+
+
+class Network:
+    def __init__(self, names):
+        self.hub = Namespace()
+        self.nodes = {name: Namespace() for name in names}
+        self.ip = {name: f"10.0.0.{number}" for number, name in enumerate(names, 2)}
+        self._shaped = []
+        self.hub.configure("ip_forward", 1)
+        for name, node in self.nodes.items():
+            self._wire(name, node)
+
+    def _wire(self, name, node):
+        ip = self.ip[name]
+        near = [
+            f"link add to-{name} up type veth peer name eth0 netns {node.path}",
+            f"address add {HUB} peer {ip} dev to-{name}",
+        ]
+        far = [
+            f"address add {ip} peer {HUB} dev eth0",
+            "link set eth0 up",
+            f"route add default via {HUB}",
+        ]
+        self.hub.run("ip -batch -", near)
+        node.run("ip -batch -", far)
+
+    def cut(self, directions):
+        """Silently drops what is sent along these (from, to) pairs of IPs, from one instant on."""
+        pairs = ", ".join(f"{sender} . {receiver}" for sender, receiver in directions)
+        self._filter(f"ip saddr . ip daddr {{ {pairs} }}", "drop")
+
+    def drop_packets_over(self, size, one, other):
+        """Between two nodes, as a tunnel does whose MTU nobody was told."""
+        pairs = f"{self.ip[one]} . {self.ip[other]}, {self.ip[other]} . {self.ip[one]}"
+        self._filter(f"ip saddr . ip daddr {{ {pairs} }} meta length > {size}", "drop")
+
+    def connections(self, caller, callee):
+        """The local ports of the TCP connections that one node has to another."""
+        listing = output_of(*self.nodes[caller].prefix, "ss", "-Htn", "dst", self.ip[callee])
+        lines = (line.split() for line in listing.splitlines())
+        return sorted(words[3].partition(":")[2] for words in lines if words[0] == "ESTAB")
+
+    def stall(self, caller, port):
+        """Silently drops both directions of one of those."""
+        self._filter_connections(caller, [port], "drop")
+
+    def reset(self, caller, callee):
+        """Resets all of those, as a firewall does that has forgotten them. New ones get through."""
+        self._filter_connections(caller, self.connections(caller, callee), "reject with tcp reset")
+
+    def narrow(self, sender, receiver, rate):
+        """Makes what one node sends to another queue up for so slow a link."""
+        device = f"dev to-{receiver}"
+        lines = [
+            f"qdisc add {device} root handle 1: htb",
+            f"class add {device} parent 1: classid 1:1 htb rate {rate} quantum 1500",
+            f"filter add {device} parent 1: u32 match ip src {self.ip[sender]} flowid 1:1",
+        ]
+        self.hub.run("tc -batch -", lines)
+        self._shaped.append(device)
+
+    def _filter_connections(self, caller, ports, verdict):
+        ports = ", ".join(ports)
+        self._filter(f"ip saddr {self.ip[caller]} tcp sport {{ {ports} }}", verdict)
+        self._filter(f"ip daddr {self.ip[caller]} tcp dport {{ {ports} }}", verdict)
+
+    def _filter(self, packets, verdict):
+        rules = ["table ip cuts {"]
+        for hook in ("input", "forward", "output"):
+            rules += [f"chain {hook} {{ type filter hook {hook} priority 0;"]
+            rules += [f"{packets} {verdict}; }}"]
+        self.hub.run("nft -f -", [*rules, "}"])
+
+    def heal(self):
+        self.hub.run("nft flush ruleset")
+        while self._shaped:
+            self.hub.run(f"tc qdisc delete {self._shaped.pop()} root")
+
+    def close(self):
+        for namespace in (self.hub, *self.nodes.values()):
+            namespace.close()
+
+
+def why_unavailable():
+    """Why a Network cannot be made here, or None."""
+    try:
+        Namespace().close()
+    except OSError as error:
+        return f"making networks takes root, or the user namespace of ./dev: {error}"

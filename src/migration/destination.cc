@@ -66,6 +66,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
   }
   if (!valid.ok()) {
     send().mutable_refuse()->set_reason(message_of(valid));
+    tell(Offered{});
     return valid;
   }
   importer_.emplace(*this, protocol_, offer);

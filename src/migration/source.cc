@@ -204,11 +204,7 @@ void Source::send_handover() {
 // What the protocol orders.
 
 void Source::step(const Event& event) {
-  // Only the destination that has been here all along has a last word. Any other has said no
-  // Resumed.
-  if (const auto* abort = std::get_if<Abort>(&event); abort != nullptr && protocol_.suspended())
-    return step(Failing{abort->reason});
-  if (is<Failing>(event) && protocol_.suspended()) link_up_ = false;
+  if (is<Failing, Abort>(event) && protocol_.suspended()) link_up_ = false;  // It said no Resumed.
   if (is<GiveUp>(event)) report_.note_mismatches();
   for (const Effect& effect : advance(protocol_, event)) {
     std::visit(

@@ -66,6 +66,8 @@ class Source final : public Participant {
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
+  // Its dial may have been under way since before the wait for a link ended.
+  void on_new_link() override { link_up_ = protocol_.suspended(); }
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
 

@@ -51,6 +51,7 @@ class World::Explorer {
   void source_policy(const SourceProtocol& protocol);
   void source_receives(std::vector<Message> Link::*lane);
   void reconnect();
+  void strangers();
   void destination();
   static void destination_receives(World& world);
   bool needs_lease() const;

@@ -171,6 +171,24 @@ void World::Explorer::reconnect() {
       });
 }
 
+// A dial may have been under way whatever the source has heard since. An agent that does not have
+// the migration knows nothing of its commit, and one of an earlier version says `Abort`.
+void World::Explorer::strangers() {
+  const auto& sources = world_.source_.parties;
+  if (world_.source_.linked || sources.empty() || sources.front().recovered_round ||
+      sources.front().protocol.finished())
+    return;
+  const auto& destinations = world_.destination_.parties;
+  if (world_.destination_.life != Life::kUp ||
+      (!destinations.empty() && !destinations.front().protocol.finished() &&
+       !destinations.front().recovered_round))
+    return;
+  for (const Event& answer : {Event(Abort{}), Event(Declined{0}), Event(Declined{1})}) {
+    may_happen("a stranger answers a dial",
+               [&](World& next) { next.step(next.source_, 0, answer); });
+  }
+}
+
 void World::Explorer::destination() {
   const Host<DestinationProtocol>& host = world_.destination_;
   agents(&World::destination_);

@@ -13,6 +13,7 @@ std::vector<Successor> World::Explorer::run() && {
   actor_ = Part::kSource;
   source();
   reconnect();
+  strangers();
   actor_ = Part::kDestination;
   destination();
   registry();

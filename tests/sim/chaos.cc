@@ -33,6 +33,7 @@ Chaos::Chaos(World& world) : world_(world) {
       {"cut the way out of", &Chaos::cut_one_way},
       {"cut a stream of", &Chaos::cut_one_stream},
       {"reset, again and again, the connections of", &Chaos::reset_links},
+      {"flap the path of", &Chaos::flap},
       {"slow to a trickle the way out of", &Chaos::trickle},
       {"isolate", &Chaos::isolate},
       {"cut etcd from", &Chaos::cut_etcd},
@@ -144,6 +145,7 @@ void Chaos::besiege(const Move& move) {
       {"cut etcd from", &Chaos::cut_etcd},
       {"make etcd time out for", &Chaos::slow_etcd},
       {"cut the link of", &Chaos::cut_link},
+      {"flap the path of", &Chaos::flap},
       {"cancel the migration of", &Chaos::cancel_move},
   };
   const auto steps = [&] { return steps_[move.source->name()] + steps_[move.destination->name()]; };
@@ -163,7 +165,11 @@ void Chaos::besiege(const Move& move) {
     });
   };
 
-  if (dice_.chance(0.5)) {
+  if (dice_.chance(0.15)) {
+    let_pass(8, 1s);
+    unleash({"maroon", &Chaos::maroon_source}, move.source);
+    if (dice_.chance(0.5)) return;
+  } else if (dice_.chance(0.5)) {
     let_pass(20, 1s);
   } else {
     for (uint32_t decisions = dice_.one_of({1, 1, 2}); decisions > 0; --decisions) await_decision();
@@ -363,6 +369,31 @@ void Chaos::reset_links(const Move& move, Machine&) {
     world_.network.circuit_of(move.id)->reset();
     world_.scheduler.sleep(dice_.scale(1ms, 500ms));
   }
+}
+
+// It begins with a reset, so that there are dials to meddle with.
+void Chaos::flap(const Move& move, Machine&) {
+  int& flaps = world_.network.wire(move.source->name(), move.destination->name()).flaps;
+  ++flaps;
+  world_.network.circuit_of(move.id)->reset();
+  last();
+  --flaps;
+  world_.scheduler.sleep(kLongestMishap);
+}
+
+// The destination has time to end the migration alone. Then the path comes back, badly, before
+// etcd.
+void Chaos::maroon_source(const Move& move, Machine& source) {
+  Wire& there = world_.network.wire(source.name(), move.destination->name());
+  Wire& back = world_.network.wire(move.destination->name(), source.name());
+  int& etcd_cuts = world_.etcd.trouble(source.name()).cuts;
+  ++etcd_cuts;
+  ++there.flaps;
+  impose({&there.cuts, &back.cuts});
+  last();
+  --there.flaps;
+  --etcd_cuts;
+  world_.scheduler.sleep(kLongestMishap);
 }
 
 void Chaos::trickle(const Move& move, Machine& victim) {

@@ -64,6 +64,8 @@ class Chaos final : Tap {
   void cut_one_way(const Move& move, Machine& victim);
   void cut_one_stream(const Move& move, Machine& victim);
   void reset_links(const Move& move, Machine& victim);
+  void flap(const Move& move, Machine& victim);
+  void maroon_source(const Move& move, Machine& victim);
   void trickle(const Move& move, Machine& victim);
   void isolate(const Move& move, Machine& victim);
   void cut_etcd(const Move& move, Machine& victim);

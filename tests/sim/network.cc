@@ -280,6 +280,12 @@ Result<std::shared_ptr<Carrier>> Network::dial(Process& agent, const std::string
                                                const wire::Hello& hello) {
   Wire& there = wire(hello.source(), host);
   Wire& back = wire(host, hello.source());
+  Dice& dice = scheduler_.dice();
+  const auto mishap = [&](double chance) { return there.flaps > 0 && dice.chance(chance); };
+  const auto dawdle = [&] {
+    if (mishap(0.5)) scheduler_.sleep(dice.scale(10ms, kLongestMishap));
+  };
+  dawdle();
   const Listener listener = listeners_[host];
   if (listener.agent == nullptr || listener.agent->dead) return closed();
 
@@ -296,10 +302,31 @@ Result<std::shared_ptr<Carrier>> Network::dial(Process& agent, const std::string
   Circuit& circuit =
       circuits_.emplace_back(scheduler_, taps, hello, Circuit::Side{hello.source(), &agent, &there},
                              Circuit::Side{host, listener.agent, &back}, bulk_streams);
+  if (mishap(0.1)) {  // The dial fails, and its Hello arrives later.
+    circuit.source_end().close();
+    scheduler_.spawn(*listener.agent, "greeter", [this, &circuit, listener, hello] {
+      scheduler_.sleep(scheduler_.dice().scale(10ms, kLongestMishap));
+      listener.accept(hello, lend(circuit.destination_end()));
+    });
+    return silence();
+  }
   listener.accept(hello, lend(circuit.destination_end()));
-  if (cross(back)) return lend(circuit.source_end());
-  circuit.source_end().close();
-  return silence();
+  dawdle();
+  if (mishap(0.1) || !cross(back)) {
+    circuit.source_end().close();
+    return silence();
+  }
+  on_dialled(hello);
+  if (mishap(0.5)) cut_briefly(there, back);
+  return lend(circuit.source_end());
+}
+
+void Network::cut_briefly(Wire& there, Wire& back) {
+  for (Wire* const wire : {&there, &back}) ++wire->cuts;
+  scheduler_.spawn([this, &there, &back] {
+    scheduler_.sleep(scheduler_.dice().scale(100ms, kLongestMishap));
+    for (Wire* const wire : {&there, &back}) --wire->cuts;
+  });
 }
 
 }  // namespace caravan::sim

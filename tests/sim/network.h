@@ -12,6 +12,9 @@
 
 namespace caravan::sim {
 
+// Of a delay or a cut that a flapping wire brings about.
+inline constexpr Duration kLongestMishap = 1400ms;
+
 // One direction between two hosts. What is sent during a cut arrives after it, as with TCP.
 struct Wire {
   double bits_per_s = 100e6;  // Network::set_rate changes it under a migration.
@@ -22,6 +25,8 @@ struct Wire {
   // idle wire and what is urgent never waits, which lets a test decide what is in flight.
   bool queues = false;
   int cuts = 0;
+  // While it flaps, a dial may be slow or fail half way, and a new link may be cut at once.
+  int flaps = 0;
   // A larger message never arrives, nor does what follows it on its stream.
   size_t largest_packet = SIZE_MAX;
   Time busy_until{};
@@ -154,12 +159,16 @@ class Network {
 
   std::list<Tap*> taps;
   size_t bulk_streams = 1;
+  // For scripted tests. It is called as a dial succeeds, and may hold it up.
+  std::function<void(const wire::Hello&)> on_dialled = [](const wire::Hello&) {};
 
  private:
   struct Listener {
     Process* agent = nullptr;
     Accept accept;
   };
+
+  void cut_briefly(Wire& there, Wire& back);
 
   Scheduler& scheduler_;
   std::map<std::pair<std::string, std::string>, Wire> wires_;

@@ -100,6 +100,7 @@ void Oracle::sent(const Crossing& crossing) {
   if (header.has_fetch()) check_fetch(move, header.fetch());
   if (header.has_refuse()) check_reason(move, header.refuse().reason());
   if (header.has_abort()) check_reason(move, header.abort().reason());
+  if (header.has_failing()) check_reason(move, header.failing().reason());
   if (!header.has_leave()) return;
   const std::string round = round_id(move.id, header.leave().round());
   for (const uint32_t guest : header.leave().guests()) {

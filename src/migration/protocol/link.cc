@@ -45,14 +45,24 @@ Next on(const Suspended&, const Failing& failing, Turn& turn) {
   return Over{};
 }
 
-Next on(const auto&, const Abort& last_word, Turn& turn) {
+Next on(Up, const Abort& last_word, Turn& turn) {
   turn.raise(GiveUp{last_word.reason});
-  return Over{};
+  return Over{.lingers = true};
 }
+
+Next on(Over, const LinkLost&, Turn&) { return Over{}; }
 
 Next on(const Suspended&, const Ended&, Turn&) { return Over{}; }
 
 }  // namespace
+
+std::optional<Event> admit(const State& state, const Event& event) {
+  const auto* const over = std::get_if<Over>(&state);
+  if (is<Up>(state) || (over != nullptr && over->lingers)) return event;
+  if (const auto* abort = std::get_if<Abort>(&event)) return Failing{abort->reason};
+  if (is<Renew, Grant, Running, Recall, Returned, Leave, Declined>(event)) return std::nullopt;
+  return event;
+}
 
 Next react(const State& state, const Event& event, Turn& turn) {
   return std::visit([&](const auto& s, const auto& e) { return on(s, e, turn); }, state, event);

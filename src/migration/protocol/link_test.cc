@@ -18,6 +18,7 @@ TEST(LinkState, Rules) {
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms), !GiveUp(aborted)"},
       {Over{}, Reconnected{}, ""},
       {Over{}, LinkLost{}, ""},
+      {Over{.lingers = true}, LinkLost{}, "Over(no)"},
 
       {Suspended{at(11s)}, Tick{}, ""},
       {Suspended{at(10s)}, Tick{}, "!GiveUp(aborted)"},
@@ -25,13 +26,26 @@ TEST(LinkState, Rules) {
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms)", kTroubled},
 
       {Up{}, Failing{}, "!GiveUp(aborted)"},
-      {Suspended{at(11s)}, Failing{}, "Over, !GiveUp(aborted)"},
-      {Up{}, Abort{}, "Over, !GiveUp(aborted)"},
+      {Suspended{at(11s)}, Failing{}, "Over(no), !GiveUp(aborted)"},
+      {Up{}, Abort{}, "Over(yes), !GiveUp(aborted)"},
       {Up{}, Ended{}, ""},
-      {Suspended{at(11s)}, Ended{}, "Over"},
+      {Suspended{at(11s)}, Ended{}, "Over(no)"},
   }, {.resume_within = 30s}));
-  EXPECT_EQ("", failures<State>({{Up{}, LinkLost{}, "Over, !GiveUp(aborted)"}},
+  EXPECT_EQ("", failures<State>({{Up{}, LinkLost{}, "Over(no), !GiveUp(aborted)"}},
                                 {.resume_within = 0s}));
+}
+
+TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
+  for (const State& state : {State(Up{}), State(Over{.lingers = true})}) {
+    EXPECT_EQ(describe(admit(state, Abort{})), "Abort(-)");
+    EXPECT_EQ(describe(admit(state, Declined{})), "Declined(0)");
+  }
+  for (const State& state : {State(Suspended{}), State(Over{})}) {
+    EXPECT_EQ(describe(admit(state, Abort{})), "Failing");
+    EXPECT_EQ(describe(admit(state, Declined{})), "-");
+    EXPECT_EQ(describe(admit(state, Returned{})), "-");
+    EXPECT_EQ(describe(admit(state, Word{})), "Word(0 [] [])");
+  }
 }
 
 TEST(LinkState, AsksAfterThePeerOnlyWhileItIsSuspended) {

@@ -31,6 +31,21 @@ void advance(State& state, std::optional<State> next) {
   if (next) state = *std::move(next);
 }
 
+bool took_offer(const source_copy::State&) { return true; }
+bool took_offer(const destination_copy::State& copy) {
+  return !is<destination_copy::Waiting>(copy);
+}
+
+// A destination that has had no offer may be standing in for one that has committed. So it cannot
+// say that no commit has won, except in answer to a source that has said so itself.
+void withhold_last_word(std::vector<Effect>& effects) {
+  for (Effect& effect : effects) {
+    auto* const sent = std::get_if<Send>(&effect);
+    if (sent != nullptr && is<Abort>(sent->message))
+      sent->message = Failing{std::get<Abort>(sent->message).reason};
+  }
+}
+
 Facts after_restart(const std::string& host, Instant lease_end) {
   return {link::Over{}, GiveUp{fmt::format("the agent on {} restarted", host)}, lease_end};
 }
@@ -40,8 +55,12 @@ Facts after_restart(const std::string& host, Instant lease_end) {
 template <typename Copy, typename Loan, typename Commit>
 std::vector<Effect> Protocol<Copy, Loan, Commit>::step(const Event& event, Instant now, Look look) {
   Turn turn{*terms_, state_.facts, now, look};
-  dispatch(event, turn);
+  const std::optional<Event> admitted = link::admit(state_.facts.link, event);
+  if (!admitted) return {};
+  const bool has_say = took_offer(state_.copy) || is<Abort>(*admitted);
+  dispatch(*admitted, turn);
   for (size_t next = 0; next < turn.raised.size(); ++next) dispatch(Event(turn.raised[next]), turn);
+  if (!has_say) withhold_last_word(turn.effects);
   return std::move(turn.effects);
 }
 

@@ -33,6 +33,18 @@ TEST(Protocol, NoGrantIsBelievedBeyondTheLongestLease) {
   EXPECT_EQ(destination.state().facts.lease_end, at(10s + kLongestLease));
 }
 
+TEST(Protocol, ADestinationThatHasHadNoOfferHasNoLastWordOfItsOwn) {
+  DestinationProtocol stranger(kTerms);
+  EXPECT_EQ(step(stranger, GiveUp{}, 10s), "[Send(Failing)]");
+
+  DestinationProtocol answering(kTerms);
+  EXPECT_EQ(step(answering, Abort{}, 10s), "[Send(Abort(-))]");
+
+  DestinationProtocol offered(kTerms);
+  step(offered, Offered{}, 10s);
+  EXPECT_EQ(step(offered, GiveUp{}, 10s), "[Send(Abort(-))]");
+}
+
 TEST(Protocol, AHandoverNeedsAFreshLeaseOverThisLink) {
   SourceProtocol source = copying();
   EXPECT_EQ(readiness_for_handover(source, at(10s)), Readiness::kNone);

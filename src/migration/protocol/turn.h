@@ -41,7 +41,9 @@ namespace link {
 // clang-format off
 struct Up { std::optional<Instant> give_up_at; };  // Until it is proven, the last wait goes on.
 struct Suspended { Instant give_up_at; LinkLost cause; };
-struct Over {};  // The peer has said its last word, or there is to be no new link.
+// The peer has said its last word, or there is to be no new link. The link that brought a last word
+// lingers until it is lost.
+struct Over { bool lingers = false; };
 using State = std::variant<Up, Suspended, Over>;
 // clang-format on
 

@@ -20,7 +20,7 @@ and the drain aborts.
 Hashes are keyed by page number and summed over blocks of 256 pages. A sum does not care about order,
 nothing is kept for each page but a bit, and 42 million pages cross the wire as about 3 MB instead of
 336 MB. A second sum, weighted by page number, names the page if only one in the block differs. A shared
-frame is hashed once.
+frame is hashed once for all the guests that have been handed over by then ([why](bug-audit-remembers-too-long.md)).
 
 ## What it costs
 
@@ -56,8 +56,8 @@ acknowledged write, so the third design has nothing left to offer to a guest tha
 The simulated MMU does here what a real hypervisor would have to do in its fault handler, after taking
 access away at each checkpoint. Those faults are not in the numbers below.
 
-One window remains. A page that is damaged between its first use and the checkpoint that follows, and is
-written in that time, goes back damaged, and both hosts then agree on it. The interval is a fifth of
+One window remains, now that [later uses are checked too](bug-only-first-use-checked.md). A page that is damaged
+between its first write and the checkpoint that follows goes back damaged, and both hosts then agree on it. The interval is a fifth of
 `--max-stall` for a guest that writes.
 
 ### What validation costs

@@ -24,7 +24,7 @@ struct Checkpoint {
     Digest found;
   };
 
-  std::vector<PageNumber> written;
+  std::vector<PageNumber> written;  // In rising order.
   std::string state;
   // Empty if the hypervisor cannot see reads. Then only the audit finds damage, and that may be
   // after a client has seen it.

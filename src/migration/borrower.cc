@@ -13,6 +13,12 @@ Duration max_stall_of(const auto& message) {
   return std::clamp<uint64_t>(message.max_stall_us(), 1'000, 3'600'000'000) * 1us;
 }
 
+void describe_reads(const std::optional<Checkpoint::Reads>& reads, auto& message) {
+  if (!reads) return;
+  for (const PageNumber page : reads->pages) message.add_read(raw(page));
+  *message.mutable_found() = to_wire(reads->found);
+}
+
 }  // namespace
 
 Borrower::Borrower(Participant& destination, const Importer& importer)
@@ -151,18 +157,38 @@ bool Borrower::pack_checkpoints(Message& message) {
       break;
     }
     gathered = {pages.size(), gathered.reads + checkpoint.read_size()};
+    for (const wire::Checkpoints::Part& part : checkpoint.parts())
+      gathered.reads += part.read_size();
   }
   if (checkpoints.checkpoints().empty()) return false;
   set_polled(true);
   message.can_gather = policy::worth_a_pause(gathered, credit_pages);
 
+  std::vector<uint64_t> hashes(pages.size());
   host_.environment().unlocked([&] {
     message.payload.resize(pages.size() * kPageBytes);
     pages.copy_to(message.payload.bytes());
+    for (size_t i = 0; i < hashes.size(); ++i)
+      hashes[i] = hash_bytes(message.payload.pages(i, 1), audit_seed_);
   });
+  keep_hashes(checkpoints, hashes);
   for (const Instant asked_at : stops_asked_at) paused_for_ += destination_.now() - asked_at;
   pauses_ += std::ssize(stops);
   return true;
+}
+
+void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes) {
+  for (const wire::Checkpoints::Checkpoint& checkpoint : checkpoints.checkpoints()) {
+    const auto& pages = checkpoint.written().pages();
+    std::deque<Unacknowledged>& sent = guests_[GuestIndex{checkpoint.written().guest()}].sent;
+    // It may have been rolled back meanwhile.
+    if (!sent.empty() && sent.back().number == checkpoint.number()) {
+      for (const PageNumber page : sent.back().written)
+        sent.back().hashes.push_back(
+            hashes[std::ranges::lower_bound(pages, raw(page)) - pages.begin()]);
+    }
+    hashes = hashes.subspan(pages.size());
+  }
 }
 
 void Borrower::set_polled(bool polled) {
@@ -178,26 +204,32 @@ std::vector<PageNumber> Borrower::with_unacknowledged(GuestIndex guest,
   return pages;
 }
 
+// There is no telling which of them the source has applied, so it is given them one by one.
+void Borrower::describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const {
+  for (const Unacknowledged& sent : guests_[guest].sent) {
+    wire::Checkpoints::Part& part = *checkpoint.add_parts();
+    part.set_number(sent.number);
+    describe_reads(sent.reads, part);
+    for (const PageNumber page : sent.written) part.add_written(raw(page));
+    part.mutable_hashes()->Add(sent.hashes.begin(), sent.hashes.end());
+  }
+}
+
 Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint,
                       PageReaders& pages) {
   const Vm& vm = *group_[guest];
   Guest& state = guests_[guest];
   Checkpoint taken = vm.lending()->take_checkpoint();
-  if (std::exchange(state.repeat, false)) {
-    taken.written = with_unacknowledged(guest, std::move(taken.written));
-    taken.reads.reset();  // There is no telling which of the earlier ones the source has applied.
-  }
+  const bool repeats = std::exchange(state.repeat, false);
+  const std::vector<PageNumber> to_send =
+      repeats ? with_unacknowledged(guest, taken.written) : taken.written;
   wire::Pages& written = *checkpoint.mutable_written();
   written.set_guest(raw(guest));
-  for (const PageNumber page : taken.written) written.add_pages(raw(page));
-  if (taken.reads) {
-    for (const PageNumber page : taken.reads->pages) checkpoint.add_read(raw(page));
-    *checkpoint.mutable_found() = to_wire(taken.reads->found);
-  }
+  for (const PageNumber page : to_send) written.add_pages(raw(page));
   if (std::cmp_greater(written.pages_size(), checkpoint_pages_)) {
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
-  pages.add(vm.memory(), taken.written);
+  pages.add(vm.memory(), to_send);
   const std::optional<Instant> awaited_since =
       vm.output().waiting() ? std::optional(reply_awaited_since(guest)) : std::nullopt;
   vm.output().seal();
@@ -213,8 +245,10 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                  .round_trip = destination_.round_trip(),
                  .guests_slowed = slowed_ > 0},
                 state.checkpointed_at);
-  state.sent.push_back({checkpoint.number(), std::move(taken.written), state.dirtied_at_checkpoint,
-                        *std::exchange(state.due_at, std::nullopt), awaited_since});
+  state.sent.push_back({checkpoint.number(), std::move(taken.written), std::move(taken.reads),
+                        state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt),
+                        awaited_since});
+  repeats ? describe_parts(guest, checkpoint) : describe_reads(state.sent.back().reads, checkpoint);
   if (state.last) state.loan = 0;
   return ok();
 }

@@ -68,10 +68,13 @@ class Borrower {
  private:
   struct Unacknowledged {
     uint64_t number;
+    // What the guest did since the one before, and no more. A repeat is checked by these.
     std::vector<PageNumber> written;
+    std::optional<Checkpoint::Reads> reads;
     uint64_t pages_dirtied;
     Instant due_at;
     std::optional<Instant> reply_awaited_since;
+    std::vector<uint64_t> hashes;  // Of the pages that were written, as they were sent.
   };
 
   struct Guest {
@@ -102,6 +105,8 @@ class Borrower {
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;
+  void describe_parts(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint) const;
+  void keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes);
   Status take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoint, PageReaders& pages);
 
   Participant& destination_;

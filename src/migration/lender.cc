@@ -1,6 +1,8 @@
 #include "migration/lender.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "migration/policy/checkpoints.h"
 #include "migration/transfer/page_readers.h"
@@ -43,23 +45,49 @@ Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payl
   return ok();
 }
 
+Status Lender::add_check(Staged& staged, const auto& reads) const {
+  std::vector<uint32_t> pages(reads.read().begin(), reads.read().end());
+  const Digest found = from_wire(reads.found());
+  // Rising, so that there cannot be more of them than the guest has pages.
+  if (std::ranges::adjacent_find(pages, std::greater_equal()) != pages.end() ||
+      (pages.empty() ? found != Digest{}
+                     : pages.back() >= group_[staged.guest]->memory().pages())) {
+    return protocol_error("checkpoint {} has a malformed read set", staged.number);
+  }
+  staged.checks.push_back({std::move(pages), found});
+  return ok();
+}
+
+// The parts that were lost are checked in turn, as if each had come. A page that the guest has not
+// written since must be sent as the last of them left it, or else as it is here.
+Status Lender::add_checks_of_parts(Staged& staged,
+                                   const wire::Checkpoints::Checkpoint& checkpoint) const {
+  for (const wire::Checkpoints::Part& part : checkpoint.parts()) {
+    if (part.number() <= last_applied_[staged.guest]) continue;
+    if (part.hashes_size() != (part.number() == staged.number ? 0 : part.written_size()))
+      return protocol_error("checkpoint {} has a malformed part", staged.number);
+    RETURN_IF_ERROR(add_check(staged, part));
+    for (int i = 0; i < part.hashes_size(); ++i)
+      staged.checks.back().then_written.emplace_back(part.written(i), part.hashes(i));
+  }
+  const auto& last_written = checkpoint.parts().rbegin()->written();
+  const std::set<uint32_t> fresh(last_written.begin(), last_written.end());
+  Check& check = staged.checks.emplace_back();
+  for (size_t i = 0; i < staged.written.size(); ++i) {
+    if (fresh.contains(raw(staged.written[i]))) continue;
+    staged.repeated.push_back(i);
+    check.pages.push_back(raw(staged.written[i]));
+  }
+  return ok();
+}
+
 Result<Lender::Staged> Lender::stage(const wire::Checkpoints::Checkpoint& checkpoint,
                                      std::span<const std::byte> bytes) {
   ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(checkpoint.written()));
-  const std::span read(checkpoint.read().data(), checkpoint.read_size());
-  const Digest found = from_wire(checkpoint.found());
-  // Rising, so that there cannot be more of them than the guest has pages.
-  if (std::ranges::adjacent_find(read, std::greater_equal()) != read.end() ||
-      (read.empty() ? found != Digest{} : read.back() >= group_[guest]->memory().pages())) {
-    return protocol_error("checkpoint {} has a malformed read set", checkpoint.number());
-  }
-  Staged staged{guest,
-                checkpoint.loan(),
-                checkpoint.number(),
-                to_pages(checkpoint.written().pages()),
-                bytes,
-                read,
-                found};
+  Staged staged{guest, checkpoint.loan(), checkpoint.number(),
+                to_pages(checkpoint.written().pages()), bytes};
+  RETURN_IF_ERROR(add_check(staged, checkpoint));
+  if (!checkpoint.parts().empty()) RETURN_IF_ERROR(add_checks_of_parts(staged, checkpoint));
   if (!wanted(staged)) return staged;  // Its copy may be gone.
   auto replacement = group_[guest]->lending()->stage(staged.written, checkpoint.state(), staging_);
   if (replacement.ok()) {
@@ -77,9 +105,10 @@ void Lender::offer_together(std::vector<Staged> checkpoints) {
   for (const Staged& checkpoint : checkpoints) {
     const GuestIndex guest = checkpoint.guest;
     if (!wanted(checkpoint)) continue;
-    const bool damaged = checkpoint.replacement && checkpoint.held != checkpoint.found;
-    if (damaged)
-      report(Mismatch::locate(guest, checkpoint.read, checkpoint.held, checkpoint.found));
+    const auto failed = std::ranges::find_if(
+        checkpoint.checks, [](const Check& check) { return check.held != check.found; });
+    const bool damaged = checkpoint.replacement && failed != checkpoint.checks.end();
+    if (damaged) report(Mismatch::locate(guest, failed->pages, failed->held, failed->found));
     if (damaged || !checkpoint.replacement) source_.tell(protocol::Rejected{guest});
     on_offer_ = &checkpoint;
     source_.tell(protocol::Checkpoint{guest, checkpoint.loan, checkpoint.number});
@@ -100,12 +129,14 @@ void Lender::apply_staged() {
   wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
   receipt.set_guest(raw(checkpoint.guest));
   receipt.set_number(checkpoint.number);
+  last_applied_[checkpoint.guest] = checkpoint.number;
   ++applied_;
 }
 
 void Lender::fill(std::span<Staged> checkpoints) {
   struct Use {
-    Staged* checkpoint;
+    const Staged* checkpoint;
+    Check* check;
     PageNumber page;
     uint64_t hash = 0;
   };
@@ -116,27 +147,39 @@ void Lender::fill(std::span<Staged> checkpoints) {
     if (!checkpoint.replacement) continue;
     any_written |= !checkpoint.written.empty();
     std::vector<PageNumber> pages;
-    for (const uint32_t number : checkpoint.read) {
-      const PageNumber page{number};
-      if (const uint64_t hash = audit_.kept(checkpoint.guest, page); hash != Audit::kUnknownHash) {
-        checkpoint.held.add(page, hash);
-      } else {
-        pages.push_back(page);
-        unknown.push_back({&checkpoint, page});
+    std::map<uint32_t, uint64_t> lost_writes;
+    for (Check& check : checkpoint.checks) {
+      for (const uint32_t number : check.pages) {
+        const PageNumber page{number};
+        if (const auto lost = lost_writes.find(number); lost != lost_writes.end()) {
+          check.held.add(page, lost->second);
+        } else if (const uint64_t hash = audit_.kept(checkpoint.guest, page);
+                   hash != Audit::kUnknownHash) {
+          check.held.add(page, hash);
+        } else {
+          pages.push_back(page);
+          unknown.push_back({&checkpoint, &check, page});
+        }
       }
+      for (const auto& [page, hash] : check.then_written) lost_writes[page] = hash;
     }
     readers.add(group_[checkpoint.guest]->memory(), pages);
   }
   if (!any_written && unknown.empty()) return;
 
   host_.environment().unlocked([&] {
-    for (const Staged& checkpoint : checkpoints) {
-      if (checkpoint.replacement) checkpoint.replacement->fill(checkpoint.bytes);
+    for (Staged& checkpoint : checkpoints) {
+      if (!checkpoint.replacement) continue;
+      checkpoint.replacement->fill(checkpoint.bytes);
+      for (const size_t i : checkpoint.repeated) {
+        const PageView page = checkpoint.bytes.subspan(i * kPageBytes).first<kPageBytes>();
+        checkpoint.checks.back().found.add(checkpoint.written[i], audit_.hash(page));
+      }
     }
     readers.visit([&](size_t i, PageView page) { unknown[i].hash = audit_.hash(page); });
   });
   for (const Use& use : unknown) {
-    use.checkpoint->held.add(use.page, use.hash);
+    use.check->held.add(use.page, use.hash);
     if (wanted(*use.checkpoint)) audit_.keep(use.checkpoint->guest, use.page, use.hash);
   }
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "migration/participant.h"
@@ -23,7 +24,8 @@ class Lender {
       : source_(source),
         protocol_(protocol),
         audit_(host_, group_, audit_seed, Audit::Keeps::kHashes),
-        digests_(group_.size()) {}
+        digests_(group_.size()),
+        last_applied_(group_.size()) {}
 
   // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
   // lent. It releases the lock.
@@ -55,15 +57,24 @@ class Lender {
   Audit take_tables() { return std::move(audit_); }
 
  private:
+  // Pages in which the two hosts must have had the same bytes.
+  struct Check {
+    std::vector<uint32_t> pages;
+    Digest found;  // On the destination.
+    Digest held;   // Here.
+    // What the guest went on to write, by a checkpoint that was lost. Later checks go by that.
+    std::vector<std::pair<uint32_t, uint64_t>> then_written;
+  };
+
   struct Staged {
     GuestIndex guest;
     uint32_t loan;
     uint64_t number;
     std::vector<PageNumber> written;
     std::span<const std::byte> bytes;
-    std::span<const uint32_t> read;
-    Digest found;                                   // In the pages that were read, by the guest.
-    Digest held;                                    // In the same pages, here.
+    std::vector<Check> checks;
+    // The places in `written` of pages that are only repeated. The last check is of those.
+    std::vector<size_t> repeated;
     std::unique_ptr<StagedCheckpoint> replacement;  // Null if unwanted, or frames ran out.
   };
 
@@ -77,6 +88,9 @@ class Lender {
   }
   Result<Staged> stage(const wire::Checkpoints::Checkpoint& checkpoint,
                        std::span<const std::byte> bytes);
+  // Adds the check of a checkpoint's read set, or of a part's.
+  Status add_check(Staged& staged, const auto& reads) const;
+  Status add_checks_of_parts(Staged& staged, const wire::Checkpoints::Checkpoint& checkpoint) const;
   void offer_together(std::vector<Staged> checkpoints);
   // Copies the written pages in, and works out each `held`. It releases the lock.
   void fill(std::span<Staged> checkpoints);
@@ -89,6 +103,7 @@ class Lender {
   const Group& group_ = source_.group();
   Audit audit_;  // Only checkpoints change a lent guest here, so the hashes that it keeps hold.
   PerGuest<Digests> digests_;
+  PerGuest<uint64_t> last_applied_;   // The number of a checkpoint.
   std::vector<Mismatch> mismatches_;  // The first of each guest.
 
   Reservation staging_{host_.store()};

@@ -34,6 +34,8 @@ void Audit::begin(GuestIndex guest, uint32_t loan) {
   state.loan = loan;
   to_sweep_.push_back(guest);
   ++begun_;
+  const FramesLocked locked(store_);
+  state.handover = ++handovers_;
 }
 
 void Audit::end(GuestIndex guest) {
@@ -122,14 +124,15 @@ void Audit::claim(GuestIndex guest, Step& step) {
   state.next_page = step.end_page = step.first_page + frames.size();
 
   const FramesLocked locked(store_);
+  step.handovers = handovers_;
   memory.identify(PageNumber{step.first_page}, frames);
   for (uint32_t number = step.first_page; const FrameId frame : frames) {
     const PageNumber page{number++};
     if (state.captured.contains(raw(page))) continue;
-    // A shared frame is hashed once, for all of its pages.
+    // A shared frame is hashed once, for all the guests that had been handed over by then.
     if (frame == kPrivatePage || store_.references(frame) == 1) {
       step.private_pages.push_back(page);
-    } else if (const std::optional<uint64_t> known = recall(frame)) {
+    } else if (const std::optional<uint64_t> known = recall(frame, state.handover)) {
       state.record(page, *known);
     } else {
       step.shared_frames.add(frame);
@@ -162,13 +165,13 @@ void Audit::capture(GuestIndex guest, const Step& step, Swept swept) {
   const FramesLocked locked(store_);
   for (size_t i = 0; i < shared_hashes.size(); ++i) {
     const FrameIdentity identity = store_.identity(step.shared_frames[i]);
-    remembered_[identity.frame] = {shared_hashes[i], identity.generation + 1UL};
+    remembered_[identity.frame] = {shared_hashes[i], identity.generation, step.handovers};
   }
 }
 
-std::optional<uint64_t> Audit::recall(FrameId frame) const {
+std::optional<uint64_t> Audit::recall(FrameId frame, uint32_t handover) const {
   const Remembered& remembered = remembered_[frame];
-  if (remembered.generation_plus_one != store_.identity(frame).generation + 1UL)
+  if (remembered.handovers < handover || !store_.current({frame, remembered.generation}))
     return std::nullopt;
   return remembered.hash;
 }

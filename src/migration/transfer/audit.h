@@ -92,17 +92,20 @@ class Audit {
     std::atomic<uint32_t> next_page = 0;
     std::atomic<bool> complete = false;
     std::atomic<uint32_t> loan = 0;
+    uint32_t handover GUARDED_BY(mutex) = 0;  // Its place among all that have begun.
   };
 
   struct Remembered {
     uint64_t hash;
-    uint64_t generation_plus_one;
+    uint32_t generation;
+    uint32_t handovers;  // How many there had been when it was hashed.
   };
 
   // A part of a sweep, and those of its pages that have to be hashed.
   struct Step {
     Pins shared_frames;
     uint32_t loan = 0;
+    uint32_t handovers = 0;
     uint32_t first_page = 0;
     uint32_t end_page = 0;
     std::vector<PageNumber> shared_pages;
@@ -111,8 +114,9 @@ class Audit {
 
   void clear(GuestIndex guest);
   std::optional<GuestIndex> next_guest();
-  // The hash of a shared frame which a sweep has come across in this life of it.
-  std::optional<uint64_t> recall(FrameId frame) const REQUIRES(frames_lock);
+  // The hash of a shared frame which a sweep has come across in this life of it, and since that
+  // handover. An earlier one says nothing of what the frame held by then.
+  std::optional<uint64_t> recall(FrameId frame, uint32_t handover) const REQUIRES(frames_lock);
   // These are thread-safe. The first takes the next pages that are present, which may be none.
   void claim(GuestIndex guest, Step& step);
   void capture(GuestIndex guest, const Step& step, Swept swept);
@@ -126,6 +130,7 @@ class Audit {
   std::list<GuestIndex> to_sweep_;
   size_t begun_ = 0;
   uint32_t sweeping_ = 0;  // Threads.
+  uint32_t handovers_ GUARDED_BY(frames_lock) = 0;
   SparseArray<FrameId, Remembered> remembered_ GUARDED_BY(frames_lock);
 };
 

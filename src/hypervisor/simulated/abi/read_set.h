@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 
 #include "base/ids.h"
@@ -23,11 +24,20 @@ class ReadSet {
  public:
   ReadSet(DirtyLog pages, ControlBlock& control) : pages_(pages), control_(control) {}
 
-  // Only a page's first use counts, and it must come before any write.
-  void add(PageNumber page, PageView bytes) const {
-    if (control_.tracks_reads && pages_.mark(page))
-      control_.read_digest.add(page, hash_bytes(bytes, control_.hash_seed));
+  bool kept() const { return control_.tracks_reads; }
+  bool empty() const { return control_.read_digest == Digest{}; }
+  uint64_t hash(PageView bytes) const { return hash_bytes(bytes, control_.hash_seed); }
+
+  // Adds a page's first use, which must come before any write. Returns its hash, if it was that.
+  std::optional<uint64_t> add(PageNumber page, PageView bytes) const {
+    if (!kept() || !pages_.mark(page)) return std::nullopt;
+    const uint64_t found = hash(bytes);
+    control_.read_digest.add(page, found);
+    return found;
   }
+  // A later use found other bytes, which the guest did not write. The page then counts twice, so
+  // the source's digest cannot be the same, and the difference names the page.
+  void add_change(PageNumber page, uint64_t found) const { control_.read_digest.add(page, found); }
 
   // Empties the set, and calls `visit` with each of its pages, in rising order.
   template <typename Visit>

@@ -1,28 +1,43 @@
 #include "hypervisor/simulated/guest/mmu.h"
 
 #include <cstring>
+#include <optional>
+#include <utility>
 
 namespace caravan {
 
 const std::byte* Mmu::readable(PageNumber page) {
   const FrameId frame = table_.get(page).frame;
   if (arena_.absent(frame)) return nullptr;
-  read_set_.add(page, arena_.read(frame));
-  return arena_.read(frame).data();
+  if (!read_set_.kept()) return arena_.read(frame).data();
+  copy_page(arena_.read(frame), last_read_.data());
+  note_use(page, last_read_);
+  return last_read_.data();
 }
 
 std::byte* Mmu::writable(PageNumber page) {
   const Mapping mapping = table_.get(page);
   if (!mapping.writable || arena_.absent(mapping.frame)) return nullptr;
-  read_set_.add(page, arena_.read(mapping.frame));
+  note_use(page, arena_.read(mapping.frame));
   return arena_.write(mapping.frame).data();
 }
 
 void Mmu::mark_written(PageNumber page) {
   if (dirty_log_.mark(page)) ++pages_dirtied_;
+  unwritten_.erase(raw(page));
 }
 
-bool Mmu::copy(PageNumber page, MutablePageView out) const {
+void Mmu::note_use(PageNumber page, PageView bytes) {
+  if (!unwritten_.empty() && (!read_set_.kept() || read_set_.empty())) unwritten_.clear();
+  if (const std::optional<uint64_t> first = read_set_.add(page, bytes)) {
+    unwritten_[raw(page)] = *first;
+  } else if (const auto earlier = unwritten_.find(raw(page)); earlier != unwritten_.end()) {
+    const uint64_t found = read_set_.hash(bytes);
+    if (std::exchange(earlier->second, found) != found) read_set_.add_change(page, found);
+  }
+}
+
+bool Mmu::copy(PageNumber page, MutablePageView out) {
   while (true) {
     const FrameId frame = table_.get(page).frame;
     if (arena_.absent(frame)) return false;
@@ -31,7 +46,7 @@ bool Mmu::copy(PageNumber page, MutablePageView out) const {
     // after the bytes, shows whether they were still ours.
     __sync_synchronize();  // GCC will not build std::atomic_thread_fence for ThreadSanitizer.
     if (table_.get(page).frame != frame) continue;
-    read_set_.add(page, out);
+    note_use(page, out);
     return true;
   }
 }

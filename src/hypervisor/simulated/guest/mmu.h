@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <unordered_map>
 
 #include "hypervisor/memory/arena.h"
 #include "hypervisor/simulated/abi/guest_region.h"
@@ -10,6 +12,9 @@
 namespace caravan {
 
 // A guest's memory through its page table, dirty log and read set. Use it only inside the gate.
+//
+// On loan, every use of a page is hashed until the guest has written it, and a read is given the
+// very bytes that were hashed. So a page that was sound at its first use cannot go bad unseen.
 class Mmu final : public Memory {
  public:
   Mmu(const GuestRegion& region, const Arena& arena)
@@ -27,14 +32,19 @@ class Mmu final : public Memory {
 
   // Reads a page that the agent may be moving this very moment, to answer a fault on the other
   // FaultLine. False if the read faults.
-  [[nodiscard]] bool copy(PageNumber page, MutablePageView out) const;
+  [[nodiscard]] bool copy(PageNumber page, MutablePageView out);
 
  private:
+  void note_use(PageNumber page, PageView bytes);
+
   const Arena& arena_;
   PageTable table_;
   DirtyLog dirty_log_;
   ReadSet read_set_;
   std::atomic<uint64_t>& pages_dirtied_;
+  // The hashes of the read set's pages that are yet to be written.
+  std::unordered_map<uint32_t, uint64_t> unwritten_;
+  std::array<std::byte, kPageBytes> last_read_{};
 };
 
 }  // namespace caravan

@@ -226,6 +226,8 @@ def test_etcd_overrules_a_state_folder_from_an_earlier_life(cluster, tmp_path):
     stray = create(cluster, "stray", "a")
     restore(cluster)
     a.state_dir.rename(tmp_path / "old")
+    # At the same path it would find its token again, and adopt the VM.
+    a.state_dir = a.command[a.command.index("--state-dir") + 1] = tmp_path / "state"
     a.start()
     create(cluster, "known", "a")
     before = processes(cluster)

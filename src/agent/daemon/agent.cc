@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "agent/daemon/census.h"
@@ -66,17 +67,27 @@ Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>&
   }
 }
 
+Search search_for(const AgentOptions& options, const sigset_t& endings) {
+  Search search{.pause = [&endings](Duration time) {
+    const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+    return ::sigtimedwait(&endings, nullptr, &pause) < 0;
+  }};
+  if (struct stat folder{}; ::stat(options.state_dir.c_str(), &folder) == 0)
+    search.other_user = folder.st_uid;
+  return search;
+}
+
 // The state folder's token counts only if it finds something. Otherwise this waits for etcd's.
 Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry,
                                  const sigset_t& endings) {
   if (const std::optional<std::string> remembered = remembered_token(options)) {
-    ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered));
+    ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*remembered, search_for(options, endings)));
     if (orphans.arena) return orphans;
   }
   Result<std::string> token;
   RETURN_IF_ERROR(once_etcd_answers(
-      endings, [&] { return (token = recorded_token(registry, options.name)).status(); }));
-  return find_orphans(*token);
+      endings, [&] { return (token = recorded_token(registry, options)).status(); }));
+  return find_orphans(*token, search_for(options, endings));
 }
 
 Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
@@ -101,12 +112,12 @@ Result<Fd> open_guest_log(const AgentOptions& options) {
   return open_file("/dev/null", O_WRONLY);
 }
 
-Result<Spawner> make_spawner(const AgentOptions& options, const std::string& token) {
+Result<Spawner> make_spawner(const AgentOptions& options, const HostClaim& claim) {
   if (const Status made = make_folder(options.state_dir); !made.ok())
     spdlog::warn("{}", message_of(made));
-  remember_token(options, token);
+  remember_token(options, claim.token());
   ASSIGN_OR_RETURN(Fd log, open_guest_log(options));
-  return Spawner{guest_program(), token, std::move(log)};
+  return Spawner{guest_program(), claim, std::move(log)};
 }
 
 records::Host record_of(const AgentOptions& options, const Ports& ports, const Orphans& orphans,
@@ -114,7 +125,7 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
   records::Host record;
   record.set_name(options.name);
   record.set_version(CARAVAN_VERSION);
-  record.set_token(orphans.token);
+  record.set_token(orphans.claim.token());
   record.set_api_address(ports.api_address().to_string());
   record.set_data_address(ports.data_address().to_string());
   record.set_memory_cap_bytes(store.capacity() * kPageBytes);
@@ -123,18 +134,20 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
 }
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
-// longer than it does.
+// longer than it does. That agent may act meanwhile, so each attempt has its own checks.
 Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
-                               const records::Host& record, const sigset_t& endings) {
-  RETURN_IF_ERROR(
-      once_etcd_answers(endings, [&] { return confirm_token(registry, options, record.token()); }));
-  const Instant deadline = Clock::now() + 7s;
+                               const records::Host& record, bool has_guests,
+                               const sigset_t& endings) {
+  const auto attempt = [&]() -> Result<Incarnation> {
+    RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
+    if (!has_guests) RETURN_IF_ERROR(confirm_machine(registry, options, record.token()));
+    return registry.register_host(record);
+  };
   Result<Incarnation> self;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
-    while ((self = registry.register_host(record)).status().code() == Code::kAlreadyExists &&
-           Clock::now() < deadline) {
+    const Instant deadline = Clock::now() + 7s;
+    while ((self = attempt()).status().code() == Code::kAlreadyExists && Clock::now() < deadline)
       std::this_thread::sleep_for(250ms);
-    }
     return self.status();
   }));
   return self;
@@ -226,16 +239,18 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
+  const bool has_guests = !orphans.guests.empty();
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
-  ASSIGN_OR_RETURN(const Fd arena_lock, lock_arena(store->arena()));
-  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.token));
   const records::Host record = record_of(options, ports, orphans, *store);
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
-  if (orphans.guests.empty()) {
-    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, endings));
+  if (!has_guests) {
+    ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
+    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, has_guests, endings));
+    RETURN_IF_ERROR(confirm_no_orphans(orphans.claim, search_for(options, endings)));
   }
 
+  ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   NativePlatform platform(tls);
   NativeLock lock;
@@ -249,7 +264,7 @@ Status run_agent(const AgentOptions& options) {
   std::thread([&] { processes.serve(hypervisor); }).detach();
 
   // The residents are served from here on. All else waits for etcd.
-  if (!self.ok()) self = join_fleet(registry, options, record, endings);
+  if (!self.ok()) self = join_fleet(registry, options, record, has_guests, endings);
   if (!self.ok()) quit(self.status());
   Host host{platform, lock,           hypervisor,         registry,
             *self,    options.labels, guest_log(options), options.security};

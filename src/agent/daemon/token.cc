@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/random.h"
-#include "hypervisor/simulated/orphans.h"
+#include "base/socket.h"
 
 namespace caravan {
 namespace {
@@ -31,23 +31,59 @@ void remember_token(const AgentOptions& options, const std::string& token) {
                token_file(options).string());
 }
 
-Result<std::string> recorded_token(Registry& registry, const std::string& host) {
-  const Result<HostEntry> known = registry.host(host);
+Result<std::string> recorded_token(Registry& registry, const AgentOptions& options) {
+  const Result<HostEntry> known = registry.host(options.name);
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
-  return fmt::format("{}-{:016x}", host, fresh_seed());
+  std::error_code unknown;
+  const std::filesystem::path folder =
+      (std::filesystem::absolute(options.state_dir, unknown) / "").lexically_normal();
+  const std::string authority = options.security ? options.security->credentials()->authority : "";
+  return fmt::format("{}-{:016x}", options.name, hash_text(authority + folder.string()));
 }
 
-Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token) {
-  ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options.name));
+Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
+                     const Search& search) {
+  ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options));
   if (recorded == token) return ok();
-  ASSIGN_OR_RETURN(const Orphans others, find_orphans(recorded));
+  ASSIGN_OR_RETURN(const Orphans others, find_orphans(recorded, search));
   if (others.guests.empty()) return ok();
   remember_token(options, recorded);
   return error(Code::kFailedPrecondition,
                "the state folder was out of date: etcd gives host {} other VMs than those whose "
                "command lines say {}, which are left running; start the agent again",
                options.name, token);
+}
+
+Whereabouts whereabouts_of(Endpoint agent) {
+  if (listen_on(agent.with_port(0)).ok()) return Whereabouts::kThisMachine;
+  return connect_to(agent, 1s).ok() ? Whereabouts::kAnswersElsewhere
+                                    : Whereabouts::kSilentElsewhere;
+}
+
+Status confirm_machine(Registry& registry, const AgentOptions& options, const std::string& token,
+                       const std::function<Whereabouts(Endpoint)>& locate) {
+  const Result<HostEntry> known = registry.host(options.name);
+  if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status())) return ok();
+  RETURN_IF_ERROR(known.status());
+  const Result<Endpoint> last = Endpoint::parse(known->record.api_address());
+  const Whereabouts where = last.ok() ? locate(*last) : Whereabouts::kThisMachine;
+  if (where == Whereabouts::kThisMachine) return ok();
+  if (where == Whereabouts::kAnswersElsewhere) {
+    return error(Code::kAlreadyExists,
+                 "host '{0}' already has an agent, at {1}; choose another name, or stop that "
+                 "agent, or if another host has that address now, run `caravan host delete {0}`",
+                 options.name, last->to_string());
+  }
+  if (remembered_token(options) == token) return ok();
+  ASSIGN_OR_RETURN(const auto vms, registry.vms_on(options.name));
+  ASSIGN_OR_RETURN(const auto migrations, registry.open_migrations_of(options.name));
+  if (vms.empty() && migrations.empty()) return ok();
+  return error(
+      Code::kAlreadyExists,
+      "host '{0}' is another machine, at {1}, where its VMs may be running; choose another "
+      "name, or if that machine is gone, run `caravan host delete --force {0}`",
+      options.name, last->ip());
 }
 
 }  // namespace caravan

@@ -5,10 +5,12 @@
 // etcd has it. The state folder has a copy, so that an agent need not wait for etcd to serve its
 // guests, and can still find them if etcd has forgotten the host.
 
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "agent/daemon/agent.h"
+#include "hypervisor/simulated/orphans.h"
 #include "registry/registry.h"
 
 namespace caravan {
@@ -17,11 +19,22 @@ std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
-// That of the host's earlier agents, or a new one if etcd knows of none.
-Result<std::string> recorded_token(Registry& registry, const std::string& host);
+// That of the host's earlier agents. If etcd knows of none, it follows from the host's name, its
+// authority and the path of its state folder, so that it is the same when both copies are lost.
+Result<std::string> recorded_token(Registry& registry, const AgentOptions& options);
 
 // Fails if etcd's token for the host is not `token`, and marks guests on this machine. An agent can
 // serve only one arena, so the next one is left to start with etcd's.
-Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token);
+Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
+                     const Search& search);
+
+enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };
+Whereabouts whereabouts_of(Endpoint agent);
+
+// That this machine has no guests says nothing of a host that is another machine. Fails if the
+// host's last agent had an address that is not this machine's, and either still answers there, or
+// has left VMs or migrations while our state folder knows nothing of the host.
+Status confirm_machine(Registry& registry, const AgentOptions& options, const std::string& token,
+                       const std::function<Whereabouts(Endpoint)>& locate = whereabouts_of);
 
 }  // namespace caravan

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/check.h"
 #include "base/prefault.h"
@@ -16,12 +17,36 @@ size_t ledger_bytes(uint32_t capacity) {
   return Arena::flags_bytes(capacity) + TemplateIndex::ledger_bytes(capacity);
 }
 
+// Guests inherit the agent's opening of the file, and with it this lock, which they all share.
+Status mark_in_use(int file) {
+  struct flock whole {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET
+  };
+  return ::fcntl(file, F_OFD_SETLK, &whole) == 0 ? ok() : os_error("cannot lock the arena");
+}
+
+// Guests that an earlier version started may hold no lock. But the kernel grants a lease only on a
+// file that nobody else has open, where it grants leases at all.
+bool used_by_others(int file) {
+  struct flock whole {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  if (::fcntl(file, F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK) return true;
+  ::fcntl(file, F_SETSIG, SIGURG);  // The usual signal of a broken lease would end this process.
+  if (::fcntl(file, F_SETLEASE, F_WRLCK) != 0) return errno == EAGAIN;
+  ::fcntl(file, F_SETLEASE, F_UNLCK);
+  return false;
+}
+
 Result<Fd> create_frames_file(size_t bytes, const std::optional<std::filesystem::path>& path) {
   if (!path) return create_memory_file("caravan-frames", bytes);
   ASSIGN_OR_RETURN(Fd file, open_file(*path, O_RDWR | O_CREAT));
-  // Guests inherit the lock, so a file that any of them still uses is never wiped.
+  // A file that any agent or guest still uses is never wiped.
   if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0)
     return os_error("cannot lock {}", path->string());
+  RETURN_IF_ERROR(mark_in_use(file.get()));
+  if (used_by_others(file.get()))
+    return error(Code::kInternal, "cannot lock {}: another process has it open", path->string());
   if (::ftruncate(file.get(), 0) != 0 || ::ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
       (::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0 && errno != ENOSPC) ||
       ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPageBytes) != 0) {
@@ -45,6 +70,7 @@ Result<std::unique_ptr<FrameStore>> FrameStore::adopt(Arena arena) {
   if (arena.ledger_file().size() != ledger_bytes(arena.capacity())) {
     return invalid("the arena's ledger was laid out by an incompatible version of Caravan");
   }
+  RETURN_IF_ERROR(mark_in_use(arena.frames_file().fd()));
   std::unique_ptr<FrameStore> store(new FrameStore(std::move(arena)));
   const FramesLocked locked(*store);
   store->free_list_.assume_all_warm();

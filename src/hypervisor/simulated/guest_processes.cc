@@ -58,6 +58,7 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::s
 }
 
 void GuestProcesses::adopt(Orphans& orphans, Hypervisor& hypervisor) {
+  orphans.end_strays();
   for (Orphans::Guest& guest : std::exchange(orphans.guests, {})) {
     const std::shared_ptr<Vm> vm = SimulatedGuest::adopt(hypervisor, std::move(*guest.region));
     if (!vm) continue;
@@ -73,12 +74,14 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   ASSIGN_OR_RETURN(Doorbell to_guest, Doorbell::create());
   ASSIGN_OR_RETURN(Doorbell from_guest, Doorbell::create());
   ASSIGN_OR_RETURN(const ProcessHandle agent, ProcessHandle::open(::getpid()));
+  const int region = SimulatedGuest::of(vm).region().fd();
+  ASSIGN_OR_RETURN(const Fd share, spawner_.claim.share_for(region));
   // In the order of GuestFd.
   ASSIGN_OR_RETURN(
       ProcessHandle process,
-      spawner_.spawn({"--vm", vm.name()}, {arena_.frames_file().fd(), arena_.ledger_file().fd(),
-                                           SimulatedGuest::of(vm).region().fd(), to_guest.fd(),
-                                           from_guest.fd(), listener.get(), agent.fd()}));
+      spawner_.spawn({"--vm", vm.name()},
+                     {arena_.frames_file().fd(), arena_.ledger_file().fd(), region, to_guest.fd(),
+                      from_guest.fd(), listener.get(), agent.fd(), share.get()}));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
 }
 

@@ -1,88 +1,293 @@
 #include "hypervisor/simulated/orphans.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
-#include <fstream>
+#include <map>
+#include <set>
+#include <sstream>
 #include <thread>
 
-#include "base/process.h"
+#include "base/number.h"
+#include "base/random.h"
 #include "hypervisor/simulated/agent_area.h"
 
 namespace caravan {
 namespace {
 
-// The flag that follows the token on the process's command line. Empty if it is not this host's.
-std::string role_of(pid_t pid, const std::string& token) {
-  const std::filesystem::path process = fmt::format("/proc/{}", pid);
+constexpr Duration kPatienceWithAgent = 5s;
+// The kernel takes seconds to unmap a large arena, at an exec as at an exit.
+constexpr Duration kPatienceWithGuests = 30s;
+
+using FileId = std::pair<dev_t, ino_t>;
+
+std::string path_of(pid_t pid, GuestFd descriptor) {
+  return fmt::format("/proc/{}/fd/{}", pid, static_cast<int>(descriptor));
+}
+
+Result<struct stat> status_of(pid_t pid, GuestFd descriptor) {
   struct stat status {};
-  if (::stat(process.c_str(), &status) != 0 || status.st_uid != ::geteuid()) return "";
-  std::ifstream command(process / "cmdline");
-  std::string program;
-  std::string flag;
-  std::string value;
-  std::string role;
-  for (std::string* word : {&program, &flag, &value, &role}) std::getline(command, *word, '\0');
-  return flag == "--agent" && value == token ? role : "";
+  if (::stat(path_of(pid, descriptor).c_str(), &status) == 0) return status;
+  return os_error("cannot look at {}", path_of(pid, descriptor));
 }
 
-Result<Fd> reopen(int pid, GuestFd descriptor) {
-  return open_file(fmt::format("/proc/{}/fd/{}", pid, static_cast<int>(descriptor)),
-                   O_RDWR | O_NONBLOCK);
+Result<Fd> reopen(pid_t pid, GuestFd descriptor) {
+  return open_file(path_of(pid, descriptor), O_RDWR | O_NONBLOCK);
 }
 
-Status find_arena(int pid, Orphans& orphans) {
-  if (orphans.arena) return ok();
-  ASSIGN_OR_RETURN(Fd frames, reopen(pid, kFramesFd));
-  ASSIGN_OR_RETURN(Fd ledger, reopen(pid, kLedgerFd));
-  ASSIGN_OR_RETURN(Arena arena, Arena::map(std::move(frames), std::move(ledger)));
-  orphans.arena.emplace(std::move(arena));
-  return ok();
+// The start of one of a process's files. Empty if it has gone, or is hidden from this user.
+Result<std::string> read_about(pid_t pid, std::string_view name) {
+  const std::string path = fmt::format("/proc/{}/{}", pid, name);
+  const Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 8192> text;
+  const ssize_t bytes = file ? ::read(file.get(), text.data(), text.size()) : -1;
+  if (bytes >= 0) return std::string(text.data(), bytes);
+  if (errno == ENOENT || errno == ESRCH || errno == EACCES || errno == EPERM) return "";
+  return os_error("cannot read {}", path);
 }
 
-Status add_guest(ProcessHandle process, Orphans& orphans) {
-  const int pid = process.pid();
-  ASSIGN_OR_RETURN(Fd region_file, reopen(pid, kRegionFd));
-  ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::map(std::move(region_file)));
-  if (AgentArea::of(region).metadata.standing == Standing::kGone) return ok();
-
-  ASSIGN_OR_RETURN(Fd to_guest, reopen(pid, kGuestDoorbellFd));
-  ASSIGN_OR_RETURN(Fd from_guest, reopen(pid, kAgentDoorbellFd));
-  RETURN_IF_ERROR(find_arena(pid, orphans));
-  orphans.guests.push_back(
-      {std::make_shared<GuestRegion>(std::move(region)),
-       {std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}});
-  return ok();
+// The flag that follows the token on the process's command line. Empty if it is not this host's.
+Result<std::string> role_of(pid_t pid, const std::string& token) {
+  ASSIGN_OR_RETURN(const std::string command, read_about(pid, "cmdline"));
+  const std::vector<std::string> words = absl::StrSplit(command, '\0');
+  return words.size() > 3 && words[1] == "--agent" && words[2] == token ? words[3] : "";
 }
 
-Status add_orphan(int pid, const std::string& role, Orphans& orphans) {
-  ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
-  if (role == "--vm") return add_guest(std::move(process), orphans);
-  // A forwarder is ended by its upper half. To kill the lower would be to kill the guests.
-  if (::getsid(pid) == pid) orphans.forwarders.push_back(std::move(process));
-  return ok();
+// Empty for a program that runs with the rights of another user than the one who started it.
+Result<std::optional<uid_t>> user_of(pid_t pid) {
+  constexpr std::string_view kLabel = "\nUid:";
+  ASSIGN_OR_RETURN(const std::string status, read_about(pid, "status"));
+  const size_t at = status.find(kLabel);
+  uid_t real = 0;
+  uid_t effective = 0;
+  if (at == std::string::npos ||
+      !(std::istringstream(status.substr(at + kLabel.size())) >> real >> effective)) {
+    return error(Code::kInternal, "cannot tell whose process {} is", pid);
+  }
+  return real == effective ? std::optional(real) : std::nullopt;
+}
+
+const Metadata& metadata_of(const Orphans::Guest& guest) {
+  return AgentArea::of(*guest.region).metadata;
+}
+
+// Whether anybody may rely on this copy. Any other is ended by the agent that adopts it.
+bool matters(const Orphans::Guest& guest) {
+  const Standing standing = metadata_of(guest).standing;
+  return standing != Standing::kCreating && standing != Standing::kArriving;
+}
+
+// One look through /proc. FAILED_PRECONDITION means that another look would be no better.
+class Scan {
+ public:
+  Scan(const HostClaim& claim, const Search& search) : claim_(claim), search_(search) {}
+
+  Status run() {
+    std::error_code failure;
+    for (std::filesystem::directory_iterator entry("/proc", failure), end; !failure && entry != end;
+         entry.increment(failure)) {
+      const auto pid = parse_number<pid_t>(entry->path().filename().native());
+      if (pid && *pid != ::getpid()) RETURN_IF_ERROR(look_at(*pid));
+    }
+    if (failure) return error(Code::kInternal, "cannot list /proc: {}", failure.message());
+    RETURN_IF_ERROR(sort_out());
+    return check_complete();
+  }
+
+  std::optional<Arena> arena;
+  std::optional<FileId> ledger;
+  std::vector<Orphans::Guest> guests;
+  std::vector<Orphans::Guest> strays;
+  std::vector<ProcessHandle> forwarders;
+
+ private:
+  struct Found {
+    Orphans::Guest guest;
+    FileId ledger;
+  };
+
+  Status look_at(pid_t pid) {
+    ASSIGN_OR_RETURN(const std::string role, role_of(pid, claim_.token()));
+    if (role.empty()) {
+      note_unknown(pid);
+      return ok();
+    }
+    const Status added = add(pid, role);
+    if (added.ok()) return ok();
+    // One that has just exited is no loss.
+    ASSIGN_OR_RETURN(const std::string still, role_of(pid, claim_.token()));
+    if (still.empty()) return ok();
+    return error(absl::IsInternal(added) ? Code::kInternal : Code::kFailedPrecondition,
+                 "cannot adopt the VM in process {}: {}", pid, message_of(added));
+  }
+
+  // A guest of an earlier version has no share in the claim. Its ledger shows it before its command
+  // line does.
+  void note_unknown(pid_t pid) {
+    std::error_code none;
+    const std::string name = std::filesystem::read_symlink(path_of(pid, kLedgerFd), none);
+    if (!name.starts_with("/memfd:caravan-ledger")) return;
+    if (const auto file = status_of(pid, kLedgerFd); file.ok())
+      unknown_[{file->st_dev, file->st_ino}] = pid;
+  }
+
+  Status add(pid_t pid, const std::string& role) {
+    ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
+    ASSIGN_OR_RETURN(const std::optional<uid_t> user, user_of(pid));
+    if (role != "--vm") {
+      // A forwarder is ended by its upper half. To kill the lower could be to kill the guests.
+      if (user == ::geteuid() && ::getsid(pid) == pid) forwarders.push_back(std::move(process));
+      return ok();
+    }
+    if (user == ::geteuid()) return add_guest(std::move(process));
+    if (!user || (*user != 0 && user != search_.other_user)) return ok();
+    return error(Code::kFailedPrecondition, "it is of user {}, so start the agent as that user",
+                 *user);
+  }
+
+  Status add_guest(ProcessHandle process) {
+    const pid_t pid = process.pid();
+    // A set-user-ID program can make itself ours altogether, but not the files that it was given.
+    ASSIGN_OR_RETURN(const struct stat region_status, status_of(pid, kRegionFd));
+    if (region_status.st_uid != ::geteuid()) return ok();
+    ASSIGN_OR_RETURN(Fd region_file, reopen(pid, kRegionFd));
+    ASSIGN_OR_RETURN(GuestRegion region, GuestRegion::map(std::move(region_file)));
+    ASSIGN_OR_RETURN(const HostClaim::Place place, HostClaim::place_of(region.fd()));
+    if (AgentArea::of(region).metadata.standing != Standing::kGone) {
+      ASSIGN_OR_RETURN(const struct stat file, status_of(pid, kLedgerFd));
+      if (file.st_uid != ::geteuid()) return ok();
+      ASSIGN_OR_RETURN(Fd to_guest, reopen(pid, kGuestDoorbellFd));
+      ASSIGN_OR_RETURN(Fd from_guest, reopen(pid, kAgentDoorbellFd));
+      found_.push_back(
+          {{std::make_shared<GuestRegion>(std::move(region)),
+            {std::move(process), Doorbell(std::move(to_guest)), Doorbell(std::move(from_guest))}},
+           {file.st_dev, file.st_ino}});
+    }
+    places_.insert(place);
+    return ok();
+  }
+
+  // An agent serves one arena, and one copy of each name.
+  Status sort_out() {
+    if (found_.empty()) return ok();
+    std::ranges::stable_partition(found_, [](const Found& each) { return matters(each.guest); });
+    ledger = found_.front().ledger;
+    const pid_t first = found_.front().guest.handles.process.pid();
+    std::map<std::string, pid_t> names;
+    for (auto& [guest, its_ledger] : found_) {
+      const pid_t pid = guest.handles.process.pid();
+      const std::string name = metadata_of(guest).name.str();
+      if (its_ledger == ledger && names.emplace(name, pid).second) {
+        guests.push_back(std::move(guest));
+      } else if (!matters(guest)) {
+        strays.push_back(std::move(guest));
+      } else {
+        return error(
+            Code::kFailedPrecondition,
+            "the VMs in processes {} and {} have {}, so no agent can serve both; save what "
+            "you need from one of them, and kill it",
+            its_ledger == ledger ? names[name] : first, pid,
+            its_ledger == ledger ? "the same name" : "different arenas");
+      }
+    }
+    ASSIGN_OR_RETURN(Fd frames_file, reopen(first, kFramesFd));
+    ASSIGN_OR_RETURN(Fd ledger_file, reopen(first, kLedgerFd));
+    ASSIGN_OR_RETURN(Arena mapped, Arena::map(std::move(frames_file), std::move(ledger_file)));
+    arena.emplace(std::move(mapped));
+    return ok();
+  }
+
+  Status check_complete() const {
+    if (const auto holder = ledger ? unknown_.find(*ledger) : unknown_.end();
+        holder != unknown_.end()) {
+      return error(Code::kInternal,
+                   "process {} holds this host's memory, and cannot be recognised as a VM",
+                   holder->second);
+    }
+    ASSIGN_OR_RETURN(const bool more, claim_.shared_beyond(places_));
+    if (!more) return ok();
+    return error(
+        Code::kInternal,
+        "a process holds this host's memory, and cannot be recognised as a VM: it is still "
+        "starting or ending, or is of another user or another namespace of processes");
+  }
+
+  const HostClaim& claim_;
+  const Search& search_;
+  std::vector<Found> found_;
+  std::set<HostClaim::Place> places_;
+  std::map<FileId, pid_t> unknown_;
+};
+
+// Repeats `attempt` while what stands in its way may pass.
+Status persist(const Search& search, const std::function<Status()>& attempt) {
+  const Instant began = Clock::now();
+  for (bool told = false;;) {
+    Status status = attempt();
+    if (status.ok() || absl::IsFailedPrecondition(status)) return status;
+    const Duration waited = Clock::now() - began;
+    if (waited > (absl::IsAlreadyExists(status) ? kPatienceWithAgent : kPatienceWithGuests))
+      return status;
+    if (waited > 1s && !std::exchange(told, true)) spdlog::warn("waiting: {}", message_of(status));
+    // By chance, since two agents that ask for the claim at once are both refused.
+    if (!search.pause(20ms + std::chrono::milliseconds(fresh_seed() % 50))) return status;
+  }
+}
+
+Result<Orphans> look_once(const std::string& token, const Search& search) {
+  ASSIGN_OR_RETURN(HostClaim claim, HostClaim::take(token));
+  // An agent of an earlier version can make guests until its arena is locked. So a look counts only
+  // if the arena that it finds was locked before it began.
+  Fd arena_lock;
+  for (std::optional<FileId> locked;;) {
+    Scan scan(claim, search);
+    RETURN_IF_ERROR(scan.run());
+    if (!scan.arena || scan.ledger == locked) {
+      return Orphans{std::move(claim),       std::move(scan.arena),  std::move(arena_lock),
+                     std::move(scan.guests), std::move(scan.strays), std::move(scan.forwarders)};
+    }
+    ASSIGN_OR_RETURN(arena_lock, lock_arena(*scan.arena));
+    locked = scan.ledger;
+  }
 }
 
 }  // namespace
 
-Result<Orphans> find_orphans(const std::string& token) {
-  Orphans orphans{.token = token};
-  for (const pid_t pid : all_processes()) {
-    const std::string role = role_of(pid, token);
-    if (role.empty()) continue;
-    const Status added = add_orphan(pid, role, orphans);
-    if (added.ok()) continue;
-    // One that has just exited is no loss. To miss one that lives would be to free its frames.
-    std::this_thread::sleep_for(100ms);
-    if (!role_of(pid, token).empty()) {
-      return error(Code::kInternal, "cannot adopt the VM in process {}: {}", pid,
-                   message_of(added));
-    }
+Result<Orphans> find_orphans(const std::string& token, const Search& search) {
+  std::optional<Orphans> orphans;
+  RETURN_IF_ERROR(persist(search, [&]() -> Status {
+    ASSIGN_OR_RETURN(Orphans found, look_once(token, search));
+    orphans.emplace(std::move(found));
+    return ok();
+  }));
+  CHECK(orphans.has_value());
+  return *std::move(orphans);
+}
+
+Status confirm_no_orphans(const HostClaim& claim, const Search& search) {
+  return persist(search, [&]() -> Status {
+    Scan scan(claim, search);
+    RETURN_IF_ERROR(scan.run());
+    if (scan.guests.empty()) return ok();
+    return error(Code::kFailedPrecondition,
+                 "the last agent made VMs while this one was starting; start the agent again");
+  });
+}
+
+void Orphans::end_strays() {
+  for (const Guest& stray : std::exchange(strays, {})) {
+    spdlog::warn("process {} is ended, because it was left half started as VM {}",
+                 stray.handles.process.pid(), metadata_of(stray).name.str());
+    stray.handles.process.kill();
+    stray.handles.process.reap();
   }
-  return orphans;
 }
 
 void Orphans::end_forwarders() {
@@ -106,9 +311,7 @@ Result<Fd> lock_arena(const Arena& arena) {
   // Opened anew, since guests share the description that they inherit, and would keep its lock.
   ASSIGN_OR_RETURN(Fd file,
                    open_file(fmt::format("/proc/self/fd/{}", arena.ledger_file().fd()), O_RDWR));
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    return error(Code::kAlreadyExists, "another agent of this host is still there; end it first");
-  }
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return another_agent();
   return file;
 }
 

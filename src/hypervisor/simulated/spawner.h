@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "hypervisor/simulated/claim.h"
 
 namespace caravan {
 
@@ -31,7 +32,7 @@ class ProcessHandle {
 // Starts the processes that outlive an agent, marked so that the next agent can find them.
 struct Spawner {
   std::filesystem::path program;
-  std::string token;
+  const HostClaim& claim;
   Fd log;
 
   // The process gets `descriptors` under the numbers 3, 4 and so on. It stays in our process group,

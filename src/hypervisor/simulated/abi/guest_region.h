@@ -23,6 +23,7 @@ enum GuestFd : int {
   kAgentDoorbellFd,  // The guest rings; the agent listens.
   kListenerFd,       // The client port, already listening.
   kAgentProcessFd,   // A pidfd of the agent that started it.
+  kClaimFd,          // Its share in the host's claim, which it only keeps open.
 };
 
 // The shared memory of one guest:

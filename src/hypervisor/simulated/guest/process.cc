@@ -120,6 +120,9 @@ class EventLoop {
       more |= send(client) && client.connection.request() != nullptr;
       more |= client.can_receive();
       if (client.broken || client.connection.finished()) {
+        // Closing is not enough: a socket stays watched while anybody has it, and somebody who
+        // lists our descriptors has it for a moment.
+        ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, id, nullptr);
         guest_.disconnect(id);
         clients_.erase(int{id});
         more = clients_waiting_ = true;  // Some may have been left for want of a descriptor.
@@ -165,6 +168,9 @@ class EventLoop {
 
 Status run_guest_process() {
   std::signal(SIGPIPE, SIG_IGN);
+  // A terminal sends these to the agent's whole group, and they are meant for the agent.
+  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU})
+    std::signal(signal, SIG_IGN);
   allow_all_descriptors();
   ASSIGN_OR_RETURN(const GuestRegion region, GuestRegion::map(Fd(kRegionFd)));
   ASSIGN_OR_RETURN(std::optional<Arena> arena, Arena::map(Fd(kFramesFd), Fd(kLedgerFd)));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <thread>
@@ -101,6 +102,35 @@ TEST_F(Process, AnswersALongPipelineFromAClientThatHasStoppedSending) {
   ASSERT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
   ::shutdown(socket.get(), SHUT_WR);
   EXPECT_EQ(read_to_end(socket).size(), 5000 * (kPageBytes + 9));
+}
+
+// Whoever lists a process's descriptors has each of them for a moment.
+TEST_F(Process, ForgetsASocketThatSomebodyElseStillHas) {
+  Fd client = must(connect_to(address_, 1min));
+  ASSERT_EQ(::write(client.get(), "PING\n", 5), 5);
+  ASSERT_TRUE(wait_for(client.get(), POLLIN, 1min));
+  const Fd process = must(watch_process(pid_));
+  Fd held;
+  int number = kAgentProcessFd;
+  while (!held || Endpoint::of_socket(held) != address_) {
+    held = Fd(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), ++number, 0)));
+    if (!held && errno != EBADF) GTEST_SKIP() << "this user cannot borrow a descriptor";
+  }
+
+  // Another client comes first, so that the number is not used again.
+  const Fd other = must(connect_to(address_, 1min));
+  const auto answers = [&] {
+    std::array<char, 16> reply{};
+    return ::send(other.get(), "PING\n", 5, MSG_NOSIGNAL) == 5 &&
+           wait_for(other.get(), POLLIN, 1min) &&
+           ::read(other.get(), reply.data(), reply.size()) > 0;
+  };
+  ASSERT_TRUE(answers());
+  ::shutdown(client.get(), SHUT_WR);
+  while (std::filesystem::exists(fmt::format("/proc/{}/fd/{}", pid_, number)))
+    std::this_thread::sleep_for(1ms);
+  ::shutdown(held.get(), SHUT_RDWR);  // An event on the socket that it has closed.
+  EXPECT_TRUE(answers() && answers());
 }
 
 TEST_F(Process, RetiredItLetsGoOfTheArenaAndRedirects) {

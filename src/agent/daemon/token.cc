@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "base/socket.h"
+#include "hypervisor/simulated/orphans.h"
 
 namespace caravan {
 namespace {

@@ -10,10 +10,11 @@
 #include <string>
 
 #include "agent/daemon/agent.h"
-#include "hypervisor/simulated/orphans.h"
 #include "registry/registry.h"
 
 namespace caravan {
+
+struct Search;
 
 std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.

@@ -87,6 +87,7 @@ void add_delivery(Report& report, const Result<Delivery>& delivery, const std::s
   report.json->update({{"confirmed_hosts", told.confirmed},
                        {"unreachable_hosts", told.unreachable},
                        {"unconfirmed_hosts", told.unconfirmed},
+                       {"longer_lived_hosts", told.longer_lived},
                        {"error", message_of(delivery.status())}});
   if (!delivery.ok() || !told.unconfirmed.empty()) report.exit = Exit::kFailed;
   if (!delivery.ok()) {
@@ -98,6 +99,10 @@ void add_delivery(Report& report, const Result<Delivery>& delivery, const std::s
   if (!told.unreachable.empty()) {
     report.text += fmt::format("Not on those that are unreachable, until they reach etcd: {}.\n",
                                absl::StrJoin(told.unreachable, ", "));
+  }
+  if (!told.longer_lived.empty()) {
+    report.text += fmt::format("Not on those that keep a certificate which lasts longer: {}.\n",
+                               absl::StrJoin(told.longer_lived, ", "));
   }
   if (!told.unconfirmed.empty()) {
     report.text +=

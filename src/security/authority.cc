@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 using Role = Principal::Role;
 
 constexpr const char* kFirstOperator = "operator";
+constexpr const char* kLedgers = "issued";
 
 bool is_there(const fs::path& path) {
   std::error_code unknown;
@@ -34,7 +35,7 @@ IdentityFiles files_of(const fs::path& directory, const Principal& holder) {
 }
 
 fs::path ledger_of(const fs::path& directory, const Principal& holder) {
-  return directory / "issued" / stem_of(holder);
+  return directory / kLedgers / stem_of(holder);
 }
 
 Result<Identity> read_authority(const fs::path& directory) {
@@ -69,10 +70,34 @@ Result<Issued> to_issued(const X509& certificate, const fs::path& file) {
   return Issued{parsed, file, std::move(pem)};
 }
 
-Status enter_in_ledger(const fs::path& directory, const Certificate& certificate) {
-  const fs::path ledger = ledger_of(directory, certificate.holder);
+// A stray file must not be renewed into a certificate of ours.
+std::optional<Issued> read_issued(const fs::path& file, X509& authority,
+                                  const Revocations& revoked) {
+  const Result<OpenSsl<X509>> found = read_certificate(file);
+  if (!found.ok() || !signed_by(&authority, found->get())) return std::nullopt;
+  Result<Issued> issued = to_issued(**found, file);
+  if (!issued.ok()) return std::nullopt;
+  issued->revoked = revoked.serials.contains(issued->serial);
+  return *std::move(issued);
+}
+
+// Dates are in whole seconds, so a revoked certificate and its successor may have the same.
+std::optional<Issued> latest_in(const fs::path& ledger, X509& authority,
+                                const Revocations& revoked) {
+  const auto order = [](const Issued& one) { return std::pair(!one.revoked, one.issued_unix_ms); };
+  std::optional<Issued> latest;
+  std::error_code missing;
+  for (const fs::path& entry : fs::directory_iterator(ledger, missing)) {
+    std::optional<Issued> issued = read_issued(entry, authority, revoked);
+    if (issued && (!latest || order(*issued) > order(*latest))) latest = std::move(issued);
+  }
+  return latest;
+}
+
+Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
+  const fs::path ledger = ledger_of(directory, issued.holder);
   RETURN_IF_ERROR(make_folder(ledger));
-  return replace_file(ledger / certificate.serial, "", 0644);
+  return replace_file(ledger / issued.serial, issued.pem, 0644);
 }
 
 // The ledger comes first, so that there is never a certificate that cannot be revoked.
@@ -80,6 +105,7 @@ Result<Issued> file_away(const fs::path& directory, const Identity& authority,
                          const X509& certificate, const fs::path& file) {
   ASSIGN_OR_RETURN(Issued issued, to_issued(certificate, file));
   RETURN_IF_ERROR(enter_in_ledger(directory, issued));
+  RETURN_IF_ERROR(make_folder(file.parent_path()));
   RETURN_IF_ERROR(replace_file(file, issued.pem, 0644));
   if (issued.holder.is_person()) {
     const fs::path beside = IdentityFiles::of_authority(file.parent_path()).certificate;
@@ -130,16 +156,23 @@ Result<std::vector<Issued>> certificates_in(const fs::path& directory) {
                    read_certificate(IdentityFiles::of_authority(directory).certificate));
   ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority));
   std::vector<Issued> all;
+  std::set<fs::path> ledgers_seen;
   std::error_code missing;
   for (const fs::path& entry : fs::directory_iterator(directory, missing)) {
     const bool is_folder = fs::is_directory(entry, missing);
     const fs::path file = is_folder ? IdentityFiles::of_operator(entry).certificate : entry;
     if (file.extension() != ".crt") continue;
-    const Result<OpenSsl<X509>> found = read_certificate(file);
-    // A stray file must not be renewed into a certificate of ours.
-    if (!found.ok() || !signed_by(authority.get(), found->get())) continue;
-    ASSIGN_OR_RETURN(all.emplace_back(), to_issued(**found, file));
-    all.back().revoked = revoked.serials.contains(all.back().serial);
+    if (std::optional<Issued> issued = read_issued(file, *authority, revoked)) {
+      ledgers_seen.insert(ledger_of(directory, issued->holder));
+      all.push_back(*std::move(issued));
+    }
+  }
+  for (const fs::path& ledger : fs::directory_iterator(directory / kLedgers, missing)) {
+    if (ledgers_seen.contains(ledger)) continue;
+    if (std::optional<Issued> issued = latest_in(ledger, *authority, revoked)) {
+      issued->file = files_of(directory, issued->holder).certificate;
+      all.push_back(*std::move(issued));
+    }
   }
   std::ranges::sort(all, {}, &Issued::holder);
   return all;
@@ -147,7 +180,9 @@ Result<std::vector<Issued>> certificates_in(const fs::path& directory) {
 
 Status check_distinct(const fs::path& directory, const Principal& holder) {
   const auto has_the_name = [&](Role role) {
-    return role != holder.role && is_there(files_of(directory, {role, holder.name}).certificate);
+    const Principal other{role, holder.name};
+    return other != holder && (is_there(ledger_of(directory, other)) ||
+                               is_there(files_of(directory, other).certificate));
   };
   if (holder.name != "root" && holder.name != "etcd" &&
       std::ranges::none_of(std::array{Role::kOperator, Role::kViewer, Role::kHost}, has_the_name)) {

@@ -8,8 +8,7 @@
 //   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
 //   etcd.crt  etcd.key             for etcd's members, if they are to speak TLS
-//   issued/ROLE-NAME/SERIAL        an empty file for each certificate, since any may still be in
-//   use
+//   issued/ROLE-NAME/SERIAL        the ledger: every certificate, since any may still be in use
 //
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
 
@@ -36,7 +35,8 @@ struct Issued : Certificate {
   bool revoked = false;
 };
 
-// By role, and then by name.
+// By role, and then by name. A holder who has taken their files away is known from the ledger, and
+// `file` is then where a renewal would go.
 Result<std::vector<Issued>> certificates_in(const std::filesystem::path& directory);
 
 // etcd tells certificates apart by name alone. So a name must be neither one of etcd's own, nor one

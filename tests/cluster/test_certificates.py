@@ -207,6 +207,41 @@ def test_a_revoked_operator_is_refused_everywhere_for_good(cluster):
         assert "has been revoked" in refusal_of(channel)
 
 
+def test_a_person_who_took_their_folder_away_is_not_forgotten(cluster):
+    add_host(cluster, "a")
+    folder = issue(cluster, "operator", "ada")
+    theirs = shutil.move(folder, cluster.directory / "theirs")
+    # To etcd, that viewer would be the operator.
+    namesake = ("certs", "issue", cluster.certs, "--viewer", "ada")
+    assert "somebody else of that name" in cluster.cli.error(*namesake, expect=BAD_INPUT)
+
+    (renewed,) = cluster.cli("certs", "renew", "--operator", "ada")["renewed"]
+    shutil.move(renewed["file"], theirs / "operator.crt")
+    cluster.cli("host", "list", "--certs", theirs)
+
+    cluster.cli("certs", "revoke", "--operator", "ada")
+    assert states(cluster)["ada"] == "revoked"
+    assert b"ada" not in etcdctl(cluster, "operator", "user", "list").stdout
+
+
+def test_a_renewal_that_an_agent_passes_over_is_not_said_to_be_in_force(cluster):
+    a = add_host(cluster, "a")
+    before = expiry_s(a)
+    told = cluster.cli("certs", "renew", "--host", "a", "--valid-for", "1h")
+    assert (told["confirmed_hosts"], told["longer_lived_hosts"]) == ([], ["a"])
+    assert expiry_s(a) == before
+
+
+def test_a_revoked_operators_runner_lets_go_of_its_roll(cluster, tmp_path):
+    add_host(cluster, "a")
+    ada = ("--certs", issue(cluster, "operator", "ada"))
+    with cluster.cli.daemon(tmp_path, "fleet", "roll", "--expect-restart", *ada) as runner:
+        wait_until(lambda: "a: returning" in runner.log(), "the roll to wait for a new agent")
+        cluster.cli("certs", "revoke", "--operator", "ada")
+        wait_until(lambda: not cluster.cli("fleet", "status")["runner_alive"], "its lease to end")
+        assert cluster.cli("fleet", "roll", "--expect-restart=false")["state"] == "done"
+
+
 def test_a_revoked_host_is_shunned_and_returns_with_a_new_key(cluster):
     a, b = add_host(cluster, "a"), add_host(cluster, "b")
     apply_herd(cluster)

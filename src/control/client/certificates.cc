@@ -87,11 +87,18 @@ Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> 
     }
     RETURN_IF_ERROR(client.store().transact(write).status());
   }
-  return await(client, [&](const HostEntry& host) -> std::optional<bool> {
+  std::set<std::string> longer_lived;
+  const auto has_it = [&](const HostEntry& host) -> std::optional<bool> {
     const auto wanted = expiries.find(host.record.name());
     if (wanted == expiries.end()) return std::nullopt;
-    return host.figures.certificate_expires_unix_ms() >= wanted->second;
-  });
+    const int64_t in_use = host.figures.certificate_expires_unix_ms();
+    if (in_use <= wanted->second) return in_use == wanted->second;
+    longer_lived.insert(wanted->first);
+    return std::nullopt;
+  };
+  ASSIGN_OR_RETURN(Delivery delivery, await(client, has_it));
+  delivery.longer_lived.assign(longer_lived.begin(), longer_lived.end());
+  return delivery;
 }
 
 }  // namespace caravan

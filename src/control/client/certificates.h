@@ -16,8 +16,9 @@ namespace caravan {
 // Which agents have taken something up.
 struct Delivery {
   std::vector<std::string> confirmed;
-  std::vector<std::string> unreachable;  // They will once they reach etcd.
-  std::vector<std::string> unconfirmed;  // They show signs of life, and have not in good time.
+  std::vector<std::string> unreachable;   // They will once they reach etcd.
+  std::vector<std::string> unconfirmed;   // They show signs of life, and have not in good time.
+  std::vector<std::string> longer_lived;  // They keep a certificate that outlasts their renewal.
 };
 
 // Makes the list in etcd and the one in `directory` the same, each with all that either had, and

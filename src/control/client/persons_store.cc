@@ -25,7 +25,11 @@ class PersonsStore final : public Store {
     RETURN_IF_ERROR(admit(/*writing=*/true));
     return etcd_->grant_lease(ttl);
   }
-  Result<bool> renew_lease(LeaseId lease) override { return etcd_->renew_lease(lease); }
+  // etcd lets anybody renew a lease, so one whom it has shut out would keep a roll from the others.
+  Result<bool> renew_lease(LeaseId lease) override {
+    RETURN_IF_ERROR(admit(/*writing=*/true));
+    return etcd_->renew_lease(lease);
+  }
   Status revoke_lease(LeaseId lease) override {
     RETURN_IF_ERROR(admit(/*writing=*/true));
     return etcd_->revoke_lease(lease);

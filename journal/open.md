@@ -62,7 +62,7 @@ These are all that failed of a million at b284c63.
 
 ## Certificates and events
 
-- A revocation does not cut a call or a migration that is under way. etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
+- etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
 - On etcd 3.4.23 a viewer, like a host, can write any key through a nested transaction.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.
 - A host whose certificate has expired needs its files copied by hand.

@@ -81,6 +81,14 @@ Result<Client> connect_to_cluster_of(const fs::path& directory, const Settings& 
   return invalid("the cluster at {} is not that of {}", settings.etcd_urls, directory.string());
 }
 
+// Another copy of the folder may have revoked somebody, or given a revoked name out again. Gives no
+// client if etcd does not answer, so that nothing waits for it twice.
+Result<Client> after_catching_up(Result<Client> client, const fs::path& directory) {
+  RETURN_IF_ERROR(client.status());
+  RETURN_IF_ERROR(fetch_revocations(*client, directory));
+  return client;
+}
+
 // The folder has been changed whatever becomes of this, so a failure is a part of the report.
 void add_delivery(Report& report, const Result<Delivery>& delivery, const std::string& otherwise) {
   const Delivery told = delivery.value_or(Delivery());
@@ -179,11 +187,24 @@ Result<std::vector<Issued>> choose_for_renewal(const CertsFlags& flags, const fs
 
 Result<Report> renew(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
-  ASSIGN_OR_RETURN(std::vector<Issued> renewed, choose_for_renewal(flags, directory));
+  const Result<Settings> settings = settings_for(directory, program);
+  // If this fails, a revoked holder may get a renewal, which agents refuse like the rest of its
+  // line.
+  if (settings.ok())
+    after_catching_up(connect_to_cluster_of(directory, *settings), directory).IgnoreError();
+  ASSIGN_OR_RETURN(const std::vector<Issued> chosen, choose_for_renewal(flags, directory));
+  std::vector<Issued> renewed;
   std::set<Principal> holders;
   std::vector<Issued> of_hosts;
-  for (Issued& issued : renewed) {
-    ASSIGN_OR_RETURN(issued, renew_certificate(directory, issued, flags.life));
+  for (const Issued& old : chosen) {
+    const Result<Issued> made = renew_certificate(directory, old, flags.life);
+    if (!made.ok() && flags.holders().empty()) {
+      // One that has been revoked meanwhile must not cost the others their renewal.
+      ASSIGN_OR_RETURN(const Revocations revoked, merge_revocations(directory, ""));
+      if (revoked.covers(old)) continue;
+    }
+    RETURN_IF_ERROR(made.status());
+    const Issued& issued = renewed.emplace_back(*made);
     holders.insert(issued.holder);
     if (issued.holder.role == Role::kHost) of_hosts.push_back(issued);
   }
@@ -194,10 +215,11 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
   if (of_hosts.empty()) return report;
 
   const auto deliver = [&]() -> Result<Delivery> {
-    ASSIGN_OR_RETURN(const Settings settings, settings_for(directory, program));
-    ASSIGN_OR_RETURN(const Client client, connect_to_cluster_of(directory, settings));
-    ASSIGN_OR_RETURN(const Delivery delivery, deliver_renewals(client, of_hosts));
-    record(client, {"renew-certificates", describe(holders), "", hosts_among(holders)});
+    // The operator's own certificate may have been renewed just now.
+    RETURN_IF_ERROR(settings.status());
+    ASSIGN_OR_RETURN(const Client afresh, connect_to_cluster_of(directory, *settings));
+    ASSIGN_OR_RETURN(const Delivery delivery, deliver_renewals(afresh, of_hosts));
+    record(afresh, {"renew-certificates", describe(holders), "", hosts_among(holders)});
     return delivery;
   };
   add_delivery(report, deliver(), "copy each host's two files to its folder of certificates");
@@ -210,13 +232,14 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   if (holders.empty())
     return invalid("say whose, with --host NAME, --operator NAME or --viewer NAME");
   const Result<Settings> settings = settings_for(directory, program);
-  const Result<Client> client =
+  Result<Client> client =
       settings.ok() ? connect_to_cluster_of(directory, *settings) : settings.status();
   if (client.ok() && holders.contains(client->security()->holder())) {
     return invalid(
         "{} would be shut out before the fleet was told; give another operator's --certs",
         describe(client->security()->holder()));
   }
+  client = after_catching_up(std::move(client), directory);
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);

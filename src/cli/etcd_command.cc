@@ -17,6 +17,11 @@ Result<std::set<Principal>> users_for(const Client& client, const Settings& sett
   for (const HostEntry& host : registered) {
     if (host.alive) users.insert({Principal::Role::kHost, host.record.name()});
   }
+  // etcd knows only names, and the record of a host may be a revoked person's forgery.
+  ASSIGN_OR_RETURN(const auto holders, holders_in(settings.certs));
+  for (const auto& [holder, revoked] : holders) {
+    if (revoked) users.erase({Principal::Role::kHost, holder.name});
+  }
   ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(settings.certs));
   for (const Issued& issued : certificates) {
     if (issued.revoked) {

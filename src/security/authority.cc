@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/file.h"
 #include "base/ids.h"
@@ -53,15 +54,40 @@ Result<Revocations> read_revocations(const fs::path& directory, const X509& auth
   return list.ok() ? list : invalid("{}: {}", file.string(), message_of(list.status()));
 }
 
-Result<Revocations> add_revocations(const fs::path& directory, std::set<std::string> serials) {
+// Whoever writes the list, or signs a certificate on the strength of it, holds the folder's lock
+// from before it reads the list.
+Result<Revocations> write_revocations(const fs::path& directory,
+                                      const std::set<std::string>& entries) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  // Or of two revocations at once, one would be lost.
-  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
-  ASSIGN_OR_RETURN(Revocations before, read_revocations(directory, *authority.certificate));
-  serials.merge(before.serials);
-  const Revocations after = Revocations::sign(std::move(serials), authority);
-  RETURN_IF_ERROR(replace_file(revocations_file(directory), after.pem, 0644));
-  return after;
+  const Revocations list = Revocations::sign(entries, authority);
+  RETURN_IF_ERROR(replace_file(revocations_file(directory), list.pem, 0644));
+  return list;
+}
+
+Result<Revocations> read_revocations(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
+                   read_certificate(IdentityFiles::of_authority(directory).certificate));
+  return read_revocations(directory, *authority);
+}
+
+// Of every certificate that the folder knows of. It goes by the names in the ledger, whose files
+// were empty in earlier releases.
+Result<std::map<Principal, std::set<std::string>>> serials_in(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
+  std::map<Principal, std::set<std::string>> serials;
+  for (const Issued& issued : latest) serials[issued.holder].insert(issued.serial);
+  std::error_code missing;
+  for (const fs::path& ledger : fs::directory_iterator(directory / kLedgers, missing)) {
+    const std::string stem = ledger.filename();
+    for (const Role role : {Role::kOperator, Role::kViewer, Role::kHost}) {
+      const Principal holder{role, stem.substr(stem.find('-') + 1)};
+      if (stem != stem_of(holder)) continue;
+      for (const fs::path& entry : fs::directory_iterator(ledger, missing)) {
+        if (from_hex(entry.filename())) serials[holder].insert(entry.filename());
+      }
+    }
+  }
+  return serials;
 }
 
 Result<Issued> to_issued(const X509& certificate, const fs::path& file) {
@@ -77,7 +103,7 @@ std::optional<Issued> read_issued(const fs::path& file, X509& authority,
   if (!found.ok() || !signed_by(&authority, found->get())) return std::nullopt;
   Result<Issued> issued = to_issued(**found, file);
   if (!issued.ok()) return std::nullopt;
-  issued->revoked = revoked.serials.contains(issued->serial);
+  issued->revoked = revoked.covers(*issued);
   return *std::move(issued);
 }
 
@@ -117,8 +143,12 @@ Result<Issued> file_away(const fs::path& directory, const Identity& authority,
 Result<Issued> issue(const fs::path& directory, const Principal& holder,
                      const std::string& alternative_names, Life life) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  const Identity made = make_identity(
-      {holder, alternative_names, life.value_or(usual_life(holder.role))}, &authority);
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority.certificate));
+  const Identity made =
+      make_identity({holder, alternative_names, life.value_or(usual_life(holder.role)),
+                     revoked.generation_for(holder)},
+                    &authority);
   const IdentityFiles files = files_of(directory, holder);
   RETURN_IF_ERROR(make_folder(files.key.parent_path()));
   RETURN_IF_ERROR(replace_file(files.key, to_pem(*made.key), 0600));
@@ -209,47 +239,64 @@ Result<Issued> issue_etcd_certificate(const fs::path& directory,
 }
 
 Result<Issued> renew_certificate(const fs::path& directory, const Issued& old, Life life) {
-  if (old.revoked) {
+  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory, *authority.certificate));
+  if (revoked.covers(old)) {
     return invalid("the certificate of {} has been revoked; `caravan certs issue` makes a new key",
                    describe(old.holder));
   }
-  ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
   RETURN_IF_ERROR(enter_in_ledger(directory, old));  // It may have been issued in another copy.
   const OpenSsl<X509> certificate = parse_certificate(old.pem);
-  sign_for(life.value_or(std::min(old.life(), usual_life(old.holder.role))), *certificate,
-           *authority.key);
+  sign_for(life.value_or(std::min(old.life(), usual_life(old.holder.role))),
+           generation_of(old.serial), *certificate, *authority.key);
   return file_away(directory, authority, *certificate, old.file);
 }
 
+// etcd and earlier releases know nothing of lineages, so the serial numbers are listed as well.
 Status revoke_certificates(const fs::path& directory, const std::set<Principal>& holders) {
-  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
-  std::set<std::string> all;
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
+  ASSIGN_OR_RETURN(auto serials, serials_in(directory));
+  ASSIGN_OR_RETURN(const Revocations before, read_revocations(directory));
+  std::set<std::string> entries = before.entries();
   for (const Principal& holder : holders) {
-    std::set<std::string> serials;
-    for (const Issued& issued : latest) {
-      if (issued.holder == holder) serials.insert(issued.serial);
-    }
-    std::error_code missing;
-    for (const fs::path& entry : fs::directory_iterator(ledger_of(directory, holder), missing)) {
-      if (from_hex(entry.filename())) serials.insert(entry.filename());
-    }
-    if (serials.empty()) {
+    if (!serials.contains(holder)) {
       return error(Code::kNotFound, "{} has issued no certificate to {}; see `caravan certs list`",
                    directory.string(), describe(holder));
     }
-    all.merge(serials);
+    entries.insert(lineage_of(holder, before.generation_for(holder)));
+    for (const std::string& serial : serials.at(holder))
+      entries.insert({serial, lineage_of(holder, generation_of(serial))});
   }
-  return add_revocations(directory, std::move(all)).status();
+  return write_revocations(directory, entries).status();
+}
+
+Result<std::map<Principal, bool>> holders_in(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const auto serials, serials_in(directory));
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
+  std::map<Principal, bool> holders;
+  for (const auto& of_one : serials) {
+    const Principal& holder = of_one.first;
+    holders[holder] = std::ranges::all_of(of_one.second, [&](const std::string& serial) {
+      return revoked.covers(
+          {.serial = serial, .lineage = lineage_of(holder, generation_of(serial))});
+    });
+  }
+  return holders;
 }
 
 Result<Revocations> merge_revocations(const fs::path& directory, std::string_view other_pem) {
   ASSIGN_OR_RETURN(const OpenSsl<X509> authority,
                    read_certificate(IdentityFiles::of_authority(directory).certificate));
+  ASSIGN_OR_RETURN(const Fd lock, lock_folder(directory));
   ASSIGN_OR_RETURN(const Revocations ours, read_revocations(directory, *authority));
   const Revocations theirs = Revocations::parse(other_pem, *authority).value_or(Revocations());
-  if (std::ranges::includes(ours.serials, theirs.serials)) return ours;
-  if (!std::ranges::includes(theirs.serials, ours.serials))
-    return add_revocations(directory, theirs.serials);
+  if (ours.includes(theirs)) return ours;
+  if (!theirs.includes(ours)) {
+    std::set<std::string> entries = ours.entries();
+    entries.merge(theirs.entries());
+    return write_revocations(directory, entries);
+  }
   RETURN_IF_ERROR(replace_file(revocations_file(directory), theirs.pem, 0644));
   return theirs;
 }

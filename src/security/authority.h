@@ -13,6 +13,7 @@
 // Each holder needs only ca.crt and its own pair. Only issuing, renewing and revoking need ca.key.
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -58,9 +59,12 @@ Result<Issued> issue_etcd_certificate(const std::filesystem::path& directory,
 Result<Issued> renew_certificate(const std::filesystem::path& directory, const Issued& old,
                                  Life life = {});
 
-// Revokes every certificate that these have been given so far. NOT_FOUND if one has had none.
+// Revokes every certificate that these have been given so far, and any renewal of one, whichever
+// copy of the folder made it. NOT_FOUND if one has had none from this copy.
 Status revoke_certificates(const std::filesystem::path& directory,
                            const std::set<Principal>& holders);
+// All whom the folder has ever given a certificate, and whether each of those has been revoked.
+Result<std::map<Principal, bool>> holders_in(const std::filesystem::path& directory);
 // Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.
 // Text that the authority did not sign adds nothing.
 Result<Revocations> merge_revocations(const std::filesystem::path& directory,

@@ -1,5 +1,9 @@
 #include "security/certificate.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
 #include <algorithm>
 #include <array>
 
@@ -14,6 +18,9 @@ using Role = Principal::Role;
 
 constexpr std::array<std::string_view, 5> kRoleNames = {"authority", "etcd", "operator", "viewer",
                                                         "host"};
+
+constexpr size_t kRandomDigits = 16;
+constexpr size_t kLineageDigits = 39;
 
 // Empty unless the subject has exactly one such field.
 std::string subject_field(const X509& certificate, int nid) {
@@ -66,6 +73,21 @@ Duration usual_life(Role role) {
   return role == Role::kHost || role == Role::kEtcd ? 365 * 24h : 90 * 24h;
 }
 
+uint32_t generation_of(std::string_view serial) {
+  serial.remove_suffix(std::min(serial.size(), kRandomDigits));
+  uint32_t generation = 0;
+  return absl::SimpleHexAtoi(std::string(serial), &generation) ? generation : 0;
+}
+
+std::string lineage_of(const Principal& holder, uint32_t generation) {
+  const std::string text = fmt::format("{} {} {}", name_of(holder.role), generation, holder.name);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data());
+  return fmt::format("1{:02x}", fmt::join(hash, "")).substr(0, kLineageDigits);
+}
+
+bool is_lineage(std::string_view serial) { return serial.size() == kLineageDigits; }
+
 Result<Certificate> Certificate::parse(std::string_view pem) {
   const OpenSsl<X509> parsed = parse_certificate(pem);
   if (!parsed) return invalid("it is not a PEM certificate");
@@ -76,10 +98,13 @@ Result<Certificate> Certificate::parse(std::string_view pem) {
     return invalid("it does not give its holder's role and name");
   ASSIGN_OR_RETURN(const int64_t start, to_unix_ms(X509_get0_notBefore(parsed.get())));
   ASSIGN_OR_RETURN(const int64_t end, to_unix_ms(X509_get0_notAfter(parsed.get())));
-  return Certificate{.holder = {static_cast<Role>(role - kRoleNames.begin()), name},
-                     .serial = to_hex(*X509_get0_serialNumber(parsed.get())),
+  const Principal holder{static_cast<Role>(role - kRoleNames.begin()), name};
+  const std::string serial = to_hex(*X509_get0_serialNumber(parsed.get()));
+  return Certificate{.holder = holder,
+                     .serial = serial,
                      .issued_unix_ms = start + kClockSkew / 1ms,
-                     .expires_unix_ms = end};
+                     .expires_unix_ms = end,
+                     .lineage = lineage_of(holder, generation_of(serial))};
 }
 
 bool Certificate::due() const {

@@ -32,6 +32,15 @@ Status needs_an_operator(const Principal& caller);  // PERMISSION_DENIED
 // A person's certificate travels, and is the soonest renewed.
 Duration usual_life(Principal::Role role);
 
+// A name's certificates are of one *generation* until it is revoked, and a renewal keeps the
+// generation. It is the part of the serial number above the lowest 64 bits.
+uint32_t generation_of(std::string_view serial);
+// A number that stands for all of a holder's certificates of one generation, including those that
+// another copy of the authority's folder has made or will make. It has the form of a serial number,
+// so that a list of revocations can carry it, and is longer than any real one.
+std::string lineage_of(const Principal& holder, uint32_t generation);
+bool is_lineage(std::string_view serial);
+
 struct Certificate {
   // It is valid from this long before it was issued, for the sake of hosts whose clocks are behind.
   static constexpr Duration kClockSkew = 24h;
@@ -52,6 +61,7 @@ struct Certificate {
   std::string serial;  // In hexadecimal.
   int64_t issued_unix_ms = 0;
   int64_t expires_unix_ms = 0;
+  std::string lineage;  // See `lineage_of`.
 };
 
 }  // namespace caravan

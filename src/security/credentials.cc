@@ -1,5 +1,7 @@
 #include "security/credentials.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/check.h"
 #include "base/file.h"
 #include "base/ids.h"
@@ -101,9 +103,13 @@ Result<Principal> Keyring::vet(std::string_view certificate_pem) const {
   const Result<Certificate> shown = Certificate::parse(certificate_pem);
   const Status valid = shown.ok() ? shown->check_dates() : shown.status();
   if (!valid.ok()) return error(Code::kPermissionDenied, "{}", message_of(valid));
+  RETURN_IF_ERROR(check_unrevoked(*shown));
+  return shown->holder;
+}
+
+Status Keyring::check_unrevoked(const Certificate& certificate) const {
   const MutexLock lock(mutex_);
-  if (!revocations_.serials.contains(shown->serial)) return shown->holder;
-  return revoked(shown->holder);
+  return revocations_.covers(certificate) ? revoked(certificate.holder) : ok();
 }
 
 std::vector<Certificate> Keyring::certificates() const {
@@ -121,8 +127,7 @@ std::vector<std::string> Keyring::warnings() const {
       warnings.push_back(fmt::format("{}; {}", warning, kSeeRenewal));
   }
   const MutexLock lock(mutex_);
-  if (revocations_.serials.contains(all.front().serial))
-    warnings.push_back(message_of(revoked(holder_)));
+  if (revocations_.covers(all.front())) warnings.push_back(message_of(revoked(holder_)));
   return warnings;
 }
 
@@ -157,13 +162,26 @@ Status Keyring::reload() {
 }
 
 bool Keyring::offer_revocations(std::string_view pem) {
-  const MutexLock lock(mutex_);
-  if (pem.empty() || pem == revocations_.pem) return false;
-  Result<Revocations> offered =
-      Revocations::parse(pem, *parse_certificate(credentials_->authority));
-  if (!offered.ok() || offered->serials.size() <= revocations_.serials.size()) return false;
-  revocations_ = *std::move(offered);
-  return true;
+  constexpr int kMostLists = 64;  // Each costs the check of a signature.
+  constexpr const char* kBegin = "-----BEGIN";
+  if (const MutexLock lock(mutex_); pem.empty() || pem == revocations_.pem) return false;
+  const OpenSsl<X509> authority = parse_certificate(credentials()->authority);
+  const std::vector<std::string> texts =
+      absl::StrSplit(std::string(pem), absl::MaxSplits(kBegin, kMostLists));
+  bool news = false;
+  for (const std::string& text : texts) {
+    const Result<Revocations> offered = Revocations::parse(kBegin + text, *authority);
+    const MutexLock lock(mutex_);
+    if (!offered.ok() || revocations_.includes(*offered)) continue;
+    std::erase_if(lists_, [&](const Revocations& list) { return offered->includes(list); });
+    lists_.push_back(*offered);
+    revocations_.serials.insert(offered->serials.begin(), offered->serials.end());
+    revocations_.lineages.insert(offered->lineages.begin(), offered->lineages.end());
+    revocations_.pem.clear();
+    for (const Revocations& list : lists_) revocations_.pem += list.pem;
+    news = true;
+  }
+  return news;
 }
 
 bool Keyring::offer_certificate(std::string_view pem) {

@@ -42,11 +42,16 @@ class Keyring {
   const Principal& holder() const { return holder_; }
   // The same pointer for as long as they are the same.
   std::shared_ptr<const Credentials> credentials() const;
+  // All that it has been offered. Two copies of the authority's folder may have signed lists of
+  // which neither includes the other, and `pem` is then one after the other.
   Revocations revocations() const;
 
   // Who shows this certificate, whose signature TLS has checked. PERMISSION_DENIED if it has been
   // revoked, or has expired, as it may have since the handshake.
   Result<Principal> vet(std::string_view certificate_pem) const;
+  // For a call or a connection that is under way, which may outlive its certificate's term but not
+  // a revocation. It is cheap.
+  Status check_unrevoked(const Certificate& certificate) const;
   // Those that this process depends on: its own, the authority's, and etcd's once that is known.
   std::vector<Certificate> certificates() const;
   // What is wrong with those, or soon will be, and what to do.
@@ -56,7 +61,8 @@ class Keyring {
   // Takes up files that have changed. After a failure it goes on with what it had.
   Status reload();
   // These believe only the authority's signature, so the text may come from anywhere. They say
-  // whether it was news: a longer list, or a certificate for the same key that lasts longer.
+  // whether it was news: a list with a new entry, or a certificate for the same key that lasts
+  // longer.
   bool offer_revocations(std::string_view pem);
   bool offer_certificate(std::string_view pem);
 
@@ -73,7 +79,8 @@ class Keyring {
   mutable Mutex mutex_;
   std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
   std::vector<Certificate> own_and_authority_ GUARDED_BY(mutex_);
-  Revocations revocations_ GUARDED_BY(mutex_);
+  std::vector<Revocations> lists_ GUARDED_BY(mutex_);  // None of them includes another.
+  Revocations revocations_ GUARDED_BY(mutex_);         // Their sum.
   std::string etcd_pem_ GUARDED_BY(mutex_);
   std::optional<Certificate> etcd_ GUARDED_BY(mutex_);
   std::string files_taken_

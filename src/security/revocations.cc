@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace caravan {
@@ -16,26 +18,47 @@ Result<Revocations> Revocations::parse(std::string_view pem, const X509& authori
   const auto* const entries = X509_CRL_get_REVOKED(list.get());
   for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
     const X509_REVOKED* const entry = sk_X509_REVOKED_value(entries, i);
-    revocations.serials.insert(to_hex(*X509_REVOKED_get0_serialNumber(entry)));
+    const std::string serial = to_hex(*X509_REVOKED_get0_serialNumber(entry));
+    (is_lineage(serial) ? revocations.lineages : revocations.serials).insert(serial);
   }
   return revocations;
 }
 
-Revocations Revocations::sign(std::set<std::string> serials, const Identity& authority) {
+Revocations Revocations::sign(const std::set<std::string>& entries, const Identity& authority) {
   const OpenSsl<X509_CRL> list(X509_CRL_new());
   const OpenSsl<ASN1_STRING> now(X509_gmtime_adj(nullptr, 0));
   X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
   X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority.certificate.get()));
   X509_CRL_set1_lastUpdate(list.get(), now.get());
   X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(authority.certificate.get()));
-  for (const std::string& serial : serials) {
+  Revocations made;
+  for (const std::string& serial : entries) {
+    (is_lineage(serial) ? made.lineages : made.serials).insert(serial);
     X509_REVOKED* const entry = X509_REVOKED_new();  // The list takes it over.
     X509_REVOKED_set_serialNumber(entry, from_hex(serial).get());
     X509_REVOKED_set_revocationDate(entry, now.get());
     CHECK(X509_CRL_add0_revoked(list.get(), entry) == 1);
   }
   CHECK(X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) > 0);
-  return {to_pem(*list), std::move(serials)};
+  made.pem = to_pem(*list);
+  return made;
+}
+
+std::set<std::string> Revocations::entries() const {
+  std::set<std::string> all = serials;
+  all.insert(lineages.begin(), lineages.end());
+  return all;
+}
+
+bool Revocations::includes(const Revocations& other) const {
+  return std::ranges::includes(serials, other.serials) &&
+         std::ranges::includes(lineages, other.lineages);
+}
+
+uint32_t Revocations::generation_for(const Principal& holder) const {
+  uint32_t generation = 0;
+  while (lineages.contains(lineage_of(holder, generation))) ++generation;
+  return generation;
 }
 
 }  // namespace caravan

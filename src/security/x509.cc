@@ -174,13 +174,14 @@ Identity make_identity(const Profile& profile, const Identity* issuer) {
   X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));
   X509_set_pubkey(certificate, made.key.get());
   add_extensions(certificate, signer.certificate.get(), profile);
-  sign_for(profile.life, *certificate, *signer.key);
+  sign_for(profile.life, profile.generation, *certificate, *signer.key);
   return made;
 }
 
-void sign_for(Duration life, X509& certificate, EVP_PKEY& issuers_key) {
+void sign_for(Duration life, uint32_t generation, X509& certificate, EVP_PKEY& issuers_key) {
   std::time_t now = std::time(nullptr);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), fresh_seed() | 1);
+  const std::string serial = fmt::format("{:x}{:016x}", generation, fresh_seed() | 1);
+  CHECK(X509_set_serialNumber(&certificate, from_hex(serial).get()) == 1);
   X509_time_adj(X509_getm_notBefore(&certificate), -Certificate::kClockSkew / 1s, &now);
   X509_time_adj(X509_getm_notAfter(&certificate), life / 1s, &now);
   CHECK(X509_sign(&certificate, &issuers_key, EVP_sha256()) > 0);

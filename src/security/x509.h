@@ -78,11 +78,12 @@ struct Profile {
   Principal holder;               // The subject gives its role as the unit (OU), and its name (CN).
   std::string alternative_names;  // In OpenSSL's notation: "DNS:a,IP:192.0.2.1".
   Duration life;
+  uint32_t generation = 0;
 };
 
 // A fresh P-256 key and its certificate. With no issuer, it is an authority that signs itself.
 Identity make_identity(const Profile& profile, const Identity* issuer);
 // Gives a certificate a new serial number, and a life that begins now.
-void sign_for(Duration life, X509& certificate, EVP_PKEY& issuers_key);
+void sign_for(Duration life, uint32_t generation, X509& certificate, EVP_PKEY& issuers_key);
 
 }  // namespace caravan

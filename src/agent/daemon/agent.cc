@@ -201,13 +201,13 @@ Cached<api::Census> census_of(Host& host) {
   const auto catch_up = [&](const std::function<Status()>& step) {
     if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
   };
+  catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
   catch_up([&] { return migrations.recover(); });
   catch_up([&] { return reconciler.reconcile(); });
   orphans.end_forwarders();
   guest_ports.open([&](const PortBlocks::Choice& choose) {
     return host.registry.hold_ports(host.self, options.listen.ip(), GuestPorts::kCooldown, choose);
   });
-  catch_up([&] { return notices.look(); });       // Or a revoked caller would have a few seconds.
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
   host.platform.spawn("templates", [&] {

@@ -37,13 +37,29 @@ Status NoticeReader::look() {
 
   if (keyring->offer_certificate(notices.renewal))
     keep(".crt", keyring->credentials()->certificate);
-  if (keyring->offer_revocations(notices.revocations)) {
-    const Revocations revoked = keyring->revocations();
-    keep(".crl", revoked.pem);
-    spdlog::info("now refuses {} revoked certificates", revoked.serials.size());
-  }
+  keyring->offer_revocations(notices.revocations);
+  keep_revocations();
   check_certificates();
   return ok();
+}
+
+Status NoticeReader::take_revocations(const std::string& pem) {
+  const Security& keyring = options_.security;
+  if (!keyring || pem.size() > Revocations::kMaxBytes)
+    return invalid("it is no list that this agent can take");
+  ASSIGN_OR_RETURN(const Revocations list,
+                   Revocations::parse(pem, *parse_certificate(keyring->credentials()->authority)));
+  keyring->offer_revocations(list.pem);
+  keep_revocations();
+  return ok();
+}
+
+void NoticeReader::keep_revocations() {
+  const MutexLock lock(keeping_);
+  const Revocations revoked = options_.security->revocations();
+  if (std::exchange(revocations_kept_, revoked.pem) == revoked.pem) return;
+  keep(".crl", revoked.pem);
+  spdlog::info("now refuses {} revoked certificates", revoked.serials.size());
 }
 
 void NoticeReader::check_certificates() {

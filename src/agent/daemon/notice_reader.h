@@ -26,10 +26,13 @@ class NoticeReader {
 
   // Looks now. Fails if etcd does not answer.
   Status look();
+  // A list that an operator has brought. Fails unless the authority signed it.
+  Status take_revocations(const std::string& pem);
   bool cordoned() const { return cordoned_; }
 
  private:
   void check_certificates() REQUIRES(mutex_);
+  void keep_revocations();
   void keep(const std::string& suffix, const std::string& pem) const;
   std::filesystem::path copy_with(const std::string& suffix) const;
 
@@ -37,6 +40,8 @@ class NoticeReader {
   Registry& registry_;
   EventLog& events_;
   std::atomic<bool> cordoned_ = false;
+  Mutex keeping_;  // Never held while etcd is asked.
+  std::string revocations_kept_ GUARDED_BY(keeping_);
   Mutex mutex_;
   std::string serial_ GUARDED_BY(mutex_);
   std::set<std::string> warned_ GUARDED_BY(mutex_);

@@ -18,11 +18,10 @@ namespace caravan {
 class Ports {
  public:
   // All must outlive it.
-  Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events,
-        const NoticeReader& notices)
+  Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events, NoticeReader& notices)
       : options_(options),
         tls_(tls),
-        service_(options.security, events),
+        service_(options.security, events, notices),
         monitor_(events, notices) {}
   ~Ports();
 

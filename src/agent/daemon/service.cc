@@ -49,7 +49,7 @@ grpc::Status Service::serve(const Context* context, const std::function<Status()
     if (context->IsCancelled()) return grpc::Status::CANCELLED;
     std::this_thread::sleep_for(2ms);
   }
-  return to_grpc(call());
+  return to_grpc(open_calls_.run(*context, call));
 }
 
 template <typename Reply, typename Call>
@@ -276,6 +276,15 @@ grpc::Status Service::ReviveVm(Context* context, const api::ReviveVmRequest* req
 grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] { return discard_vm(*host_, request->name()); });
   return record(context, {"discard", "the copy of VM " + request->name()}, outcome);
+}
+
+// The command records the event, once for all hosts.
+grpc::Status Service::TakeRevocations(Context* context, const api::Chunk* request, api::Empty*) {
+  return serve(context, [&] {
+    RETURN_IF_ERROR(notices_.take_revocations(request->data()));
+    open_calls_.cancel_revoked();
+    return ok();
+  });
 }
 
 }  // namespace caravan

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "agent/daemon/event_log.h"
+#include "agent/daemon/notice_reader.h"
+#include "agent/daemon/open_calls.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
@@ -17,7 +19,8 @@ namespace caravan {
 // The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  Service(Security security, EventLog& events) : security_(std::move(security)), events_(events) {}
+  Service(Security security, EventLog& events, NoticeReader& notices)
+      : security_(std::move(security)), events_(events), notices_(notices) {}
 
   // Those that change nothing, and show nothing of a VM's memory.
   static std::set<std::string> calls_for_viewers();
@@ -56,6 +59,7 @@ class Service final : public api::Agent::Service {
   grpc::Status SetMigration(Context*, const api::SetMigrationRequest*, api::Migration*) override;
   grpc::Status ReviveVm(Context*, const api::ReviveVmRequest*, api::Empty*) override;
   grpc::Status DiscardVm(Context*, const api::Name*, api::Empty*) override;
+  grpc::Status TakeRevocations(Context*, const api::Chunk*, api::Empty*) override;
 
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
   template <typename Reply, typename Call>
@@ -66,6 +70,8 @@ class Service final : public api::Agent::Service {
 
   const Security security_;
   EventLog& events_;
+  NoticeReader& notices_;
+  mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   TemplateExchange* exchange_ = nullptr;

@@ -40,6 +40,7 @@ void Driver::start(std::function<void()> on_tick) {
     while (ending_->wait(kTickInterval)) {
       Locked locked(host_.lock);
       if (!link_) participant_->await_link();
+      shun_if_revoked();
       participant_->tick();
       on_tick();
       follow_bandwidth();
@@ -55,6 +56,16 @@ void Driver::start(std::function<void()> on_tick) {
     threads_.emplace_back(host_.platform, "work", [this] { work(); });
   }
   work_wanted_->signal();
+}
+
+// There is no sense in waiting for a new link to a host that has been revoked.
+void Driver::shun_if_revoked() {
+  if (!link_ || shunning_ || participant_->finished()) return;
+  const Status trusted = link_->check_peer();
+  if (trusted.ok()) return;
+  shunning_ = true;
+  participant_->link_failed(trusted);
+  participant_->tell(protocol::GiveUp{message_of(trusted)});
 }
 
 void Driver::follow_bandwidth() {

@@ -46,6 +46,7 @@ class Driver {
   Status insist(const std::function<Status()>& attempt) const;
 
  private:
+  void shun_if_revoked() REQUIRES(host_lock);
   void follow_bandwidth() REQUIRES(host_lock);
   void work();
   void connect_ports(Carrier& link);
@@ -60,6 +61,7 @@ class Driver {
   std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);      // Null until it is plugged in.
   std::optional<uint64_t> bandwidth_ GUARDED_BY(host_lock);  // As last set on that link.
   Carrier::Traffic earlier_traffic_ GUARDED_BY(host_lock){};
+  bool shunning_ GUARDED_BY(host_lock) = false;
   std::function<void()> on_message_;
   const std::unique_ptr<Platform::Wakeup> relink_wanted_ = host_.platform.make_wakeup();
   const std::shared_ptr<Platform::Wakeup> work_wanted_ = host_.platform.make_wakeup();

@@ -200,6 +200,12 @@ Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {
   return work(&Stub::ReviveVm, request).status();
 }
 
+Status AgentClient::take_revocations(const std::string& pem) const {
+  api::Chunk list;
+  list.set_data(pem);
+  return ask(&Stub::TakeRevocations, list).status();
+}
+
 Status AgentClient::discard_vm(const std::string& name) const {
   return work(&Stub::DiscardVm, to_request(name)).status();
 }

@@ -3,21 +3,13 @@
 #include <map>
 #include <thread>
 
+#include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/permissions.h"
 
 namespace caravan {
 namespace {
-
-Result<std::set<Principal>> revoked_in(const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
-  std::set<Principal> revoked;
-  for (const Issued& issued : latest) {
-    if (issued.revoked) revoked.insert(issued.holder);
-  }
-  return revoked;
-}
 
 // etcd lets anybody renew a lease, so a host that it has shut out would still look alive.
 Status end_sign_of_life(const Client& client, const std::string& host) {
@@ -26,24 +18,52 @@ Status end_sign_of_life(const Client& client, const std::string& host) {
   return entry->alive ? client.registry().sign_off({host, entry->record.incarnation()}) : ok();
 }
 
-// `has_it` looks at what a host has published, and is empty for one that is not concerned.
-Result<Delivery> await(const Client& client,
-                       const std::function<std::optional<bool>(const HostEntry&)>& has_it) {
+enum class Answer { kHasIt, kNotYet, kKeepsLongerLived };
+using Question = std::function<Answer(const AgentClient&)>;
+
+// Only an agent's own answer counts, since whoever is being revoked may be able to write to etcd.
+// `expected` are hosts to name even if etcd does not list them.
+Result<Delivery> await(const Client& client, std::set<std::string> expected,
+                       const std::function<bool(const std::string&)>& concerns,
+                       const Question& ask) {
   const Instant deadline = Clock::now() + 4 * Keyring::kLookInterval;
+  Delivery delivery;
+  std::set<std::string> settled;
   for (;; std::this_thread::sleep_for(500ms)) {
-    ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
-    Delivery delivery;
-    for (const HostEntry& host : hosts) {
-      const std::optional<bool> done = has_it(host);
-      if (!done) continue;
-      auto& behind = host.alive ? delivery.unconfirmed : delivery.unreachable;
-      (*done ? delivery.confirmed : behind).push_back(host.record.name());
+    ASSIGN_OR_RETURN(std::vector<HostEntry> hosts, client.registry().hosts());
+    std::erase_if(hosts, [&](const HostEntry& host) {
+      return !concerns(host.record.name()) || settled.contains(host.record.name());
+    });
+    const std::vector<Answer> answers = map_in_parallel(hosts, [&](const HostEntry& host) {
+      return ask(client.agent(host.record.name(), host.record.api_address()));
+    });
+    delivery.unconfirmed.clear();
+    for (size_t i = 0; i < hosts.size(); ++i) {
+      const std::string& name = hosts[i].record.name();
+      expected.insert(name);
+      if (answers[i] == Answer::kHasIt || answers[i] == Answer::kKeepsLongerLived) {
+        settled.insert(name);
+        (answers[i] == Answer::kHasIt ? delivery.confirmed : delivery.longer_lived).push_back(name);
+      } else if (hosts[i].alive) {
+        delivery.unconfirmed.push_back(name);
+      }
     }
-    if (delivery.unconfirmed.empty() || Clock::now() > deadline) return delivery;
+    if (delivery.unconfirmed.empty() || Clock::now() > deadline) break;
   }
+  settled.insert(delivery.unconfirmed.begin(), delivery.unconfirmed.end());
+  std::ranges::set_difference(expected, settled, std::back_inserter(delivery.unreachable));
+  std::ranges::sort(delivery.confirmed);
+  std::ranges::sort(delivery.longer_lived);
+  return delivery;
 }
 
 }  // namespace
+
+Status fetch_revocations(const Client& client, const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const Snapshot found,
+                   client.store().read({KeyRange::only(keys::revocations())}));
+  return merge_revocations(directory, found.value_of(keys::revocations())).status();
+}
 
 Result<Revocations> publish_revocations(const Client& client, const std::string& etcd_urls,
                                         const std::filesystem::path& directory) {
@@ -52,14 +72,18 @@ Result<Revocations> publish_revocations(const Client& client, const std::string&
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, client.store().read({key}));
     ASSIGN_OR_RETURN(merged, merge_revocations(directory, before.value_of(key.begin)));
-    if (merged.serials.empty() || before.has(key.begin, merged.pem)) return true;
+    if (merged.empty() || before.has(key.begin, merged.pem)) return true;
     return try_write(client.store(),
                      {.conditions = {Condition::not_written_since(key, before.revision)},
                       .writes = {{key.begin, merged.pem}}});
   }));
-  if (merged.serials.empty()) return merged;
+  if (merged.empty()) return merged;
 
-  ASSIGN_OR_RETURN(const std::set<Principal> revoked, revoked_in(directory));
+  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
+  std::set<Principal> revoked;
+  for (const auto& [holder, is_revoked] : holders) {
+    if (is_revoked) revoked.insert(holder);
+  }
   RETURN_IF_ERROR(expel_from_etcd(etcd_urls, client.security(), revoked));
   for (const Principal& holder : revoked) {
     if (!holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));
@@ -70,11 +94,22 @@ Result<Revocations> publish_revocations(const Client& client, const std::string&
 Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,
                                      const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, etcd_urls, directory));
-  ASSIGN_OR_RETURN(const std::set<Principal> revoked, revoked_in(directory));
-  return await(client, [&](const HostEntry& host) -> std::optional<bool> {
-    if (revoked.contains({Principal::Role::kHost, host.record.name()})) return std::nullopt;
-    return host.figures.revoked_certificates() >= list.serials.size();
-  });
+  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
+  std::set<std::string> trusted;
+  std::set<std::string> revoked;
+  for (const auto& [holder, is_revoked] : holders) {
+    if (holder.role == Principal::Role::kHost) (is_revoked ? revoked : trusted).insert(holder.name);
+  }
+  const auto has_it = [&](const AgentClient& agent) {
+    const Status taken = agent.take_revocations(list.pem);
+    if (!absl::IsUnimplemented(taken)) return taken.ok() ? Answer::kHasIt : Answer::kNotYet;
+    // One of an earlier release reads the list in etcd, and counts every entry as a certificate.
+    const Result<api::Host> said = agent.get_host();
+    return said.ok() && said->revoked_certificates() >= list.entries().size() ? Answer::kHasIt
+                                                                              : Answer::kNotYet;
+  };
+  return await(
+      client, trusted, [&](const std::string& host) { return !revoked.contains(host); }, has_it);
 }
 
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts) {
@@ -87,18 +122,17 @@ Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> 
     }
     RETURN_IF_ERROR(client.store().transact(write).status());
   }
-  std::set<std::string> longer_lived;
-  const auto has_it = [&](const HostEntry& host) -> std::optional<bool> {
-    const auto wanted = expiries.find(host.record.name());
-    if (wanted == expiries.end()) return std::nullopt;
-    const int64_t in_use = host.figures.certificate_expires_unix_ms();
-    if (in_use <= wanted->second) return in_use == wanted->second;
-    longer_lived.insert(wanted->first);
-    return std::nullopt;
+  const auto has_it = [&](const AgentClient& agent) {
+    const Result<api::Host> said = agent.get_host();
+    const int64_t wanted = expiries.at(agent.host());
+    if (!said.ok() || said->certificate_expires_unix_ms() < wanted) return Answer::kNotYet;
+    return said->certificate_expires_unix_ms() == wanted ? Answer::kHasIt
+                                                         : Answer::kKeepsLongerLived;
   };
-  ASSIGN_OR_RETURN(Delivery delivery, await(client, has_it));
-  delivery.longer_lived.assign(longer_lived.begin(), longer_lived.end());
-  return delivery;
+  std::set<std::string> names;
+  for (const auto& [name, expiry] : expiries) names.insert(name);
+  return await(
+      client, names, [&](const std::string& host) { return names.contains(host); }, has_it);
 }
 
 }  // namespace caravan

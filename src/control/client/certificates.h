@@ -1,7 +1,8 @@
 #pragma once
 
 // How renewals and revocations get from the authority's folder to the agents: by way of etcd, where
-// each agent looks every few seconds. Both bear the authority's signature, and neither is secret.
+// each agent looks every few seconds. A list of revocations is also handed to each agent. Both bear
+// the authority's signature, and neither is secret.
 
 #include <filesystem>
 #include <span>
@@ -21,12 +22,14 @@ struct Delivery {
   std::vector<std::string> longer_lived;  // They keep a certificate that outlasts their renewal.
 };
 
+// Adds to the list in `directory` what the one in etcd has.
+Status fetch_revocations(const Client& client, const std::filesystem::path& directory);
 // Makes the list in etcd and the one in `directory` the same, each with all that either had, and
 // shuts out of etcd whoever is left with no valid certificate.
 Result<Revocations> publish_revocations(const Client& client, const std::string& etcd_urls,
                                         const std::filesystem::path& directory);
 
-// These two wait for the agents, for some seconds at most.
+// These two ask the agents themselves, and wait for them for some seconds at most.
 Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,
                                      const std::filesystem::path& directory);
 Result<Delivery> deliver_renewals(const Client& client, std::span<const Issued> hosts);

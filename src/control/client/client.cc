@@ -18,6 +18,9 @@ class Client::Channels {
     const MutexLock lock(mutex_);
     const auto latest = security ? security->credentials() : nullptr;
     if (std::exchange(credentials_, latest) != latest) in_use_.clear();
+    // Only a handshake checks the agent's certificate.
+    const std::string revoked = security ? security->revocations().pem : "";
+    if (std::exchange(revoked_, revoked) != revoked) in_use_.clear();
     std::erase_if(in_use_, [](const auto& entry) { return entry.second.expired(); });
     std::weak_ptr<grpc::Channel>& known = in_use_[{host, address}];
     std::shared_ptr<grpc::Channel> channel = known.lock();
@@ -30,6 +33,7 @@ class Client::Channels {
  private:
   Mutex mutex_;
   std::shared_ptr<const Credentials> credentials_ GUARDED_BY(mutex_);
+  std::string revoked_ GUARDED_BY(mutex_);
   std::map<std::pair<std::string, std::string>, std::weak_ptr<grpc::Channel>> in_use_
       GUARDED_BY(mutex_);
 };

@@ -37,6 +37,9 @@ class Carrier {
   // Whether the path has been cut for a while. The link has not failed yet, but once the path is
   // mended a new one would carry data sooner. Do not call this with a lock that the ports take.
   virtual bool cut_off() const = 0;
+  // Fails if the host at the other end has been revoked, even after the link has closed. It may be
+  // called with any lock.
+  virtual Status check_peer() const { return ok(); }
   // Once this returns, the ports are not called again. It may be called more than once.
   virtual void close() = 0;
 };

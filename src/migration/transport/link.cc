@@ -27,6 +27,10 @@ Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction,
   if (rank >= most) return protocol_error("a stream too many");
   if (lane == Lane::kBulk && direction == Direction::kSend) ++bulk_senders_;
   stream->draw_on(allowance_);
+  if (const std::optional<PeerHost>& peer = stream->peer()) {
+    const MutexLock noting(peers_mutex_);
+    peers_.push_back(*peer);
+  }
   Pump& pump = pumps_.emplace_back(Pump{std::move(stream), lane, direction, rank});
   if (started_) run(pump);
   return ok();
@@ -62,6 +66,12 @@ bool Link::cut_off() const {
            info.tcpi_last_ack_recv * 1ms > kCutOffAfter + 4 * info.tcpi_rtt * 1us;
   });
   return was_cut_off_;
+}
+
+Status Link::check_peer() const {
+  const MutexLock lock(peers_mutex_);
+  for (const PeerHost& peer : peers_) RETURN_IF_ERROR(peer.check());
+  return ok();
 }
 
 void Link::close() {

@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <thread>
+#include <vector>
 
 #include "base/meters.h"
 #include "base/mutex.h"
@@ -42,6 +43,7 @@ class Link final : public Carrier {
   void set_bandwidth(uint64_t bits_per_s) override { pacer_.set_rate(bits_per_s, Clock::now()); }
   std::optional<Traffic> traffic() const override { return Traffic{bytes_sent_, bytes_received_}; }
   bool cut_off() const override;
+  Status check_peer() const override;
   void close() override;
 
  private:
@@ -86,6 +88,9 @@ class Link final : public Carrier {
   RateMeter sending_rate_{20ms};
   RateMeter receiving_rate_{500ms};
   Instant width_chosen_at_{};
+
+  mutable Mutex peers_mutex_;                             // Taken after any other.
+  std::vector<PeerHost> peers_ GUARDED_BY(peers_mutex_);  // One for each stream.
 
   mutable Mutex mutex_;
   std::list<Pump> pumps_ GUARDED_BY(mutex_);

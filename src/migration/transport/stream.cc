@@ -52,7 +52,9 @@ Result<std::unique_ptr<Stream>> Stream::open(Fd socket, Role role, const TlsCont
   // Reads bypass the buffer, which would wait to be filled.
   SSL_set0_rbio(session, BIO_new_socket(stream->fd(), BIO_NOCLOSE));
   for (errno = 0; SSL_do_handshake(session) != 1; errno = 0) RETURN_IF_ERROR(stream->diagnose());
-  ASSIGN_OR_RETURN(stream->peer_host_, tls->peer_host(session));
+  ASSIGN_OR_RETURN(const PeerHost peer, tls->peer_host(session));
+  stream->peer_ = peer;
+  stream->peer_host_ = peer.certificate.holder.name;
   return stream;
 }
 
@@ -82,6 +84,7 @@ Status Stream::write(const google::protobuf::MessageLite& header,
 
 Status Stream::write_bytes(std::span<const std::byte> bytes) {
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
+    if (peer_) RETURN_IF_ERROR(peer_->check());
     errno = 0;
     if (BIO_write_ex(chain_.get(), bytes.data(), bytes.size(), &done) != 1)
       RETURN_IF_ERROR(diagnose());
@@ -157,6 +160,7 @@ Status Stream::read_bytes(std::span<std::byte> bytes) {
   for (size_t done = 0; !bytes.empty(); bytes = bytes.subspan(std::exchange(done, 0))) {
     errno = 0;
     if (BIO_read_ex(reader, bytes.data(), bytes.size(), &done) != 1) RETURN_IF_ERROR(diagnose());
+    if (peer_) RETURN_IF_ERROR(peer_->check());
     if (on_progress_) on_progress_();
   }
   return ok();

@@ -33,6 +33,8 @@ class Stream {
   int fd() const { return socket_.get(); }
   // Empty in plain text, where anybody may claim to be anybody.
   const std::optional<std::string>& peer_host() const { return peer_host_; }
+  // Once it has been revoked, nothing more is read or written.
+  const std::optional<PeerHost>& peer() const { return peer_; }
 
   // Writes are buffered until `flush`.
   Status write(const google::protobuf::MessageLite& header, std::span<const std::byte> payload = {},
@@ -78,6 +80,7 @@ class Stream {
   std::unique_ptr<BIO, FreeChain> chain_;  // TLS, if any; then a buffer; then the socket.
   SSL* session_ = nullptr;                 // The chain owns it.
   std::optional<std::string> peer_host_;
+  std::optional<PeerHost> peer_;
   std::string scratch_;
   Payload packed_;
   Decompressor decompressor_;

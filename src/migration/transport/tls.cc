@@ -50,13 +50,14 @@ Result<std::shared_ptr<SSL_CTX>> Tls::context() {
   return context_;
 }
 
-Result<std::string> Tls::peer_host(const SSL* session) const {
-  ASSIGN_OR_RETURN(const Principal peer,
-                   keyring_->vet(to_pem(*SSL_get0_peer_certificate(session))));
+Result<PeerHost> Tls::peer_host(const SSL* session) const {
+  const std::string pem = to_pem(*SSL_get0_peer_certificate(session));
+  ASSIGN_OR_RETURN(const Principal peer, keyring_->vet(pem));
   if (peer.role != Principal::Role::kHost) {
     return error(Code::kPermissionDenied, "'{}' is not a host's identity", peer.name);
   }
-  return peer.name;
+  ASSIGN_OR_RETURN(Certificate certificate, Certificate::parse(pem));
+  return PeerHost{std::move(certificate), keyring_};
 }
 
 std::string tls_failure() {

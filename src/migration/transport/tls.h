@@ -10,6 +10,15 @@
 
 namespace caravan {
 
+// The host at the other end of a connection. Thread-safe.
+struct PeerHost {
+  // PERMISSION_DENIED once it has been revoked.
+  Status check() const { return keyring->check_unrevoked(certificate); }
+
+  Certificate certificate;
+  Security keyring;
+};
+
 // Mutual TLS 1.3 for the data path, for both ends of a connection. Thread-safe.
 class Tls {
  public:
@@ -17,9 +26,8 @@ class Tls {
 
   // For a new connection, with the latest credentials.
   Result<std::shared_ptr<SSL_CTX>> context();
-  // The name of the host at the other end. Another role's certificate is refused, as is one that
-  // has been revoked.
-  Result<std::string> peer_host(const SSL* session) const;
+  // Another role's certificate is refused, as is one that has been revoked.
+  Result<PeerHost> peer_host(const SSL* session) const;
 
  private:
   const Security keyring_;

@@ -1,6 +1,7 @@
 """The commands that bring a cluster of their own: `up`, `bench` and the demo."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -11,6 +12,7 @@ import pytest
 from harness import BAD_INPUT, BIN, ROOT, SCENARIOS, Cli, fetch
 
 NOBODY = 65534
+COW_FRACTION = 0.05  # A scenario's default.
 ENDINGS = {
     "commit": {"committed"},
     "refuse": {"refused"},
@@ -47,11 +49,33 @@ def assert_as_expected(result, scenario):
         assert result["stall_ms"]["max"] > 0 and result["work_kept"]["min"] > 0
 
 
+def with_room_to_grow(text):
+    return re.sub(r'(\[destination]\nmemory = )".*"', r'\1"512GiB"', text)
+
+
+def with_slower_growth(text):
+    def slowed(guests):
+        share = tomllib.loads(guests[0])["guests"][0].get("cow_fraction", COW_FRACTION)
+        return re.sub(r"cow_fraction = .*\n", "", guests[0]) + f"cow_fraction = {share / 32:.9f}\n"
+
+    return re.sub(r"\[\[guests]]\n(.+\n)+", slowed, text)
+
+
 @pytest.mark.parametrize("scenario", sorted(SCENARIOS.glob("*.toml")), ids=lambda path: path.stem)
-def test_each_scenario_ends_as_it_expects(scenario, way):
+def test_each_scenario_ends_as_it_expects(scenario, way, tmp_path):
+    """A small scale shrinks the room to spare, but not the rate of growth. So a group that must
+    commit would race the machine, and it moves twice: with all its growth, and within its cap.
+    tests/outcomes holds groups to both at once, in simulated time."""
     # Any smaller, and that group has outgrown the destination before the drain begins.
     scale = "1/64" if scenario.stem == "outgrowing" else "1/256"
-    assert_as_expected(Cli()("bench", scenario, "--scale", scale, *way), scenario)
+    text = scenario.read_text()
+    variants = [text]
+    if tomllib.loads(text).get("expect", "commit") == "commit":
+        variants = [with_room_to_grow(text), with_slower_growth(text)]
+        assert text not in variants
+    for variant in variants:
+        (path := tmp_path / scenario.name).write_text(variant)
+        assert_as_expected(Cli()("bench", path, "--scale", scale, *way), path)
 
 
 def test_an_ordinary_users_bench_is_paced_in_process_with_a_fresh_seed(ordinary):

@@ -119,7 +119,7 @@ FAULTS = {
         *_faults_of(SOURCE, DESTINATION),
         *_faults_of(DESTINATION, SOURCE),
         Fault("cut-hosts", _apart(SOURCE, DESTINATION), severs=True),
-        Fault("kill-command", lambda drain: drain.command.kill()),
+        Fault("kill-command", lambda drain: drain.command.kill_leader()),
         Fault("freeze-command", lambda drain: drain.command.freeze()),
         _of_etcd("etcd-leader", "kill", lambda drain: [drain.etcd_leader]),
         _of_etcd("etcd-leader", "freeze", lambda drain: [drain.etcd_leader]),

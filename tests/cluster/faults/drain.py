@@ -12,12 +12,14 @@ import time
 from pathlib import Path
 
 from harness import DONE, PAGE, Daemon, wait_until
+from harness.daemon import process_state
 
 from .catalogue import DESTINATION, SOURCE, Fault
 from .guests import MOVER, RESIDENT, Guests
 from .history import longest_silence
 from .reports import (
     FINAL,
+    Listing,
     Operator,
     assert_exit_true,
     assert_listing_true,
@@ -84,7 +86,7 @@ class Drain:
         self.guests = Guests(rig, self.random.getrandbits(32))
         self.witnesses = self.guests.witnesses
         self.strikes = []
-        self.listings = []  # Of the VMs: every one that anybody has seen, with its time.
+        self.listings = []  # Of the VMs: every one that anybody has seen.
         self._operator = Operator(self.look, lambda: self.status(expect=None))
         words = ("drain", source.name, "--to", destination.name, "--bandwidth", bandwidth)
         words += ("--except", f"resident-{tag}-{source.name}", *mode_flags, *flags, "-o", "json")
@@ -110,7 +112,7 @@ class Drain:
         self.etcd_leader = self.rig.etcd.leader()
         self.points = {role: FaultPoints(host) for role, host in self.hosts.items()}
         self._victim_pid = self.rig.vms()[self.victim]["pid"]
-        self._victims_before = self._processes_of(self.victim)
+        self._children_before = set().union(*(host.children() for host in self.hosts.values()))
         return self
 
     def __exit__(self, *_):
@@ -152,13 +154,13 @@ class Drain:
     def signal_victim(self, role, number):
         pid = self._victim_pid
         if role == DESTINATION:
-            (pid,) = wait_until(self._new_processes_of_victim, "a copy")
+            (pid,) = wait_until(lambda: self._new_processes_of_victim(role), "a copy")
         os.kill(pid, number)
         if number == signal.SIGKILL:
-            wait_until(lambda: pid not in self._processes_of(self.victim), "the guest to die")
+            wait_until(lambda: process_state(pid) in (None, "Z"), "the guest to die")
 
     def victim_has_new_process_on_source(self):
-        return len(self._new_processes_of_victim()) == 2
+        return len(self._new_processes_of_victim(SOURCE)) == 1
 
     def longest_silence(self, since):
         """Of any mover, once each has answered again."""
@@ -168,9 +170,10 @@ class Drain:
 
     def look(self, names=None):
         """The movers, or these VMs, as an operator sees them if at all. The clients are told."""
+        asked = time.monotonic()
         vms = self.rig.cli("vm", "list", expect=None)
         listing = {vm["name"]: vm for vm in vms} if isinstance(vms, list) else {}
-        self.listings.append((time.monotonic(), listing))
+        self.listings.append(Listing(asked, time.monotonic(), listing))
         self.witnesses.learn(listing.values())
         return {name: listing[name] for name in names or self.movers if name in listing}
 
@@ -188,6 +191,16 @@ class Drain:
             for each in self.witnesses[name].history()
             if instant < each.sent and each.answered < math.inf
         }
+
+    def first_served(self, name, role, since):
+        """When that role's host first answered a request that the VM was sent since then."""
+        ip = self.rig.network.ip[self.hosts[role].name]
+        answers = (
+            each.answered
+            for each in self.witnesses[name].history()
+            if since < each.sent and each.address.partition(":")[0] == ip
+        )
+        return min(answers, default=math.inf)
 
     def fill_source(self, but_for_pages=0):
         source = self.hosts[SOURCE].show()
@@ -281,26 +294,20 @@ class Drain:
         for each in statuses:
             assert_status_true(each, vms)
         assert_one_ending([*statuses, *(report for _, report in endings)])
-        for at, listing in self.listings:
-            assert_listing_true(listing, at, vms, self.witnesses)
+        for listing in self.listings:
+            assert_listing_true(listing, vms, self.witnesses)
         # A copy that is kept stopped answers no client, but it is not gone. A process is no sign of
         # one, since those that only answer MOVED linger.
         for name, host in self.rig.hosts.items():
             living = [vm for vm in vms.values() if vm["host"] == name and vm["state"] != "lost"]
             assert host.copies() == len(living), f"P9: {name} has a copy that is not listed"
 
-    def _new_processes_of_victim(self):
-        return self._processes_of(self.victim) - self._victims_before
-
-    def _processes_of(self, name):
-        """On this rig's hosts. Another run of the same test has guests of the same names."""
+    def _new_processes_of_victim(self, role):
+        """An agent may be held meanwhile, so this looks only at its new children."""
         pids = set()
-        for pid in filter(str.isdigit, os.listdir("/proc")):
-            process = Path("/proc", pid)
+        for pid in self.hosts[role].children() - self._children_before:
             with contextlib.suppress(OSError):  # It may end at any moment.
-                # An agent may be held meanwhile, and a stranger's command line can be slow to read.
-                if not os.readlink(process / "cwd").startswith(f"{self.rig.directory}/"):
-                    continue
-                if (process / "cmdline").read_bytes().endswith(f"--vm\0{name}\0".encode()):
-                    pids.add(int(pid))
+                words = Path(f"/proc/{pid}/cmdline").read_bytes()
+                if f"--vm\0{self.victim}\0".encode() in words:
+                    pids.add(pid)
         return pids

@@ -4,6 +4,7 @@ The truth is how things stand once every fault is over, as `vm list` gives it. T
 sure of that listing, by reading each VM's memory at an address of the host that it names.
 """
 
+import dataclasses
 import threading
 
 from harness import ABORTED, DONE, FAILED, REFUSED, UNSETTLED
@@ -11,6 +12,33 @@ from harness import ABORTED, DONE, FAILED, REFUSED, UNSETTLED
 EXIT_CODES = {"committed": DONE, "refused": REFUSED, "aborted": ABORTED}
 FINAL = tuple(EXIT_CODES)
 _GLANCE_S = 0.25
+
+
+@dataclasses.dataclass(frozen=True)
+class Listing:
+    """One answer of `vm list`, which was true at some time between these two."""
+
+    asked: float
+    answered: float
+    vms: dict  # By name.
+
+
+@dataclasses.dataclass(frozen=True)
+class Limbo:
+    """From a VM's death on the destination until the source has taken it back."""
+
+    name: str
+    host: str
+    since: float
+    until: float
+
+    def explains(self, vm, listing):
+        return (
+            (vm["name"], vm["host"]) == (self.name, self.host)
+            and "does not have it" in vm["note"]
+            and self.since < listing.answered
+            and listing.asked < self.until
+        )
 
 
 class Operator:
@@ -90,9 +118,17 @@ def assert_exit_true(code, report, source, group, vms, both_struck=False):
         assert not moved, f"P9: an error changes nothing, yet {moved} moved: {report}"
 
 
-def assert_listing_true(listing, at, vms, witnesses):
+def assert_unknowns_explained(listing, troubled, limbos):
+    """A VM is `unknown` only on one of the hosts that a fault has troubled, or while in limbo."""
+    for vm in listing.vms.values():
+        if vm["state"] == "unknown" and vm["host"] not in troubled:
+            assert any(each.explains(vm, listing) for each in limbos), f"P9: it answers: {vm}"
+
+
+def assert_listing_true(listing, vms, witnesses):
     """A VM that was called `lost` at that time is gone: it does not come back, or answer again."""
-    for name, vm in listing.items():
+    for name, vm in listing.vms.items():
         if vm["state"] == "lost" and name in vms:
             assert vms[name]["state"] == "lost", f"P9: {vm} has come back as {vms[name]}"
-            assert not witnesses.served_since(at, [name]), f"P9: {vm} has answered since"
+            answered = witnesses.served_since(listing.answered, [name])
+            assert not answered, f"P9: {vm} has answered since"

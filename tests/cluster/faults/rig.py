@@ -38,6 +38,9 @@ class Member(Daemon):
         ]
         super().__init__(command, directory / name)
 
+    def kill(self):
+        self.kill_leader()
+
     def says(self, path, text):
         with contextlib.closing(http.client.HTTPConnection(self.ip, 2379, timeout=2)) as connection:
             with contextlib.suppress(OSError):

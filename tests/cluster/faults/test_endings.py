@@ -175,14 +175,18 @@ def test_a_destination_that_stands_still_takes_no_guest_for_dead(drain, moment):
     drain.finish()
 
 
+@pytest.mark.parametrize("held", [False, True], ids=["prompt-word", "late-word"])
 @pytest.mark.parametrize("group", [FEW, CROWD], ids=lambda group: f"{group.size}-guests")
-def test_a_source_may_lose_power_as_soon_as_its_drain_exits_0(rig, request, group):
+def test_a_source_may_lose_power_as_soon_as_it_says_committed(rig, request, group, held):
     with Drain(rig, POSTCOPY, request.node.name, group=group) as drain:
-        assert drain.run_to(MOMENTS["won"])
-        time.sleep(1)  # The commit has won, and that alone must not end the command.
-        assert drain.command.running()
-        drain.points[DESTINATION].release()
-        assert drain.wait_for_exit() == DONE
+        if held:  # The commit has won and the list is written. Neither is a reason to exit 0.
+            assert drain.run_to(MOMENTS["confirmed"])
+            assert_told_unconfirmed(drain)
+            drain.points[DESTINATION].release()
+            assert drain.wait_for_end()["state"] == "committed"
+        else:
+            drain.command.start()
+            assert drain.wait_for_exit() == DONE
         struck_at = drain.strike(FAULTS["power-off-source"]).at
         assert drain.longest_silence(struck_at) <= RESUME_S
         assert drain.placement() == {(DESTINATION, "running")}

@@ -6,6 +6,7 @@ import random
 import pytest
 
 from .history import Operation, assert_linearizable, assert_one_place_at_a_time, longest_silence
+from .reports import Limbo, Listing, assert_unknowns_explained
 
 
 def write(value, sent, answered=math.inf, page=0):
@@ -111,3 +112,16 @@ def test_silence_counts_from_the_start_and_to_the_end():
     assert longest_silence(history, 0, 6) == 3
     assert longest_silence(history, 2, 6) == 2
     assert longest_silence(history, 2, 9) == 4
+
+
+def test_a_vm_that_died_on_the_destination_may_be_unknown_only_until_it_is_taken_back():
+    def judge(asked, answered, name="victim"):
+        vm = {"name": name, "host": "b", "state": "unknown", "note": "its host does not have it"}
+        limbo = Limbo("victim", "b", since=10, until=20)
+        assert_unknowns_explained(Listing(asked, answered, {name: vm}), set(), [limbo])
+
+    judge(9, 11)
+    judge(19, 21)
+    for wrong in (8, 9), (21, 22), (14, 15, "another"):
+        with pytest.raises(AssertionError):
+            judge(*wrong)

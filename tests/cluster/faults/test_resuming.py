@@ -15,6 +15,8 @@ SLOW = "10mbit"  # The copy takes about five seconds.
 CUT_S = 5
 # They write so little that a page which crosses twice was lost, or should not have been sent.
 CALM = dataclasses.replace(FEW, workload=MOVER | {"writes_per_s": 5})
+# They have twice as much to copy, so that their drain outlasts a test that strikes again and again.
+BULKY = dataclasses.replace(FEW, workload=MOVER | {"private_fraction": 0.95})
 
 
 @pytest.fixture
@@ -98,14 +100,15 @@ def test_a_late_cut_suspends_the_drain_and_what_has_landed_stays(drain, faults):
 def test_a_drain_outlives_one_cut_or_reset_after_another(rig, request, mode):
     """A cut of 1 s ends the loans. One of 3.5 s suspends the drain as well."""
     cuts = [("cut-hosts", 1), ("cut-destination-to-source", 3.5), ("cut-source-to-destination", 1)]
-    with Drain(rig, MODES[mode], request.node.name, SLOW) as drain:
+    with Drain(rig, MODES[mode], request.node.name, SLOW, BULKY) as drain:
         source, destination = (drain.hosts[role].name for role in (SOURCE, DESTINATION))
+        run_until(drain, 0)
+        id = drain.status()["id"]
 
         def go_on():
-            sent = drain.status()["wire_bytes"] + 100_000
-            wait_for(drain, lambda status: status["wire_bytes"] > sent)
+            sent = rig.migration(id)["wire_bytes"] + 100_000
+            rig.wait_for_migration(id, lambda status: status["wire_bytes"] > sent)
 
-        run_until(drain, 0)
         since = time.monotonic()
         for fault, seconds in cuts:
             old = set(rig.network.connections(source, destination))

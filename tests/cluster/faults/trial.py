@@ -6,6 +6,7 @@ from harness import DONE, PAGE, UNSETTLED, wait_until
 
 from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
 from .history import longest_silence
+from .reports import Limbo, assert_unknowns_explained
 
 RESUME_S = 5  # P4
 PROMPTLY_S = 1  # P4, where the round trip is short and the fault strikes the link or the loan.
@@ -219,13 +220,14 @@ class Trial:
             for role, host in drain.hosts.items()
             if self._any(lambda fault: role == fault.mutes or role in fault.deprives)
         }
-        # A VM that died on the destination is unknown there until the source has taken it back.
-        died_there = self._any(lambda fault: fault.lethal and fault.victim == DESTINATION)
-        between = (drain.victim, drain.hosts[DESTINATION].name) if died_there else None
-        for vm in (vm for _, listing in drain.listings for vm in listing.values()):
-            if (vm["name"], vm["host"]) == between and "does not have it" in vm["note"]:
-                continue
-            assert vm["state"] != "unknown" or vm["host"] in troubled, f"P9: it answers: {vm}"
+        victim, there = drain.victim, drain.hosts[DESTINATION].name
+        limbos = [
+            Limbo(victim, there, each.at, drain.first_served(victim, SOURCE, each.at))
+            for each in drain.strikes
+            if each.fault.lethal and each.fault.victim == DESTINATION
+        ]
+        for listing in drain.listings:
+            assert_unknowns_explained(listing, troubled, limbos)
 
     def _check_silence(self, names, since):
         drain = self._drain

@@ -38,22 +38,22 @@ def output_of(*command, **options):
     return done.stdout
 
 
-def _state_and_group(pid):
-    try:
-        state, _, group = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:3]
-    except OSError:  # It may end at any moment.
-        return None, None
-    return state, int(group)
-
-
 def process_state(pid):
     """Its letter in `ps`, or None if it is gone."""
-    return _state_and_group(pid)[0]
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except OSError:  # It may end at any moment.
+        return None
 
 
-def _living_groups():
-    processes = map(_state_and_group, filter(str.isdigit, os.listdir("/proc")))
-    return {group for state, group in processes if state not in (None, "Z")}
+def _living_members(groups):
+    """This takes longer the more processes the machine has, so no agent may be held for it."""
+    members = set()
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(pid) in groups and process_state(pid) not in (None, "Z"):
+                members.add(pid)
+    return members
 
 
 class Daemon:
@@ -111,9 +111,15 @@ class Daemon:
 
     def followers(self):
         """The other living processes of its group."""
-        pids = map(int, filter(str.isdigit, os.listdir("/proc")))
-        members = {pid for pid in pids if _state_and_group(pid)[1] == self.pid}
-        return {pid for pid in members - {self.pid} if process_state(pid) not in (None, "Z")}
+        return _living_members({self.pid}) - {self.pid}
+
+    def children(self):
+        """Those that the process has started. No other process of the machine is looked at."""
+        pids = set()
+        for task in Path(f"/proc/{self.pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # A thread may end at any moment.
+                pids.update(map(int, (task / "children").read_text().split()))
+        return pids
 
     def log(self):
         return self.log_path.read_text(errors="replace")
@@ -134,7 +140,12 @@ class Daemon:
         """Kills the process and all that it and its forerunners started."""
         groups = {leader.pid for leader in self._leaders}
         self._signal_groups(signal.SIGKILL)
-        wait_until(lambda: groups.isdisjoint(_living_groups()), "the processes to end")
+        wait_until(lambda: not _living_members(groups), "the processes to end")
+
+    def kill_leader(self):
+        """All that `kill` need do for a process that starts no others, and in a bounded time."""
+        os.kill(self.pid, signal.SIGKILL)
+        os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT)
 
     def close(self):
         self.kill()

@@ -1,0 +1,21 @@
+# Tests that failed because the machine was busy
+
+## How it showed
+
+An independent check ran the suite of 411e67d on a very busy machine. Twelve tests of the fault suite failed, and so did some of the benchmark's. None of these was a fault of the system.
+
+## The causes, and what was done
+
+| test | cause | now |
+| --- | --- | --- |
+| `test_faulted_drain` | With an agent held at its fault point, the harness read files of every process on the machine, to find its victim or to see it die. Beside 1,000 VMs that took longer than a lease, so the drain was rightly aborted. | It looks only at the agent's new children. It waits for a killed command or etcd member with `waitid`. |
+| `test_a_source_may_lose_power_...` | It held the destination for 1 s and expected the command to be still running. The command rightly exits with 5 about 1.5 s into such a hold. | One case holds the destination after its list until the command has ended, and demands exit code 5. The other holds nobody. Both cut the source's power as soon as it says `committed`. |
+| `test_a_drain_outlives_one_cut_or_reset_after_another` | Each look at the drain took several commands, so the copy could end before the last cut. | A look takes one command, and the guests have about twice as much to copy. The cuts, the rate and the limits are the same. This widens the margin, and does not remove the race. |
+| `test_each_scenario_ends_as_it_expects` | A small scale shrinks the destination's spare room, but not the guests' rate of growth. With `heavy` and `storm` on one processor, both drains were rightly aborted as outgrown. | A scenario that must commit moves twice: with all its growth to a roomy host, and within its own cap at a 32nd of its growth. `tests/outcomes` has both at once, in simulated time. |
+| `Bench.MeasuresAndVerifiesEveryKindOfSharing` | Under the thread sanitizer, 54 guests at a fixed rate left the agents no processor. On four busy cores the drain had not ended after 200 s. | It has the same five sets with ten guests in all, and took 6 s there. The release build still moves all 54, in the test above. |
+
+`_check_unknowns` had let a VM that was killed on the destination be `unknown` at any time. It now allows that only until the source has served the VM again, and `test_history.py` tests that judge.
+
+## What it cost
+
+Five scenarios run twice in each of five modes. The system did not change.

@@ -49,7 +49,6 @@ These are all that failed of a million at b284c63.
 - When the source cannot be asked, a client's report from etcd lists among `committed_vms` a VM that the destination's word left out, and does not call it missing. It never says `committed` of such a migration.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
 - If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
-- `vm revive --force` past a destination that is only frozen, with the list of arrivals already in its hands, leaves the VM running on both hosts. That host logs it, but does not stop its copy.
 
 ## Templates, hosts and the command line
 

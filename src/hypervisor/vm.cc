@@ -98,7 +98,7 @@ std::string Vm::describe_activity() const {
       return fmt::format("in migration {}", migration_of(metadata_.migration.str()));
     case Activity::kQuarantined:
       return "quarantined from a migration that etcd has forgotten, or whose other host failed "
-             "(see `caravan vm revive`)";
+             "or has the VM (see `caravan vm revive`)";
     case Activity::kReviving:
       return "being revived";
     case Activity::kReinstating:

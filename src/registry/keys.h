@@ -20,6 +20,7 @@
 //
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
+//   vms-on/HOST~/UID          records::Vm, as it was when a revival took the VM away from HOST
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
@@ -81,6 +82,7 @@ inline std::string template_on(Name holder, Name name = "") {
 inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
 inline std::string vms_on() { return "/caravan/vms-on/"; }
 inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
+inline std::string displaced(Name host, Name uid = "") { return vms_on() + host + "~/" + uid; }
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }

@@ -234,6 +234,27 @@ TEST_P(OwnershipTest, OfTwoRevivalsThatSawOneRecordOnlyTheFirstSucceeds) {
   EXPECT_THAT(must(registry_.vms_on("a")), SizeIs(vms_.size() - 1));
 }
 
+TEST_P(OwnershipTest, ARevivalHeedsTheWordOfALivingOwnerAndOtherwiseSupersedesIt) {
+  commit(a_, to_b_, b_);
+  records::Word word;
+  word.add_alive("vm0");
+  must(registry_.give_word(b_, "m1", word));
+  const records::Vm on_b = must(registry_.vm("vm0"));
+  records::Vm copy = vms_[0];
+  copy.set_epoch(on_b.epoch() + 2);
+  EXPECT_THAT(registry_.revive_vm(a_, copy, Epoch{on_b.epoch()}, "m1"),
+              FailsWith(Code::kFailedPrecondition, "has said that it runs"));
+  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), IsEmpty());
+
+  must(registry_.sign_off(b_));
+  must(registry_.revive_vm(a_, copy, Epoch{on_b.epoch()}, "m1"));
+  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), SizeIs(1));
+  must(registry_.tombstone_vms({&copy, 1}));
+  must(registry_.reinstate_vms(b_, {&on_b, 1}));
+  EXPECT_EQ(place_of("vm0"), "nowhere");
+  EXPECT_THAT(must(registry_.superseded_vms("b", {&on_b, 1})), SizeIs(1));
+}
+
 TEST_P(OwnershipTest, DoubtIsNotSettledByAnAbortThatHasNoRecord) {
   EXPECT_THAT(registry_.settle_doubt(a_, "lost", Outcome::kAbort),
               FailsWith(Code::kDataLoss, "forgotten"));

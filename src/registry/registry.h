@@ -133,9 +133,15 @@ class Registry {
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
   // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
   Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
+  // Those of the VMs that run on `host` which have been given to another host since they came, even
+  // if they have then been deleted there.
+  Result<std::vector<records::Vm>> superseded_vms(const std::string& host,
+                                                  std::span<const records::Vm> vms);
   // Records a copy that an operator revives, unless the VM's record has left the epoch at which
-  // they saw it. That is 0 if there was none. So of two revivals, only one succeeds.
-  Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen);
+  // they saw it. That is 0 if there was none. So of two revivals, only one succeeds. It also
+  // fails if the VM's owner is alive, and has given its word for it in the copy's `round`.
+  Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
+                   const std::string& round = "");
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);

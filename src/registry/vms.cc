@@ -62,10 +62,34 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
                                          : running.host() == recorded.host();
 }
 
+bool is_displaced(const Snapshot& snapshot, const records::Vm& vm) {
+  const Result<records::Vm> last =
+      decode<records::Vm>(snapshot, keys::displaced(vm.host(), std::to_string(vm.uid())));
+  return last.ok() && last->epoch() >= vm.epoch();
+}
+
+// Fails if `owner` has said that it runs the VM and may still be doing so. Otherwise it gives the
+// condition that the owner has said nothing since.
+Result<Condition> check_unclaimed(Store& store, const records::Vm& owned,
+                                  const std::string& round) {
+  const KeyRange key = KeyRange::only(keys::word(round, owned.host()));
+  ASSIGN_OR_RETURN(const Snapshot now,
+                   store.read({key, KeyRange::only(keys::alive(owned.host()))}));
+  const Result<records::Word> word = decode<records::Word>(now, key.begin);
+  if (word.ok() && std::ranges::count(word->alive(), owned.name()) > 0 &&
+      now.has(keys::alive(owned.host()))) {
+    return error(Code::kFailedPrecondition,
+                 "host {0} has said that it runs VM {1}; see `caravan vm show {1}`", owned.host(),
+                 owned.name());
+  }
+  return Condition::not_written_since(key, now.revision);
+}
+
 Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid())))) continue;
+    if (is_displaced(snapshot, vm)) continue;
     const std::string key = keys::vm(vm.name());
     const Snapshot::Entry* const entry = snapshot.find(key);
     const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
@@ -168,6 +192,7 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
     RETURN_IF_ERROR(check_group(self.host, group));
     std::vector<KeyRange> ranges = own_keys(group);
     ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
+    ranges.push_back(KeyRange::under(keys::displaced(self.host)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
       return plan_reinstatement(snapshot, group);
     }));
@@ -175,7 +200,24 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
   return ok();
 }
 
-Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen) {
+Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& host,
+                                                          std::span<const records::Vm> vms) {
+  std::vector<records::Vm> superseded;
+  for (const auto group : batches_of(vms, kMaxGroup)) {
+    ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
+    ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::displaced(host))}));
+    for (const records::Vm& vm : group) {
+      const auto known = ownership.vms().find(vm.name());
+      const bool elsewhere = known != ownership.vms().end() && known->second.uid() == vm.uid() &&
+                             known->second.host() != host && known->second.epoch() >= vm.epoch();
+      if (elsewhere || is_displaced(marks, vm)) superseded.push_back(vm);
+    }
+  }
+  return superseded;
+}
+
+Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
+                           const std::string& round) {
   const KeyRange key = KeyRange::only(keys::vm(vm.name()));
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, {key}));
   RETURN_IF_ERROR(ownership.settle(*store_, {&vm, 1}));
@@ -190,6 +232,13 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
     Transaction revival = plan_replacement(recorded, vm);
     revival.conditions.push_back(is_current(self));
     revival.reads = {{key}};
+    if (recorded && recorded->host() != self.host) {
+      ASSIGN_OR_RETURN(const Condition silent, check_unclaimed(*store_, *recorded, round));
+      revival.conditions.push_back(silent);
+      // The VM's own key will not tell that host anything once the VM has been deleted.
+      revival.writes.push_back({keys::displaced(recorded->host(), std::to_string(vm.uid())),
+                                recorded->SerializeAsString()});
+    }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();
   }

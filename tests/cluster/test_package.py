@@ -35,6 +35,8 @@ def test_it_holds_what_it_should_and_passes_debians_checks(deb, unpacked):
     ]
     for path in (
         "bash-completion/completions/caravan.bash",
+        "../libexec/caravan/etcd-guard",
+        "caravan/etcd-guard.conf",
         "caravan/examples/drain.py",
         "caravan/prometheus/alerts.yml",
         "caravan/proto/agent.proto",

@@ -20,6 +20,7 @@
 #include "base/units.h"
 #include "hypervisor/simulated/orphans.h"
 #include "registry/etcd_store.h"
+#include "registry/revision_watch.h"
 
 namespace caravan {
 namespace {
@@ -162,6 +163,12 @@ Cached<api::Census> census_of(Host& host) {
           }};
 }
 
+void report_setback(EventLog& events, Revision from, Revision to) {
+  const std::string what = fmt::format("its revision went back from {} to {}", raw(from), raw(to));
+  spdlog::error("etcd has lost data: {}; see \"After etcd has lost data\" in etcd.md", what);
+  events.note({"etcd-lost-data", what});
+}
+
 // Other threads are using everything, so the process ends without unwinding.
 [[noreturn]] void quit(const Status& why) {
   if (!why.ok()) spdlog::error("{}", message_of(why));
@@ -170,13 +177,14 @@ Cached<api::Census> census_of(Host& host) {
 }
 
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
-                       EventLog& events, const sigset_t& endings) {
+                       EventLog& events, std::atomic<bool>& setback, const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
     const Status alive = host.registry.keep_alive(host.self);
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
+    if (setback.exchange(false)) reconciler.alert();
     if (alive.ok()) reconciler.attend();
   }
   spdlog::info("stopping; the VMs run on");
@@ -191,12 +199,16 @@ Cached<api::Census> census_of(Host& host) {
 // Settles what the last agent left, and only then takes commands and migrations.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, const sigset_t& endings) {
+                        NoticeReader& notices, std::atomic<bool>& setback,
+                        const sigset_t& endings) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
-  Migrations migrations(host, [&](const api::Migration& status) { events.note_ending(status); });
   Reconciler reconciler(host);
+  Migrations migrations(host, [&](const api::Migration& status) {
+    events.note_ending(status);
+    reconciler.alert();
+  });
 
   const auto catch_up = [&](const std::function<Status()>& step) {
     if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
@@ -220,7 +232,7 @@ Cached<api::Census> census_of(Host& host) {
   ports.open(host, templates, migrations, census);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().capacity()));
-  live(host, migrations, reconciler, ports.monitor(), events, endings);
+  live(host, migrations, reconciler, ports.monitor(), events, setback, endings);
 }
 
 }  // namespace
@@ -232,8 +244,12 @@ Status run_agent(const AgentOptions& options) {
   ASSIGN_OR_RETURN(const TlsContext tls, make_tls_context(options.security));
   ASSIGN_OR_RETURN(const std::shared_ptr<Store> etcd,
                    connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
-  Registry registry(etcd);
   EventLog events(*etcd, options.name);
+  std::atomic<bool> setback = false;
+  Registry registry(watch_revisions(etcd, [&](Revision from, Revision to) {
+    report_setback(events, from, to);
+    setback = true;
+  }));
   NoticeReader notices(options, registry, events);
   Ports ports(options, tls, events, notices);
   RETURN_IF_ERROR(ports.listen());
@@ -268,7 +284,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok()) quit(self.status());
   Host host{platform, lock,           hypervisor,         registry,
             *self,    options.labels, guest_log(options), options.security};
-  serve(options, host, ports, guest_ports, orphans, events, notices, endings);
+  serve(options, host, ports, guest_ports, orphans, events, notices, setback, endings);
 }
 
 }  // namespace caravan

@@ -19,6 +19,29 @@ bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
 }
 
+// Older sources did not record their leave in etcd. They noted it beside each lent guest, in the
+// byte that is now `quarantined`. A real quarantine follows a commit that the copy has seen, and a
+// list of arrivals that gives the guest away.
+void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(host_lock) {
+  const api::Migration& status = entry.record.status();
+  if (entry.record.records_leave() || status.source() != host.name()) return;
+  const bool recorded = entry.leave;
+  bool any_lent = false;
+  for (const auto& vm : copies_left_by(host, status.id())) {
+    Metadata& metadata = vm->metadata();
+    if (metadata.migration.str() != status.id()) continue;
+    any_lent = true;
+    const bool listed = entry.arrivals && std::ranges::count(entry.arrivals->vms(), vm->name()) > 0;
+    if (!metadata.quarantined || has_forgotten(entry, *vm) || listed ||
+        (metadata.committed && recorded))
+      continue;
+    metadata.quarantined = false;
+    entry.leave = true;
+  }
+  // With no copy left to tell, it may have been given.
+  entry.leave |= !any_lent;
+}
+
 }  // namespace
 
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
@@ -46,6 +69,7 @@ Status Migrations::recover() {
   }
 
   const Locked locked(host_.lock);
+  for (MigrationEntry& entry : unsettled) allow_for_older_source(host_, entry);
   for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
     if (vm->metadata().quarantined) keep_in_quarantine(*vm);
   }

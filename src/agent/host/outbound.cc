@@ -48,6 +48,7 @@ Outbound::Outbound(Host& host, const Source::Order& order, const Group& group, b
   // So an account that is made from the record shows that it has no figures.
   status_.clear_seconds();
   *record_.mutable_status() = status_;
+  record_.set_records_leave(true);
   if (drain_) host_.drain = id_;
 }
 

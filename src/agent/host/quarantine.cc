@@ -25,6 +25,12 @@ void keep_in_quarantine(Vm& vm) {
                vm.metadata().migration.str(), vm.name(), vm.describe_activity());
 }
 
+void quarantine_resident(Vm& vm) {
+  vm.quarantine();
+  // A later agent runs every resident that it finds.
+  vm.metadata().standing = Standing::kLent;
+}
+
 bool is_quarantined(const Vm& vm) { return vm.activity == Activity::kQuarantined; }
 
 Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
@@ -39,10 +45,11 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   // The very next epoch is that of a guest that its source takes back, and hosts must tell the two
   // apart.
   record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 2);
+  const std::string round = vm->metadata().migration.str();
   Status recorded;
   host.lock.unlocked([&] {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()});
+    recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round);
   });
   vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
   RETURN_IF_ERROR(recorded);

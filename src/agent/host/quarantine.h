@@ -6,6 +6,8 @@
 //
 // So does a copy of a guest that a commit gave to the other host, if that has not said that it has
 // it alive. It may lack the last few writes that clients saw acknowledged.
+//
+// And so does a guest that was running here when etcd was found to give it to another host.
 
 #include <string>
 
@@ -16,6 +18,7 @@ namespace caravan {
 
 // For a copy that a new agent finds.
 void keep_in_quarantine(Vm& vm) REQUIRES(host_lock);
+void quarantine_resident(Vm& vm) REQUIRES(host_lock);
 bool is_quarantined(const Vm& vm) REQUIRES(host_lock);
 
 // Without the lock.

@@ -22,7 +22,19 @@ bool at_rest(const Vm& vm) {
 void Reconciler::attend() {
   const Instant now = host_.lock.now();
   if (now - std::exchange(last_call_, now) > 2 * Registry::kAliveInterval) next_look_ = now;
-  if (now >= next_look_ && !reconcile().ok()) next_look_ = now;
+  if (alerted_.exchange(false) || is_migrating()) watchful_until_ = now + kLookInterval;
+  if (now >= next_look_) {
+    if (!reconcile().ok()) next_look_ = now;
+  } else if (now < watchful_until_ && !reinstate_forgotten().ok()) {
+    next_look_ = now;
+  }
+}
+
+bool Reconciler::is_migrating() const {
+  const Locked locked(host_.lock);
+  return std::ranges::any_of(host_.hypervisor.vms(), [](const auto& each) {
+    return each.second->activity == Activity::kMigrating;
+  });
 }
 
 Status Reconciler::reconcile() {
@@ -73,8 +85,13 @@ Status Reconciler::reinstate_forgotten() {
     forgotten.push_back(record);
   }
   Status status;
-  host_.lock.unlocked([&] { status = reinstate(forgotten); });
-  for (const auto& vm : held) vm->activity = Activity::kNone;
+  host_.lock.unlocked([&] {
+    status = quarantine_superseded(forgotten);
+    if (status.ok()) status = reinstate(forgotten);
+  });
+  for (const auto& vm : held) {
+    if (vm->activity == Activity::kReinstating) vm->activity = Activity::kNone;
+  }
   locked.unlock();
   // One may be missing because it has been deleted since the look for those.
   return status.ok() && !held.empty() ? end_deleted() : status;
@@ -87,6 +104,25 @@ Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> r
   for (const records::Vm& vm : listed) epochs[vm.uid()] = vm.epoch();
   std::erase_if(records, [&](const records::Vm& vm) { return epochs[vm.uid()] >= vm.epoch(); });
   return records;
+}
+
+// Takes them out of `records`, whose guests are held. Whoever can write to etcd may have forged
+// what this goes by, and the copy may have writes that the other lacks, so it is never freed.
+Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> superseded,
+                   host_.registry.superseded_vms(host_.name(), records));
+  const Locked locked(host_.lock);
+  for (const records::Vm& record : superseded) {
+    std::erase_if(records, [&](const records::Vm& each) { return each.uid() == record.uid(); });
+    const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
+    if (!vm || !vm->alive()) continue;
+    quarantine_resident(*vm);
+    spdlog::warn(
+        "VM {0} is stopped and put in quarantine, because etcd has given it to another host; see "
+        "`caravan vm show {0}`, and then `caravan vm discard` or `caravan vm revive`",
+        vm->name());
+  }
+  return ok();
 }
 
 Status Reconciler::reinstate(const std::vector<records::Vm>& records) {

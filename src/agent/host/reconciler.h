@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "agent/host/host.h"
@@ -10,7 +11,9 @@ namespace caravan {
 //
 // A guest is ended only on the tombstone that its deletion left, and never for its absence from a
 // list: an etcd that has lost its data, or was restored from a backup, must not cost a running
-// guest its life. Such a guest is recorded again. Call everything here without the lock.
+// guest its life. Such a guest is recorded again. One that etcd has given to another host is
+// stopped and quarantined, so that no VM runs twice for long, whatever has gone wrong. Call
+// everything here without the lock.
 class Reconciler {
  public:
   explicit Reconciler(Host& host) : host_(host) {}
@@ -19,17 +22,23 @@ class Reconciler {
   Status reconcile();
   // Reconciles when that is due. Call it whenever etcd has taken a sign of life.
   void attend();
+  // Owners may have changed, so for a while every `attend` compares them. Any thread may call it.
+  void alert() { alerted_ = true; }
 
  private:
   Status end_deleted();
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
+  Status quarantine_superseded(std::vector<records::Vm>& records);
   Status reinstate(const std::vector<records::Vm>& records);
+  bool is_migrating() const;
 
   Host& host_;
   Instant last_call_{};
   Instant next_look_{};
+  Instant watchful_until_{};
+  std::atomic<bool> alerted_ = false;
 };
 
 }  // namespace caravan

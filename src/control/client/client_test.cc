@@ -11,6 +11,7 @@
 #include "base/testing.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
+#include "control/client/retirement.h"
 #include "control/client/templates.h"
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
@@ -24,6 +25,7 @@ struct Script {
   std::vector<api::Migration> statuses;  // Reported once, to whoever watches.
   std::function<void()> before_listing;
   bool silent = false;
+  api::Vm::State state = api::Vm::RUNNING;  // Of all its VMs.
 };
 
 class ScriptedAgent : public api::Agent::Service {
@@ -55,6 +57,7 @@ class ScriptedAgent : public api::Agent::Service {
 
   grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
     host->set_name(self.host);
+    host->set_pid(1);
     host->add_templates()->set_name("base");
     return {};
   }
@@ -64,6 +67,7 @@ class ScriptedAgent : public api::Agent::Service {
     const auto locked = script();
     if (locked->silent) return {grpc::UNAVAILABLE, "gone"};
     for (const std::string& name : locked->vms) list->add_vms()->set_name(name);
+    for (api::Vm& vm : *list->mutable_vms()) vm.set_state(locked->state);
     return {};
   }
   grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
@@ -132,6 +136,20 @@ class ClientTest : public testing::Test {
     status.add_vms("web");
     must(registry_.open_migration(a_.self, move_));
     return status;
+  }
+
+  void switch_off(ScriptedAgent& agent) {
+    agent.server->Shutdown();
+    must(registry_.sign_off(agent.self));
+  }
+
+  // The source takes "web" back after a commit, and dies before it can give its word.
+  void take_back_and_die() {
+    open_migration();
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    must(registry_.list_arrivals(a_.self, move_, {}));
+    must(registry_.take_back(a_.self, move_, std::vector<std::string>{"web"}));
+    switch_off(a_);
   }
 
   const std::shared_ptr<FallibleStore> store_ = std::make_shared<FallibleStore>();
@@ -247,6 +265,30 @@ TEST_F(ClientTest, AVmIsNotLostWhenItMovesDuringTheSecondLook) {
     std::swap(a_.script()->vms, b_.script()->vms);
   };
   EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::RUNNING);
+}
+
+TEST_F(ClientTest, ADeadSourceIsNotDeletedWhileItsDestinationHasCopiesInQuarantine) {
+  take_back_and_die();
+  b_.script()->vms = {"web"};
+  b_.script()->state = api::Vm::UNKNOWN;
+  EXPECT_THAT(delete_host(client_, "a", /*force=*/true),
+              FailsWith(Code::kFailedPrecondition, "may hold the only copies"));
+  EXPECT_EQ(must(registry_.vm("web")).host(), "a");
+}
+
+TEST_F(ClientTest, ADeletedHostsVmsPassToASilentPeerThatMayHaveTheOnlyCopies) {
+  take_back_and_die();
+  switch_off(b_);
+  EXPECT_THAT(must(delete_host(client_, "a", /*force=*/true)).vms, testing::IsEmpty());
+  EXPECT_EQ(must(registry_.vm("web")).host(), "b");
+  EXPECT_THAT(must(delete_host(client_, "b", /*force=*/true)).vms, testing::ElementsAre("web"));
+}
+
+TEST_F(ClientTest, DeletingADeadSourceEndsAMigrationOfWhichItsDestinationHasNothing) {
+  open_migration();
+  switch_off(a_);
+  must(delete_host(client_, "a", /*force=*/true));
+  EXPECT_THAT(must(registry_.open_migrations_of("b")), testing::IsEmpty());
 }
 
 TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {

@@ -3,10 +3,13 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "control/client/hosts.h"
 #include "control/client/labels.h"
+#include "registry/access.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -28,8 +31,36 @@ struct Estate {
   std::vector<records::Vm> vms;
   std::vector<std::string> templates;
   std::vector<MigrationEntry> to_close;
+  // By uid: a host that cannot be asked, and may have the only copy.
+  std::map<uint64_t, std::string> heirs;
   Losses losses;
 };
+
+// Whether the host has a copy of one of its VMs that the migration has yet to settle or has left in
+// quarantine, or does not say.
+bool may_hold_copies(const Client& client, const std::string& host, const api::Migration& status) {
+  const Result<AgentClient> agent = client.agent(host);
+  if (!agent.ok()) return true;
+  const auto vms = agent->list_vms({status.vms().begin(), status.vms().end()});
+  return !vms.ok() || std::ranges::any_of(*vms, [&](const api::Vm& vm) {
+    return vm.state() == api::Vm::UNKNOWN ||
+           (vm.state() == api::Vm::MIGRATING &&
+            migration_of(vm.migration()) == migration_of(status.id()));
+  });
+}
+
+// Those of which, by etcd's account, `host` may have the only copies.
+std::vector<records::Vm> entrusted_to(const std::string& host, const MigrationEntry& entry) {
+  const Account& account = entry.account;
+  std::vector<records::Vm> vms;
+  for (const records::Vm& vm : entry.record.vms()) {
+    const auto among = [&](const auto& names) { return std::ranges::count(names, vm.name()) > 0; };
+    if ((!account.state && !among(account.confirmed)) || among(account.unconfirmed) ||
+        (account.keeper == host && among(account.at_risk)))
+      vms.push_back(vm);
+  }
+  return vms;
+}
 
 // Nothing here decides a migration that another host could still have a say in.
 Status add_migration(const Client& client, const std::string& name, const MigrationEntry& entry,
@@ -40,15 +71,19 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
   const Result<bool> peer_runs = agent_runs(client, other);
   const bool peer_deleted = absl::IsNotFound(peer_runs.status());
   if (!peer_deleted) RETURN_IF_ERROR(peer_runs.status());
-  // Once it has ended, all that keeps its record open is that the source may have copies.
+  // Once it has ended, all that keeps its record open is that a host may have copies.
   const bool ended = entry.account.state && is_final(*entry.account.state);
-  if (peer_deleted || (is_source && ended)) {
+  const std::vector<records::Vm> entrusted = entrusted_to(other, entry);
+  if (peer_deleted || (*peer_runs ? !may_hold_copies(client, other, status)
+                                  : is_source && ended && entrusted.empty())) {
     estate.to_close.push_back(entry);
-  } else if (*peer_runs) {
+  } else if (!*peer_runs) {
+    for (const records::Vm& vm : entrusted) estate.heirs[vm.uid()] = other;
+  } else {
     return error(
         Code::kFailedPrecondition,
         "{0} has yet to settle migration {1} with {2}, and may hold the only copies of its "
-        "VMs; see `caravan migration show {1}`",
+        "VMs; see `caravan migration show {1}`, and revive or discard what {0} has in quarantine",
         other, status.id(), name);
   }
   estate.losses.migrations.push_back(status.id());
@@ -93,14 +128,25 @@ Status check_nothing_lost(const std::string& name, const Losses& losses) {
                name, absl::StrJoin(parts, ", and "));
 }
 
-Status close(Registry& registry, const MigrationEntry& entry) {
+Status close(Registry& registry, const MigrationEntry& entry, const std::string& deleted) {
   api::Migration status = entry.record.status();
   entry.account.apply_to(status);
   if (!is_final(status)) {
     status.set_state(api::Migration::ABORTED);
-    status.set_reason("its hosts were deleted");
+    status.set_reason(fmt::format("host {} was deleted", deleted));
   }
   return registry.close_migration(status, /*overwrite=*/false);
+}
+
+// A deletion would end the heir's copy too. The record goes where a commit, or a return after one,
+// would have put it, and the heir's next agent settles the rest.
+Status bequeath(Store& store, const records::Vm& vm, const std::string& heir) {
+  ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, vm.host()));
+  RETURN_IF_ERROR(ownership.settle(store, {&vm, 1}));
+  records::Vm inherited = vm;
+  inherited.set_host(heir);
+  inherited.set_epoch(vm.epoch() + 1);
+  return try_write(store, plan_replacement(vm, inherited)).status();
 }
 
 Status drop_template(Registry& registry, const Incarnation& seized, const std::string& name,
@@ -130,11 +176,19 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   // can add nothing.
   RETURN_IF_ERROR(appraise().status());
   ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
-  ASSIGN_OR_RETURN(const Estate estate, appraise());
+  ASSIGN_OR_RETURN(Estate estate, appraise());
 
+  for (const records::Vm& vm : std::exchange(estate.vms, {})) {
+    if (const auto heir = estate.heirs.find(vm.uid()); heir != estate.heirs.end()) {
+      RETURN_IF_ERROR(bequeath(client.store(), vm, heir->second));
+      std::erase(estate.losses.vms, vm.name());
+    } else {
+      estate.vms.push_back(vm);
+    }
+  }
   RETURN_IF_ERROR(registry.tombstone_vms(estate.vms));
   erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
-  for (const MigrationEntry& entry : estate.to_close) RETURN_IF_ERROR(close(registry, entry));
+  for (const MigrationEntry& entry : estate.to_close) RETURN_IF_ERROR(close(registry, entry, name));
   for (const std::string& held : estate.templates)
     RETURN_IF_ERROR(drop_template(registry, seized, held, force));
   RETURN_IF_ERROR(registry.remove_host(seized));

@@ -3,13 +3,21 @@
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 from .cli import PATH
 from .cluster import free_address
 from .daemon import PATIENCE_S, Daemon, wait_until
 from .documents import commands_by_heading
 
-AS_DEBIANS_UNIT = "systemctl() { test $1 = enable || { set -a; . ./settings; exec etcd; }; }\n"
+PACKAGING = Path(__file__).parents[3] / "packaging"
+AS_DEBIANS_UNIT = f"""
+start=etcd
+install() {{
+  start=$(sed -n 's|^ExecStart=/usr/libexec/caravan|{PACKAGING}|p' "{PACKAGING}/${{4##*/}}")
+}}
+systemctl() {{ test $1 != restart || {{ set -a; . ./settings; eval "exec $start"; }}; }}
+"""
 
 
 def commands_under(heading):
@@ -61,21 +69,21 @@ class DocumentedEtcd:
         self.members[name].start()
 
     def wait_until_healthy(self):
-        wait_until(lambda: self._run("etcdctl endpoint health").returncode == 0, "etcd's members")
+        wait_until(lambda: self.run("etcdctl endpoint health").returncode == 0, "etcd's members")
 
     def lose_disk(self, name):
         self.members.pop(name).close()
         shutil.rmtree(self.settings[name]["DATA"], ignore_errors=True)
 
     def follow(self, heading, **variables):
-        done = self._run(commands_under(heading), **variables)
+        done = self.run(commands_under(heading), **variables)
         assert done.returncode == 0, done.stderr
 
     def close(self):
         for name in list(self.members):
             self.lose_disk(name)
 
-    def _run(self, script, **variables):
+    def run(self, script, **variables):
         return subprocess.run(
             ["sh", "-ec", commands_under("Using etcdctl") + script],
             env=self._environment | variables,

@@ -1,0 +1,87 @@
+"""Whatever has made a VM run on two hosts, one of them stops it."""
+
+import pytest
+from harness import apply_herd, wait_until
+from harness.daemon import process_state
+from harness.intruder import etcdctl, put
+from test_amnesia import back_up
+
+DRAIN = ("drain", "a", "--to", "b")
+
+
+@pytest.fixture
+def hosts(cluster):
+    return [cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=.")) for name in "ab"]
+
+
+@pytest.fixture
+def vm(cluster, hosts):
+    return apply_herd(cluster, count=1)[0]
+
+
+def drain_until(cluster, point):
+    b = cluster.hosts["b"]
+    (b.directory / point).touch()
+    id = cluster.begin(*DRAIN)
+    wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
+    return id
+
+
+def give_up_on_b(cluster, id):
+    def quarantined():
+        cluster.cli.run("migration", "cancel", id, expect=None)
+        return cluster.hosts["a"].show()["vms_set_aside"]
+
+    wait_until(quarantined, "the quarantine")
+
+
+def wait_for_quarantine(host, vm):
+    wait_until(lambda: host.show().get("vms_set_aside") == [vm], f"{host.name} to stop its copy")
+
+
+@pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
+def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts, vm, deleted):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    if deleted:
+        cluster.cli("vm", "delete", vm)
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    b.kill_agent()
+    b.start()
+    assert b.show()["vms_set_aside"] == [vm]
+    assert cluster.placement() == (set() if deleted else {("a", "running")})
+    cluster.cli("vm", "discard", vm, "--host", "b")
+    cluster.assert_no_leaks()
+
+
+def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluster, hosts, vm):
+    """That is what it finds after a false `abort`, and also what a forger could write."""
+    a, _ = hosts
+    before = cluster.vms()[vm]
+    id = cluster.begin_slow_drain(bandwidth="1mbit")
+    cluster.cli("migration", "cancel", id)
+    key = f"/caravan/vms/{vm}"
+    record = etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
+    # Of a field that comes twice, the last counts. These are the host and the epoch.
+    put(cluster, key, record + b"\x12\x01b\x20\x09", identity="operator")
+    etcdctl(cluster, "operator", "del", f"/caravan/vms-on/a/{vm}")
+    wait_for_quarantine(a, vm)
+    cluster.cli("vm", "revive", vm, "--host", "a")
+    after = cluster.vms()[vm]
+    assert (after["host"], after["state"], after["pid"]) == ("a", "running", before["pid"])
+    wait_until(lambda: cluster.vms()[vm]["steps"] > after["steps"], "the VM to run")
+
+
+def test_an_agent_says_so_when_etcd_goes_back(cluster, tmp_path):
+    a = cluster.add_host("a")
+    backup = back_up(cluster, tmp_path / "backup")
+    for _ in range(30):
+        put(cluster, "/elsewhere", b"1", identity="operator")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    cluster.etcd.close()
+    backup.rename(cluster.etcd.directory / "data")
+    cluster.etcd.start()
+    wait_until(lambda: "etcd has lost data" in a.log(), "the agent to notice")
+    wait_until(lambda: "etcd-lost-data" in str(cluster.cli("events", expect=None)), "the event")

@@ -228,8 +228,14 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
                  "the name '{}' now stands for another VM, on host '{}'; delete that first",
                  vm.name(), recorded->host());
   }
-  if ((recorded ? recorded->epoch() : 0) == raw(seen)) {
+  ASSIGN_OR_RETURN(const Snapshot now, store_->read({key}));
+  const Result<records::Vm> written = decode<records::Vm>(now, key.begin);
+  const bool unchanged = recorded ? written.ok() && same_place(*written, *recorded) : !written.ok();
+  if (unchanged && (recorded ? recorded->epoch() : 0) == raw(seen)) {
     Transaction revival = plan_replacement(recorded, vm);
+    // By its very bytes, which a forger may have chosen.
+    if (now.has(key.begin))
+      revival.conditions = {Condition::equals(key.begin, now.value_of(key.begin))};
     revival.conditions.push_back(is_current(self));
     revival.reads = {{key}};
     if (recorded && recorded->host() != self.host) {

@@ -17,7 +17,8 @@ class Upgrade : public Stage {
     release();
     AWAIT(copy(vms[1], destination).is(Standing::kInDoubt));
     source.kill_agent();
-    for (const std::string& vm : vms) copy(vm, source).metadata().quarantined = true;
+    for (const std::string& vm : vms)
+      AgentArea::of(copy(vm, source).region()).metadata.quarantined = true;
     records::Migration record = world.etcd.truth().migration(move->id).value().record;
     record.clear_records_leave();
     const Transaction rewrite{

@@ -107,7 +107,6 @@ These are all that failed of a million at b284c63.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
 - A slowed guest takes no step while its agent is frozen.
 - Only the copying is watched for progress. A survey, an offer or the sending of maps can wait for ever on a peer whose heartbeats go on.
-- `stall_ms` is an upper bound when the source is cut off just after leave: it counts the whole cut, although the guests may be running on the destination.
 - A paused migration whose link is cut twice, with nothing landing in between, has one `--resume-within` for both cuts.
 - The reason for a plain partition also mentions the MTU.
 - `Lent::standing_until` serves for three different waits, and would read better as two fields.
@@ -115,9 +114,6 @@ These are all that failed of a million at b284c63.
 
 ## Seen in the whole suite on a busy machine
 
-- When loans lapsed again and again, under the thread sanitizer with five times more work than processors, a client was redirected
-  more often than its VM had been handed over and returned. The likely cause is that each host answers `MOVED` with the other's address
-  until the source has heard that the loan is over. This has not been confirmed, and no test bounds the redirections of a recalled VM.
 - A trial holds an agent at its fault point while it strikes. On such a machine one strike took 0.77 s, which is longer than a lease, so
   the drain was rightly aborted and the trial failed with "nothing stood in its way". The search for the victim's process now reads less, but the race is still there.
 
@@ -128,14 +124,10 @@ None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-
 - A drain can go round in circles. At cba40f1, 8 guests of 2 MiB wrote 3,000 pages a second each on a full source, with 5 Mbit/s there and 0.1 back. What was left fell to about 4.9 MB and jumped back to 6.8 MB, five times in ten minutes,
   with the guests slowed throughout and no abort. Either each round makes a tiny new low, or the clock that stands for a setback does not run out; we have not found which. On an earlier commit the same drain aborted after 634 s.
 - A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
-- `stall_ms` is wrong with real processes too. It said 20.7 s where no client waited over 2.5 s (`--commit each`, 2 Mbit/s, 400 ms, a link lost and made again several times), and 1.4 s where one waited 2.8 s (`relay`, 400 ms, an abort at the commit).
 - The path that cannot be dialled again, under [Endings](#endings), is real: a round trip that grew from 1 ms to 300 or 400 ms did it in all five trials. The reason says that the link did not come back, and blames the MTU.
 - In 26 of 602 drains on shaped links, a lease ran out just as the VMs were to commit, and the drain aborted where it could have tried again. At least two had no fault at all: 2 Mbit/s with 0.3 back and 400 ms, and with 0.5 back, 40 ms and 3% loss.
 - After the source's agent has restarted, a committed drain reports 0 for `seconds`, `pages_verified` and `stall_ms`, which it does not know.
-- A drain that gave up said that its link carried 156 KiB a second each way, where the way back could carry 12.
 - At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.
-- That test, in `test_clients.py`, had such a bound until 80774d6, and **an independent reading did not accept its removal**: the bouncing may be a defect, and the test
-  right. With the bound put back, its post-copy case failed again under the thread sanitizer on a busy machine. Find the cause, mend it, and restore the bound. The test still checks every write.
 - The same reading found that `_check_unknowns` in `faults/trial.py` lets a VM that was killed on the destination be `unknown` at any time, and not only until it is taken back.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.
 

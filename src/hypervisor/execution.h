@@ -31,6 +31,10 @@ class Execution {
   virtual bool booted() const = 0;  // Its latest process got that far.
   virtual int pid() const = 0;      // While it is alive.
   virtual void kill() = 0;
+  // Whether its process has run at all since it was last asked, paused or not. One that is woken
+  // for that does so at once, and signals.
+  virtual void ask_for_life(bool wake) = 0;
+  virtual bool has_shown_life() const = 0;
 
   // A new VM fills its memory first, and serves no client until `enter_service`. A guest that
   // arrives from another host is past both.

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "base/clock.h"
+#include "base/ids.h"
 #include "base/socket.h"
 
 namespace caravan {
@@ -14,9 +16,13 @@ class Output {
 
   // Where clients connect. It stays the same when the guest's process is replaced.
   virtual Endpoint address() const = 0;
-  // Sends clients to another address, even while the guest is paused, or stops doing so.
-  virtual void redirect(std::optional<Endpoint> to) = 0;
-  virtual bool redirected() const = 0;
+  // Sends clients to another address, even while the guest is paused. It stops at that instant by
+  // itself, since its agent may be frozen.
+  virtual void redirect(Endpoint to, Instant until) = 0;
+  virtual void stop_redirecting() = 0;
+  virtual bool redirected() const = 0;  // Until it is told to stop.
+  // The page of the fault that holds up a client's request. A guest that cannot tell names any.
+  virtual std::optional<PageNumber> awaited_page() const = 0;
 
   // Holds all further output. The guest must be paused, and have nothing held.
   virtual void hold() = 0;

@@ -30,7 +30,7 @@ void Vm::take_residence() {
     awaits_process = !alive() || execution_.dying();
   }
   execution_.set_expiry(kNever);
-  output_.redirect(std::nullopt);
+  output_.stop_redirecting();
   execution_.set_dirty_limit(Execution::kUnlimited);
   output_.release_all();
   if (lending() != nullptr) lending()->end();

@@ -51,12 +51,6 @@ bool Borrower::can_borrow() const {
   return policy::allows_loan(checkpoint_pages_) && group_.lendable();
 }
 
-void Borrower::note_handover(GuestIndex guest, Instant stopped_at) {
-  const Instant now = destination_.now();
-  guests_[guest].handover = {std::clamp(stopped_at, now - kSilenceLimit, now),
-                             now + destination_.slowest_round_trip()};
-}
-
 void Borrower::borrow(GuestIndex guest, uint32_t loan) {
   const Vm& vm = *group_[guest];
   vm.output().hold();
@@ -77,6 +71,7 @@ void Borrower::review(GuestIndex guest) {
 }
 
 void Borrower::queue_if_due(GuestIndex guest) {
+  watch_clients(guest);
   Guest& state = guests_[guest];
   if (state.loan == 0 || state.due_at || !needs_checkpoint(guest)) return;
   state.due_at = destination_.now();
@@ -132,7 +127,7 @@ bool Borrower::pack_checkpoints(Message& message) {
   wire::Checkpoints& checkpoints = *message.header.mutable_checkpoints();
   PageReaders pages;
   std::vector<std::unique_ptr<Vm::Stop>> stops;
-  std::vector<Instant> stops_asked_at;
+  std::vector<GuestIndex> stopped;
   policy::Gathered gathered;
   for (auto next = line_.begin();
        next != line_.end() && !policy::message_is_full(gathered, credit_pages);) {
@@ -148,7 +143,7 @@ bool Borrower::pack_checkpoints(Message& message) {
     }
     next = line_.erase(next);
     stops.push_back(std::move(stop));
-    stops_asked_at.push_back(guests_[guest].stop_asked_at);
+    stopped.push_back(guest);
     wire::Checkpoints::Checkpoint& checkpoint = *checkpoints.add_checkpoints();
     if (const Status taken = take(guest, checkpoint, pages); !taken.ok()) {
       // The others must still go: a guest with leave runs on, and its next would leave a gap.
@@ -172,9 +167,17 @@ bool Borrower::pack_checkpoints(Message& message) {
       hashes[i] = hash_bytes(message.payload.pages(i, 1), audit_seed_);
   });
   keep_hashes(checkpoints, hashes);
-  for (const Instant asked_at : stops_asked_at) paused_for_ += destination_.now() - asked_at;
-  pauses_ += std::ssize(stops);
+  for (const GuestIndex guest : stopped) end_pause(guest);
   return true;
+}
+
+void Borrower::end_pause(GuestIndex guest) {
+  watch_clients(guest);
+  const Instant asked_at = std::exchange(guests_[guest].stop_asked_at, kNever);
+  watch_clients(guest);
+  if (asked_at == kNever) return;  // Its loan has ended meanwhile.
+  paused_for_ += destination_.now() - asked_at;
+  ++pauses_;
 }
 
 void Borrower::keep_hashes(const wire::Checkpoints& checkpoints, std::span<const uint64_t> hashes) {
@@ -230,8 +233,8 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
     return error(Code::kInternal, "VM {} wrote past its limit", vm.name());
   }
   pages.add(vm.memory(), to_send);
-  const std::optional<Instant> awaited_since =
-      vm.output().waiting() ? std::optional(reply_awaited_since(guest)) : std::nullopt;
+  watch_clients(guest);
+  state.waits.seal();
   vm.output().seal();
   checkpoint.set_loan(state.loan);
   checkpoint.set_number(++state.checkpoints_taken);
@@ -246,32 +249,18 @@ Status Borrower::take(GuestIndex guest, wire::Checkpoints::Checkpoint& checkpoin
                  .guests_slowed = slowed_ > 0},
                 state.checkpointed_at);
   state.sent.push_back({checkpoint.number(), std::move(taken.written), std::move(taken.reads),
-                        state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt),
-                        awaited_since});
+                        state.dirtied_at_checkpoint, *std::exchange(state.due_at, std::nullopt)});
   repeats ? describe_parts(guest, checkpoint) : describe_reads(state.sent.back().reads, checkpoint);
   if (state.last) state.loan = 0;
   return ok();
 }
 
-// Its client may have waited for a page just before, and before that for the handover.
-Instant Borrower::reply_awaited_since(GuestIndex guest) {
-  Instant since = *guests_[guest].due_at;
-  for (const Span before :
-       {importer_.last_wait(guest), std::exchange(guests_[guest].handover, {})}) {
-    if (since <= before.until + 1ms) since = std::min(since, before.since);
-  }
-  return since;
-}
-
 void Borrower::release(GuestIndex guest, uint64_t number) {
   Guest& state = guests_[guest];
   for (; !state.sent.empty() && state.sent.front().number <= number; state.sent.pop_front()) {
-    const Unacknowledged& checkpoint = state.sent.front();
-    state.dirtied_at_acknowledgement = checkpoint.pages_dirtied;
+    state.dirtied_at_acknowledgement = state.sent.front().pages_dirtied;
     group_[guest]->output().release();
-    if (checkpoint.reply_awaited_since)
-      state.longest_hold =
-          std::max(state.longest_hold, destination_.now() - *checkpoint.reply_awaited_since);
+    state.waits.release(destination_.now());
   }
 }
 
@@ -298,6 +287,7 @@ void Borrower::end(GuestIndex guest) {
   std::erase(lent_, guest);
   line_.remove(guest);
   state.stop.reset();
+  state.stop_asked_at = kNever;
 }
 
 void Borrower::roll_back(GuestIndex guest) {
@@ -317,12 +307,79 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
   return state.sent.empty() ? state.due_at : state.sent.front().due_at;
 }
 
-std::optional<Instant> Borrower::holding_since(GuestIndex guest) const {
-  const Guest& state = guests_[guest];
-  for (const Unacknowledged& checkpoint : state.sent) {
-    if (checkpoint.reply_awaited_since) return checkpoint.reply_awaited_since;
+// The clients' waits.
+
+void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
+  Guest& state = guests_[guest];
+  if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
+  state.runs_until = state.waits.lingering_since().value_or(destination_.now());
+  state.waits = Waits(loan, destination_.now());
+  state.pulse.start(group_[guest]->execution(), destination_.now());
+}
+
+void Borrower::note_lease(GuestIndex guest, Instant until, Instant turn_away_at) {
+  watch_clients(guest);
+  guests_[guest].runs_until = std::max(until, destination_.now());
+  guests_[guest].turn_away_at = turn_away_at;
+  watch_clients(guest);
+}
+
+void Borrower::note_stop(GuestIndex guest) {
+  note_lease(guest, Instant{}, guests_[guest].turn_away_at);
+}
+
+void Borrower::check_life(GuestIndex guest) {
+  watch_clients(guest);
+  guests_[guest].pulse.check(group_[guest]->execution(), destination_.now(),
+                             Pulse::interval_for(group_.size()));
+}
+
+void Borrower::note_death(GuestIndex guest) {
+  guests_[guest].alive = false;
+  watch_clients(guest);
+}
+
+void Borrower::watch_clients(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  const Output& output = group_[guest]->output();
+  const Instant now = destination_.now();
+  std::optional<Instant> hindered_since;
+  if (now >= state.runs_until) hindered_since = state.runs_until;
+  // A pause for a checkpoint is too short to count, unless the lane is full or the agent held up.
+  if (state.stop_asked_at < now - kTickInterval) hindered_since = state.stop_asked_at;
+  if (const auto since = state.alive ? state.pulse.silent_since(group_[guest]->execution(), now)
+                                     : state.pulse.alive_at())
+    hindered_since = std::min(hindered_since.value_or(now), *since);
+
+  const std::optional<PageNumber> page = output.awaited_page();
+  if (std::exchange(state.awaited_page, page) != page && page)
+    state.waits.look(now, hindered_since, output.waiting());  // The last one has come.
+  state.waits.look(now, page ? hindered_since.value_or(now) : hindered_since, output.waiting());
+}
+
+void Borrower::note_residence(GuestIndex guest) {
+  watch_clients(guest);
+  guests_[guest].waits.end_here(destination_.now());
+}
+
+void Borrower::note_departure(GuestIndex guest, Instant turn_away_at) {
+  Guest& state = guests_[guest];
+  note_lease(guest, Instant{},
+             state.turn_away_at > destination_.now() ? turn_away_at : state.turn_away_at);
+  state.waits.end_unanswered();
+}
+
+void Borrower::note_sent_home(GuestIndex guest) {
+  guests_[guest].waits.send_home(std::min(destination_.now(), guests_[guest].turn_away_at));
+}
+
+void Borrower::tell_waits(GuestIndex guest, wire::Waits& waits) {
+  const Instant now = destination_.now();
+  waits.set_at_ns(now.time_since_epoch().count());
+  if (wire::Waits::Guest news; guests_[guest].waits.tell(news, now)) {
+    news.set_guest(raw(guest));
+    *waits.add_guests() = std::move(news);
   }
-  return group_[guest]->output().waiting() ? state.due_at : std::nullopt;
 }
 
 }  // namespace caravan

@@ -9,7 +9,9 @@
 #include "migration/importer.h"
 #include "migration/participant.h"
 #include "migration/policy/credit.h"
+#include "migration/pulse.h"
 #include "migration/transfer/page_readers.h"
+#include "migration/waits.h"
 
 namespace caravan {
 
@@ -28,8 +30,6 @@ class Borrower {
   void set_limit(uint32_t checkpoint_pages);
   bool can_borrow() const;
   // Sets up a guest that is about to run on loan.
-  // Call it first, with the time at which the guest stopped on the source.
-  void note_handover(GuestIndex guest, Instant stopped_at);
   void borrow(GuestIndex guest, uint32_t loan);
 
   // Puts the guest in line for a checkpoint if it needs one.
@@ -60,10 +60,25 @@ class Borrower {
 
   // Since when its oldest checkpoint has waited for a receipt, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;
-  // Of any reply: since when one has been held, and the longest hold that is over.
-  std::optional<Instant> holding_since(GuestIndex guest) const;
-  Duration longest_hold(GuestIndex guest) const { return guests_[guest].longest_hold; }
   Duration max_stall() const { return max_stall_; }
+
+  // The clients' waits, which are timed with or without a loan.
+  void note_handover(GuestIndex guest, uint32_t loan);
+  // As in Execution::set_lease.
+  void note_lease(GuestIndex guest, Instant until, Instant turn_away_at);
+  void note_stop(GuestIndex guest);
+  void note_death(GuestIndex guest);
+  void note_residence(GuestIndex guest);
+  // It will answer nobody here. Its clients wait on until they are sent home, or turned away.
+  void note_departure(GuestIndex guest, Instant turn_away_at);
+  void note_sent_home(GuestIndex guest);
+  void tell_waits(GuestIndex guest, wire::Waits& waits);
+  void retell_waits(GuestIndex guest) { guests_[guest].waits.retell(); }
+
+  // On every tick, for a guest that has been handed over.
+  void check_life(GuestIndex guest);
+  Pulse& pulse(GuestIndex guest) { return guests_[guest].pulse; }
+  const Pulse& pulse(GuestIndex guest) const { return guests_[guest].pulse; }
 
  private:
   struct Unacknowledged {
@@ -73,7 +88,6 @@ class Borrower {
     std::optional<Checkpoint::Reads> reads;
     uint64_t pages_dirtied;
     Instant due_at;
-    std::optional<Instant> reply_awaited_since;
     std::vector<uint64_t> hashes;  // Of the pages that were written, as they were sent.
   };
 
@@ -83,7 +97,7 @@ class Borrower {
     bool repeat = false;
     std::optional<Instant> due_at;  // While it is in line.
     std::unique_ptr<Vm::Stop> stop;
-    Instant stop_asked_at{};
+    Instant stop_asked_at = kNever;  // Until its pages have been copied.
     uint64_t checkpoints_taken = 0;
     std::deque<Unacknowledged> sent;
     // The guest's count of pages dirtied, at its last checkpoint and at the last acknowledged one.
@@ -91,17 +105,23 @@ class Borrower {
     uint64_t dirtied_at_acknowledgement = 0;
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
-    Duration longest_hold{};
-    Span handover;  // Until its clients can have come here, and before its first reply.
     std::vector<PageNumber> rolled_back;
     Brake brake;
+
+    Pulse pulse;
+    Waits waits;
+    Instant runs_until{};
+    Instant turn_away_at{};
+    bool alive = true;
+    std::optional<PageNumber> awaited_page;
   };
 
   bool pack_checkpoints(Message& message);
   bool pack_padding(Message& message);
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
-  Instant reply_awaited_since(GuestIndex guest);
+  void end_pause(GuestIndex guest);
+  void watch_clients(GuestIndex guest);
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,
                                               std::vector<PageNumber> pages) const;

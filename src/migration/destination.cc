@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "migration/codec.h"
 #include "migration/policy/admission.h"
 
@@ -25,8 +26,7 @@ Terms terms_of(const Destination::Ticket& ticket) {
 Destination::Destination(Hypervisor& host, Ticket ticket, Wake wake)
     : Participant(host, ticket.id, terms_of(ticket), std::move(wake)),
       ticket_(std::move(ticket)),
-      protocol_(terms()),
-      longest_waits_(terms().vms.size()) {
+      protocol_(terms()) {
   host.add_reclaimable(*this);
 }
 
@@ -145,7 +145,6 @@ Status Destination::on_handover(const wire::Handover& handover) {
     }
     if (handed.loan() == 0 || (handed.on_loan() && !borrower_->can_borrow()))
       return protocol_error("VM {} cannot be lent like that", terms().name(guest));
-    borrower_->note_handover(guest, Instant{Duration(handed.stopped_ns())});
     tell(HandedOver{guest, handed.loan(), handed.on_loan()});
   }
   wake(Duty::kWork);
@@ -158,8 +157,11 @@ bool Destination::produce_more(Lane lane, Message& message) {
 }
 
 void Destination::on_tick(wire::Heartbeat& heartbeat) {
+  count_leases();
   watch_guests();
+  watch_pulses();
   report_overdue();
+  send_home_those_due();
   tally(*heartbeat.mutable_tally());
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
@@ -171,7 +173,10 @@ void Destination::on_new_link() {
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
-  std::ranges::fill(longest_waits_, Duration{});
+  for (const GuestIndex guest : group().indexes()) {
+    if (borrower_) borrower_->retell_waits(guest);
+  }
+  for (auto& [guest, unasked] : unasked_) unasked.returned_at = kNever;
   wire::Resumed& resumed = *send().mutable_resumed();
   if (importer_) importer_->describe(resumed);
   if (accept_) *resumed.mutable_accept() = *accept_;
@@ -181,15 +186,92 @@ void Destination::on_new_link() {
 // The lease shows that the control lane works. This shows that the others do, and fast enough.
 void Destination::report_overdue() {
   if (!borrower_) return;
-  // A guest that is returned waits on, while the news crosses whatever queue the way back has.
-  const Duration longest = lease_for(round_trip(), kLongestLease) - unanswered_for();
+  // A guest that is returned waits on, while the news crosses whatever queue the way back has. But
+  // an agent that stands still looks like such a queue, and gets as long as the shortest lease.
+  const Duration longest =
+      std::max(lease_for(round_trip(), kLongestLease) - unanswered_for(), kShortestLease);
   const Instant limit =
       now() - std::min(lease(), longest) - std::min<Duration>(borrower_->max_stall(), kLeaseSlack);
+  // With leave this costs the migration, so a sound commit is given time. A lease that runs out is
+  // something that the source sees for itself.
+  if (now() >= protocol_.state().facts.lease_end) leased_since_ = now();
+  const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
-    if (std::min(importer_->waiting_since(guest).value_or(kNever),
+    if (destination_loan::stays(protocol_.loan(guest)) && !commit_is_late) continue;
+    if (silent_.contains(guest) ||
+        std::min(importer_->waiting_since(guest).value_or(kNever),
                  borrower_->waiting_since(guest).value_or(kNever)) < limit)
       tell(Overdue{guest});
   }
+}
+
+// A guest that is silent is watched even after its loan, since it is not lent again meanwhile.
+void Destination::watch_pulses() {
+  if (!borrower_) return;
+  for (const GuestIndex guest : group().indexes()) {
+    if (!is<destination_loan::Borrowed, destination_loan::Returning, destination_loan::Revoking>(
+            protocol_.loan(guest)) &&
+        !silent_.contains(guest))
+      continue;
+    borrower_->check_life(guest);
+    hear_answer(guest);
+    const Duration silence = borrower_->pulse(guest).silent_for();
+    if (silence == 0s) silent_.erase(guest);
+    if (silence > lease()) silent_.insert(guest);
+    // The clients that were sent to it are let go only when its process is ended.
+    if (silence > kStuckLimit && !protocol_.state().facts.trouble) {
+      tell(GiveUp{
+          fmt::format("VM {} has shown no life on {} for {}; see whether its process is frozen",
+                      terms().name(guest), terms().destination, format_duration(kStuckLimit))});
+    }
+  }
+}
+
+void Destination::call(GuestIndex guest) {
+  borrower_->pulse(guest).demand(group()[guest]->execution(), now());
+  called_.insert(guest);
+}
+
+void Destination::hear_answer(GuestIndex guest) {
+  if (!called_.contains(guest) || !has_answered(guest)) return;
+  called_.erase(guest);
+  importer_->note_life(guest);
+  if (called_.empty()) wake(Duty::kAttend);
+}
+
+bool Destination::has_answered(GuestIndex guest) const {
+  return borrower_->pulse(guest).answered(group()[guest]->execution());
+}
+
+// The list of arrivals is held back for a guest that has shown no life since its commit won, so
+// that the source takes it back. Without a link it is not, since this copy may be the only one.
+std::optional<Request> Destination::registry_request() const {
+  std::optional<Request> request = protocol_.registry_request(look());
+  const auto* const list = request ? std::get_if<List>(&*request) : nullptr;
+  const Facts& facts = protocol_.state().facts;
+  if (list == nullptr || !facts.peer_present() ||
+      std::ranges::all_of(list->arrivals, [&](GuestIndex guest) { return has_answered(guest); }))
+    return request;
+  if (facts.trouble) return Read{list->round};
+  return std::nullopt;
+}
+
+// The source counts each lease from no later than the last that this host has heard from it. One
+// may outlast the next, which can be shorter.
+Instant Destination::count_leases() {
+  return leases_over_at_ = std::max(leases_over_at_, heard_at() + lease());
+}
+
+// A source that has answered a later heartbeat has had the Returned, which was on the same lane.
+// One that is silent stops sending clients here with its lease, unless it has given leave.
+void Destination::send_home_those_due() {
+  std::erase_if(unasked_, [&](const auto& entry) {
+    const auto& [guest, unasked] = entry;
+    const bool due = now() - unanswered_for() > unasked.returned_at ||
+                     (now() >= unasked.lease_over_at && !importer_->may_have_leave(guest));
+    if (due) send_clients_home(guest);
+    return due;
+  });
 }
 
 void Destination::guest_signalled(Vm& vm) {
@@ -198,6 +280,12 @@ void Destination::guest_signalled(Vm& vm) {
   if (!borrower_) return;
   importer_->guest_signalled(guest);
   borrower_->review(guest);
+  hear_answer(guest);
+}
+
+void Destination::guest_exited(Vm& vm) {
+  if (borrower_) borrower_->note_death(index_of(vm));
+  tell(protocol::Died{index_of(vm)});
 }
 
 // Tells the protocol of the guests that have stopped.
@@ -210,35 +298,14 @@ void Destination::watch_guests() {
   for (Event& event : news) tell(std::move(event));
 }
 
-Instant Destination::stopped_since(GuestIndex guest) const {
-  return std::min(importer_->waiting_since(guest).value_or(now()),
-                  borrower_->holding_since(guest).value_or(now()));
-}
-
-// The source may believe that it runs here, and it does not.
-bool Destination::down(GuestIndex guest) const {
-  using namespace destination_loan;
-  const auto& loan = protocol_.loan(guest);
-  if (const auto* arriving = std::get_if<Arriving>(&loan)) return arriving->loans > 0;
-  if (is<Awaited, Resident>(loan)) return false;
-  return !is<Borrowed>(loan) || !group()[guest]->runnable() ||
-         now() > protocol_.state().facts.lease_end;
-}
-
 void Destination::tally(wire::Tally& tally) {
   if (importer_) importer_->tally(tally);
   if (!borrower_) return;
   tally.set_guests_slowed(borrower_->guests_slowed());
   tally.set_checkpoint_pause_us(borrower_->checkpoint_pause() / 1us);
-  for (const GuestIndex guest : group().indexes()) {
-    const bool borrowed = is<destination_loan::Borrowed>(protocol_.loan(guest));
-    if (down(guest)) tally.add_guests_down(raw(guest));
-    const Duration wait = std::max(borrower_->longest_hold(guest),
-                                   borrowed ? now() - stopped_since(guest) : Duration{});
-    if (wait <= longest_waits_[guest]) continue;
-    longest_waits_[guest] = wait;
-    (*tally.mutable_longest_wait_us())[raw(guest)] = wait / 1us;
-  }
+  for (const GuestIndex guest : silent_) tally.add_guests_silent(raw(guest));
+  for (const GuestIndex guest : group().indexes())
+    borrower_->tell_waits(guest, *tally.mutable_waits());
 }
 
 bool Destination::give_way() {
@@ -279,24 +346,30 @@ void Destination::carry_out(const Send& sent) {
   if (const auto* returned = std::get_if<Returned>(&sent.message)) {
     for (const PageNumber page : borrower_->rolled_back(returned->guest))
       header.mutable_returned()->mutable_written()->add_pages(raw(page));
-    if (const auto stopped = stopped_at_.find(returned->guest); stopped != stopped_at_.end())
-      header.mutable_returned()->set_stopped_for_us((now() - stopped->second) / 1us);
+    borrower_->tell_waits(returned->guest, *header.mutable_returned()->mutable_waits());
   }
-  if (header.has_word()) tally(*header.mutable_word()->mutable_tally());
+  if (!header.has_word()) return;
+  // A word is heard even by a source that has given the link up, and missed the news before it.
+  for (const uint32_t guest : header.word().alive()) borrower_->retell_waits(GuestIndex{guest});
+  tally(*header.mutable_word()->mutable_tally());
 }
 
 void Destination::carry_out(Borrow borrow) {
   Vm& vm = *group()[borrow.guest];
   importer_->seal(borrow.guest, borrow.loan);
+  borrower_->note_handover(borrow.guest, borrow.loan);
   if (borrow.on_loan) borrower_->borrow(borrow.guest, borrow.loan);
-  vm.output().redirect(std::nullopt);
+  vm.execution().set_lease(Instant{}, kNever);  // The last loan's would turn its clients away.
+  vm.output().stop_redirecting();
+  unasked_.erase(borrow.guest);
   held_still_.erase(borrow.guest);
-  stopped_at_.erase(borrow.guest);
   vm.start();
+  call(borrow.guest);
 }
 
 void Destination::carry_out(SetLease lease) {
   group()[lease.guest]->execution().set_lease(lease.until, lease.turn_away_at);
+  borrower_->note_lease(lease.guest, lease.until, lease.turn_away_at);
 }
 
 void Destination::carry_out(ReleaseOutput output) {
@@ -314,22 +387,32 @@ void Destination::carry_out(Pause pause) {
   stopping_.insert(pause.guest);
 }
 
+void Destination::carry_out(SendHome home) {
+  unasked_.erase(home.guest);
+  send_clients_home(home.guest);
+}
+
 void Destination::carry_out(RollBack roll_back) {
-  group()[roll_back.guest]->execution().set_lease(Instant{}, kNever);
+  Vm& vm = *group()[roll_back.guest];
+  const Instant turn_away_at = protocol_.state().facts.lease_end + kLapseGrace;
+  vm.execution().set_lease(Instant{}, turn_away_at);
+  borrower_->note_departure(roll_back.guest, turn_away_at);
+  if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);
   borrower_->roll_back(roll_back.guest);
   importer_->unseal(roll_back.guest);
-  send_clients_home(roll_back.guest);
+  if (!vm.output().redirected()) unasked_[roll_back.guest] = {now(), count_leases() + kLeaseSlack};
   wake(Duty::kWork);
 }
 
 void Destination::hold_still(GuestIndex guest) {
   held_still_.try_emplace(guest, *group()[guest]);
-  stopped_at_.try_emplace(guest, stopped_since(guest));
+  borrower_->note_stop(guest);
 }
 
 void Destination::send_clients_home(GuestIndex guest) {
   const uint64_t home = importer_->offer().guests(static_cast<int>(raw(guest))).address();
-  group()[guest]->output().redirect(Endpoint::unpack(home));
+  group()[guest]->output().redirect(Endpoint::unpack(home), kNever);
+  if (borrower_) borrower_->note_sent_home(guest);
 }
 
 void Destination::carry_out(SetExpiry expiry) {
@@ -340,9 +423,16 @@ void Destination::carry_out(NoteRound noted) {
   Metadata& metadata = group()[noted.guest]->metadata();
   metadata.migration = round_id(id_, noted.round);
   metadata.standing = Standing::kInDoubt;
+  leased_since_ = now();
+}
+
+void Destination::carry_out(NoteCommit noted) {
+  obey(noted);
+  call(noted.guest);
 }
 
 void Destination::carry_out(Resume resume) {
+  borrower_->note_residence(resume.guest);
   let_go(resume.guest);
   obey(resume);
   dismiss(*group()[resume.guest]);
@@ -351,13 +441,16 @@ void Destination::carry_out(Resume resume) {
 void Destination::let_go(GuestIndex guest) {
   if (importer_) importer_->finish(guest);
   held_still_.erase(guest);
+  unasked_.erase(guest);
+  silent_.erase(guest);
+  called_.erase(guest);
   if (borrower_) borrower_->end(guest);
 }
 
 // The end.
 
 bool Destination::in_doubt() const {
-  return is<destination_commit::Proposing>(protocol_.state().commit);
+  return is<destination_commit::Proposing, destination_commit::Listing>(protocol_.state().commit);
 }
 
 bool Destination::committed() const {

@@ -41,9 +41,7 @@ class Destination final : public Participant, public Reclaimable {
   ~Destination() override { host().remove_reclaimable(*this); }
 
   bool work() override;
-  std::optional<protocol::Request> registry_request() const override {
-    return protocol_.registry_request(look());
-  }
+  std::optional<protocol::Request> registry_request() const override;
   bool finished() const override;
   bool sends_memory() const override { return false; }
 
@@ -59,13 +57,19 @@ class Destination final : public Participant, public Reclaimable {
   void free_tables();
 
  private:
+  // A guest that was returned without a recall, so that the source may still send its clients here.
+  struct Unasked {
+    Instant returned_at;    // Or kNever, if the Returned may have been lost with its link.
+    Instant lease_over_at;  // The source's, at the latest.
+  };
+
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
   void guest_signalled(Vm& vm) override;
-  void guest_exited(Vm& vm) override { tell(protocol::Died{index_of(vm)}); }
+  void guest_exited(Vm& vm) override;
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;
   uint64_t idle_frames() const override;
@@ -76,9 +80,13 @@ class Destination final : public Participant, public Reclaimable {
   Status on_handover(const wire::Handover& handover);
   void watch_guests();
   void report_overdue();
+  void watch_pulses();
+  void call(GuestIndex guest);
+  void hear_answer(GuestIndex guest);
+  bool has_answered(GuestIndex guest) const;
+  Instant count_leases();
+  void send_home_those_due();
   void tally(wire::Tally& tally);
-  Instant stopped_since(GuestIndex guest) const;
-  bool down(GuestIndex guest) const;
 
   void carry_out(const protocol::Send& sent);
   void carry_out(protocol::Borrow borrow);
@@ -88,13 +96,19 @@ class Destination final : public Participant, public Reclaimable {
   void carry_out(protocol::RepeatCheckpoints repeat) { borrower_->repeat(repeat.guest); }
   void carry_out(protocol::TakeLastCheckpoint take);
   void carry_out(protocol::Pause pause);
+  void carry_out(protocol::SendHome home);
   void carry_out(protocol::RollBack roll_back);
   void carry_out(protocol::NoteRound noted);
+  void carry_out(protocol::NoteCommit noted);
   void carry_out(protocol::Resume resume);
   void carry_out(protocol::Destroy destroy) { give_up_copy(destroy); }
   void carry_out(protocol::Quarantine quarantine) { give_up_copy(quarantine); }
   void carry_out(const auto& order) { obey(order); }
   void give_up_copy(const auto& order) {
+    if (borrower_) {
+      borrower_->note_departure(order.guest, kNever);
+      borrower_->note_sent_home(order.guest);
+    }
     obey(order);
     let_go(order.guest);
     stopping_.insert(order.guest);
@@ -112,9 +126,12 @@ class Destination final : public Participant, public Reclaimable {
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
-  PerGuest<Duration> longest_waits_;          // As tallied over this link.
-  std::map<GuestIndex, Instant> stopped_at_;  // From the end of one loan to the next.
-  uint64_t frames_given_up_ = 0;              // Those that were idle when it gave way.
+  std::map<GuestIndex, Unasked> unasked_;  // Until their clients are sent home.
+  std::set<GuestIndex> silent_;            // Their processes have shown no life for a lease.
+  std::set<GuestIndex> called_;            // To show life, at their handover or their commit.
+  Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
+  Instant leased_since_{};        // Without a break, and since the last leave.
+  uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
 };
 
 }  // namespace caravan

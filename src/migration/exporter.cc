@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "migration/policy/checkpoints.h"
 
 namespace caravan {
@@ -60,6 +61,7 @@ void Exporter::send_offer() {
   offer_.set_max_stall_us(max_stall() / 1us);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
+  offer_.set_commit_each(source_.terms().commit_each);
   if (linked()) *source_.send().mutable_offer() = offer_;  // Or else `resume` sends it.
   source_.tell(protocol::Offered{});
 }
@@ -139,13 +141,16 @@ void Exporter::harvest(policy::Staging staging) {
   measure(staging);
   recalls_ = planner_.review(situation_);
   if (in<Probing>()) return end_dry_run_if_due();
-  throttle(protocol_.state().facts.trouble ? std::nullopt : planner_.ration(situation_));
+  throttle(protocol_.state().facts.trouble || waiting_ ? std::nullopt
+                                                       : planner_.ration(situation_));
   send_stale();
 }
 
 void Exporter::measure(policy::Staging staging) {
   const Instant now = source_.now();
   if (!watching_since_) watching_since_ = now;
+  sent_.sample(source_.bytes_sent(), now);
+  received_.sample(source_.bytes_received(), now);
   dirty_rate_.sample(sender_.counts().pages_dirtied, now);
   const Duration last_watched = std::exchange(situation_.watched, now - *watching_since_);
   situation_.link = {gauge_.pages_per_s()};
@@ -153,7 +158,7 @@ void Exporter::measure(policy::Staging staging) {
   situation_.staging = staging;
   situation_.round_trip = source_.round_trip();
   situation_.max_stall = max_stall();
-  situation_.stuck_for = stuck_for(protocol_.state().copy, now);
+  situation_.stuck_for = waiting_ ? 0s : stuck_for(protocol_.state().copy, now);
   situation_.shares_left = sender_.shares_left();
   situation_.pages_sent = sender_.counts().pages_sent;
   for (const GuestIndex guest : group_.indexes()) {
@@ -320,6 +325,18 @@ bool Exporter::pack_fetched(Message& message) {
     note_backlog(guest);
   }
   return pack(batch, message);
+}
+
+// It quotes what was seen. The planner's own figures are partly assumed, or are the best so far.
+std::string Exporter::obstacle() const {
+  if (situation_.stuck_for < policy::kStuckUntilStopped) return "";
+  const auto rate = [](const RateMeter& meter) {
+    return format_bytes(static_cast<uint64_t>(meter.per_second()));
+  };
+  return fmt::format(
+      "the link has lately carried {} a second there and {} back, with a round trip of {}, and {}",
+      rate(sent_), rate(received_), format_duration(source_.latest_round_trip()),
+      planner_.obstacle(situation_));
 }
 
 void Exporter::describe(api::Migration& status) const {

@@ -59,7 +59,9 @@ class Exporter {
   void send_stale();
 
   uint32_t pages_left(GuestIndex guest) const { return sender_.backlog(guest).size(); }
-  std::string obstacle() const { return planner_.obstacle(situation_); }
+  std::string obstacle() const;
+  // While the commit waits for etcd, there is nothing to gain by slowing guests.
+  void set_waiting(bool waiting) { waiting_ = waiting; }
   const Sender& sender() const { return sender_; }
   policy::Guests waiting() const { return planner_.waiting(situation_); }
   // Fills in its figures.
@@ -126,6 +128,9 @@ class Exporter {
   bool head_start_due_ = false;                // The bulk lane waits for it.
 
   bool paused_ = false;
+  bool waiting_ = false;
+  RateMeter sent_{5s};
+  RateMeter received_{5s};
 
   wire::Offer offer_;
   std::optional<Instant> admitted_at_;

@@ -195,14 +195,24 @@ Status Importer::note_landed(uint32_t stamp) {
 void Importer::seal(GuestIndex guest, uint32_t loan) {
   receiver_->seal(guest);
   audit_->begin(guest, loan);
+  digests_sent_.erase(raw(guest));
+  untried_.insert(guest);
+}
+
+void Importer::note_life(GuestIndex guest) {
+  if (untried_.erase(guest) > 0) report_if_audited(guest);
 }
 
 void Importer::unseal(GuestIndex guest) {
   audit_->end(guest);  // First, since its sweeps make pages writable.
   receiver_->unseal(guest);
-  digests_sent_.erase(raw(guest));
   fetcher_.forget(guest);
   group_[guest]->memory().drop_faults();
+}
+
+bool Importer::may_have_leave(GuestIndex guest) const {
+  return offer().commit_each() ? digests_sent_.contains(raw(guest))
+                               : digests_sent_.count() == digests_sent_.size();
 }
 
 void Importer::finish(GuestIndex guest) {
@@ -279,7 +289,9 @@ bool Importer::audit_some() {
 }
 
 void Importer::report_if_audited(GuestIndex guest) {
-  if (!borrowed(guest) || !audit_->complete(guest) || !digests_sent_.insert(raw(guest))) return;
+  if (!borrowed(guest) || untried_.contains(guest) || !audit_->complete(guest) ||
+      !digests_sent_.insert(raw(guest)))
+    return;
   *destination_.send(Lane::kBulk).mutable_digests() = audit_->digests(guest);
   destination_.tell(protocol::Audited{guest});
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/meters.h"
 #include "hypervisor/memory/huge_pages.h"
@@ -37,13 +38,16 @@ class Importer {
   // migration's.
   void seal(GuestIndex guest, uint32_t loan);
   void unseal(GuestIndex guest);
+  // Its process has run since it was sealed. Until then it does not pass the audit.
+  void note_life(GuestIndex guest);
+  // Whether the source has been sent all that it needs to give leave for the guest's last loan.
+  bool may_have_leave(GuestIndex guest) const;
   void finish(GuestIndex guest);
 
   void hear(const wire::Heartbeat& heartbeat);
   // Says how far the copy had come when the last link was lost.
   void describe(wire::Resumed& resumed) const;
   // Since when the guest has waited for a page, if it does.
-  Span last_wait(GuestIndex guest) const { return fetcher_.last_wait(guest); }
   std::optional<Instant> waiting_since(GuestIndex guest) const {
     return fetcher_.waiting_since(guest);
   }
@@ -104,6 +108,7 @@ class Importer {
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
   Bitmap digests_sent_;
+  std::set<GuestIndex> untried_;  // Sealed, and yet to show life.
   Instant room_reported_at_{};
   // Template frames that arrived are indexed at the end, for later groups to link.
   enum class Templates { kArriving, kToIndex, kIndexing, kDone } templates_ = Templates::kArriving;

@@ -14,6 +14,23 @@ void Lender::prepare() {
   if (at_end(protocol_.state().commit) || !group_.lendable()) return;
   checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
   staging_.grow_to(checkpoint_pages_);
+  host_.add_reclaimable(*this);
+}
+
+void Lender::close() {
+  staging_.shrink_to(0);
+  host_.remove_reclaimable(*this);
+}
+
+bool Lender::spare_frames() {
+  if (staging_.frames() == 0) return false;
+  staging_.shrink_to(staging_.frames() / 2);
+  return true;
+}
+
+void Lender::lend(GuestIndex guest, uint32_t loan) {
+  audit_.begin(guest, loan);
+  staging_.grow_to(checkpoint_pages_);
 }
 
 policy::Staging Lender::staging() const {

@@ -18,7 +18,9 @@ namespace caravan {
 //
 // A checkpoint is applied only if the guest found, in every page that it used, what this copy holds
 // there. So damage to the destination's memory does not spread here, and its replies stay held.
-class Lender {
+//
+// The frames that it sets aside are only for speed, so a resident that needs them gets them.
+class Lender final : public Reclaimable {
  public:
   Lender(Participant& source, const protocol::SourceProtocol& protocol, uint64_t audit_seed)
       : source_(source),
@@ -26,16 +28,17 @@ class Lender {
         audit_(host_, group_, audit_seed, Audit::Keeps::kHashes),
         digests_(group_.size()),
         last_applied_(group_.size()) {}
+  ~Lender() override { host_.remove_reclaimable(*this); }
 
   // Sets frames aside for checkpoints to be staged in, if there are enough and every guest can be
   // lent. It releases the lock.
   void prepare();
-  void close() { staging_.shrink_to(0); }
+  void close();
   policy::Staging staging() const;
   // The largest checkpoint that can be staged.
   uint32_t checkpoint_pages() const { return checkpoint_pages_; }
 
-  void lend(GuestIndex guest, uint32_t loan) { audit_.begin(guest, loan); }
+  void lend(GuestIndex guest, uint32_t loan);
   // The guest is on its way home, so its audit is void.
   void end_audit(GuestIndex guest);
   // Stages the checkpoints and offers each to the protocol, which may then call `apply_staged`. It
@@ -82,6 +85,10 @@ class Lender {
     std::optional<wire::Digests> theirs;
     bool match = false;
   };
+
+  bool spare_frames() override;
+  bool give_way() override { return false; }
+  uint64_t idle_frames() const override { return 0; }
 
   bool wanted(const Staged& checkpoint) const {
     return checkpointing(protocol_.loan(checkpoint.guest)) == checkpoint.loan;

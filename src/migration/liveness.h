@@ -30,14 +30,11 @@ class Liveness {
     first_answer_at_ = std::min(first_answer_at_, now);
     const Duration held = std::clamp(Duration(heartbeat.held_ns()), Duration::zero(), now - echoed);
     const Duration taken = now - echoed - held;
+    latest_ = taken;
     shortest_ = std::min(shortest_.value_or(taken), taken);
     slowest_ = std::max(slowest_ - slowest_ / kHeartbeatsRemembered, taken);
   }
 
-  // About what its clock shows. Nothing but a report may go by that.
-  int64_t peer_ns(Instant now) const {
-    return std::min(peer_sent_ns_, int64_t{1} << 62) + (now - heard_at_ + round_trip() / 2).count();
-  }
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
@@ -47,6 +44,7 @@ class Liveness {
   Duration proven_round_trip() const {
     return echoed_ >= first_answer_at_ ? round_trip() : Duration::zero();
   }
+  Duration latest_round_trip() const { return latest_; }
   // Of the last few seconds, with whatever queues, losses and busy hosts have added.
   Duration slowest_round_trip() const { return slowest_; }
 
@@ -60,6 +58,7 @@ class Liveness {
   int64_t peer_sent_ns_ = 0;
   std::optional<Duration> shortest_;
   Duration slowest_{};
+  Duration latest_{};
 };
 
 }  // namespace caravan

@@ -38,6 +38,7 @@ void Participant::strike_out_dead(wire::Word& word) const {
 }
 
 void Participant::consume(Lane lane, const Message& message) {
+  if (lane == Lane::kControl) heard_at_ = now();
   if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.

@@ -77,12 +77,12 @@ class Participant : public GuestObserver {
   const protocol::Terms& terms() const { return terms_; }
   Instant now() const { return host_.environment().now(); }
   Duration round_trip() const { return liveness_.round_trip(); }
-  Duration slowest_round_trip() const { return liveness_.slowest_round_trip(); }
+  Duration latest_round_trip() const { return liveness_.latest_round_trip(); }
   Duration lease() const {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
-  int64_t peer_ns() const { return liveness_.peer_ns(now()); }
+  Instant heard_at() const { return heard_at_; }  // By the control lane.
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
 
@@ -145,6 +145,7 @@ class Participant : public GuestObserver {
   const protocol::Terms terms_;
   const Wake wake_;
   Group group_;
+  Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
   std::deque<protocol::Event> events_;     // The first is the one that is being stepped.

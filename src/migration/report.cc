@@ -14,9 +14,6 @@ using namespace protocol::source_commit;
 using namespace protocol::source_loan;
 using api::Migration;
 
-// Heartbeats alone cannot show a shorter one.
-constexpr Duration kNoticeableSilence = 5 * kTickInterval;
-
 Migration::State state_for(Verdict verdict) {
   switch (verdict) {
     case Verdict::kAborted:
@@ -75,8 +72,7 @@ Report::Report(const Participant& source, const SourceProtocol& protocol, const 
       exporter_(exporter),
       lender_(lender),
       heard_(std::move(start)),
-      stalls_(source.group().size()),
-      ran_on_loan_at_(source.group().size()) {
+      stalls_(source.group().size()) {
   for (const auto& vm : source.group())
     heard_.set_unshared_bytes(heard_.unshared_bytes() + vm->memory().pages() * kPageBytes);
 }
@@ -85,67 +81,32 @@ void Report::hear(const wire::Header& header) {
   if (header.has_accept()) note(header.accept().capacity());
   if (header.has_refuse()) note(header.refuse().capacity());
   if (header.has_word()) note(header.word().tally());
-  if (header.has_heartbeat()) {
-    note(header.heartbeat().tally());
-    note_stops_on_loan();
-    note_running(header.heartbeat().tally());
-  }
-  if (header.has_running() && header.running().guest() < state_.loans.size() &&
-      runs_on_loan(GuestIndex{header.running().guest()})) {
-    stalls_.run(GuestIndex{header.running().guest()}, source_.now());
-    ran_on_loan_at_[GuestIndex{header.running().guest()}] = source_.now();
-  }
-  if (header.has_returned() && header.returned().written().guest() < state_.loans.size()) {
-    const GuestIndex guest{header.returned().written().guest()};
-    const Duration before = std::min<uint64_t>(header.returned().stopped_for_us(), 1h / 1us) * 1us;
-    const Instant since = source_.now() - source_.round_trip() / 2 - before;
-    runs_on_loan(guest) ? stalls_.stop(guest, std::min(last_ran(guest), since))
-                        : stalls_.backdate(guest, since);
-  }
+  if (header.has_heartbeat()) note(header.heartbeat().tally());
 }
 
-bool Report::runs_on_loan(GuestIndex guest) const {
-  const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
-  return lent != nullptr && !lent->standing_until;
-}
-
-// A lent guest answers nobody while it is down, or while the link does not work both ways.
-void Report::note_running(const wire::Tally& tally) {
-  const Instant both_ways_at = source_.now() - source_.unanswered_for() + source_.round_trip();
-  for (const GuestIndex guest : source_.group().indexes()) {
-    std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
-    if (ran_at && std::ranges::count(tally.guests_down(), raw(guest)) == 0)
-      ran_at = std::max(*ran_at, both_ways_at);
-  }
-}
-
-Instant Report::last_ran(GuestIndex guest) const {
-  const Instant at = ran_on_loan_at_[guest].value_or(source_.now());
-  return source_.now() - at >= kNoticeableSilence ? at : source_.now();
-}
-
-void Report::note_stops_on_loan() {
-  for (const GuestIndex guest : source_.group().indexes()) {
-    const Instant since = last_ran(guest);
-    if (source_.now() - since >= kNoticeableSilence) stalls_.note(guest, source_.now() - since);
-  }
+void Report::hear_waits(const wire::Header& header) {
+  if (ended_at_) return;
+  const Instant now = source_.now();
+  if (header.has_heartbeat()) stalls_.hear(header.heartbeat(), now, source_.round_trip());
+  const wire::Waits& waits = header.has_word()       ? header.word().tally().waits()
+                             : header.has_returned() ? header.returned().waits()
+                                                     : header.heartbeat().tally().waits();
+  if (waits.at_ns() != 0) stalls_.hear(waits, /*of_all=*/header.has_heartbeat(), now);
 }
 
 void Report::follow(GuestIndex guest) {
-  std::optional<Instant>& ran_at = ran_on_loan_at_[guest];
-  if (runs_on_loan(guest)) {
-    ran_at = ran_at.value_or(source_.now());
-    return;
-  }
-  const bool runs = is<Home, Reconciling, Gone>(protocol_.loan(guest)) &&
-                    !source_.group()[guest]->metadata().quarantined;
-  if (ran_at || !runs) stalls_.stop(guest, last_ran(guest));
-  ran_at.reset();
-  if (runs) stalls_.run(guest, source_.now());
+  const source_loan::State& loan = protocol_.loan(guest);
+  if (is<Pausing>(loan)) stalls_.pause(guest, source_.now());
+  if (const auto* const lent = std::get_if<Lent>(&loan)) stalls_.hand_over(guest, lent->loan);
+  if (at_end(loan) && !source_.group()[guest]->metadata().quarantined)
+    stalls_.settle(guest, source_.now());
 }
 
 uint32_t Report::count_on_loan() const {
-  return std::ranges::count_if(ran_on_loan_at_, [](const auto& at) { return at.has_value(); });
+  return std::ranges::count_if(state_.loans, [](const source_loan::State& loan) {
+    const auto* const lent = std::get_if<Lent>(&loan);
+    return lent != nullptr && !lent->standing_until;
+  });
 }
 
 bool Report::excused() const {
@@ -166,10 +127,6 @@ void Report::note(const wire::Tally& tally) {
   heard_.mutable_fault_ms()->set_median(tally.fault_median_us() / 1e3);
   heard_.mutable_fault_ms()->set_p99(tally.fault_p99_us() / 1e3);
   heard_.mutable_fault_ms()->set_max(tally.fault_max_us() / 1e3);
-  for (const auto& [guest, wait_us] : tally.longest_wait_us()) {
-    if (guest < state_.loans.size())
-      stalls_.note(GuestIndex{guest}, std::min<uint64_t>(wait_us, 1h / 1us) * 1us);
-  }
 }
 
 void Report::note_mismatches() {
@@ -185,7 +142,6 @@ void Report::note_mismatches() {
 }
 
 void Report::tick() {
-  note_stops_on_loan();
   reverse_rate_.sample(source_.bytes_received(), source_.now());
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
@@ -195,6 +151,19 @@ void Report::tick() {
   } else {
     asking_etcd_since_.reset();
   }
+  if (is<InDoubt>(state_.commit) && state_.facts.peer_present()) {
+    leave_stands_since_ = leave_stands_since_.value_or(source_.now());
+  } else {
+    leave_stands_since_.reset();
+  }
+}
+
+std::string Report::delay_of_destination() const {
+  if (!leave_stands_since_ || !is<InDoubt>(state_.commit) ||
+      source_.now() - *leave_stands_since_ < kRegistryWait + source_.latest_round_trip())
+    return "";
+  return fmt::format("{} has leave to commit, and has not reached etcd",
+                     source_.terms().destination);
 }
 
 Migration::Obstacle Report::obstacle() const {
@@ -242,6 +211,8 @@ std::string Report::reason_for_waiting() const {
   }
   if (obstacle() == Migration::ETCD)
     reasons.emplace_back("waiting for etcd, without which no leave to commit is given");
+  if (std::string delay = delay_of_destination(); !delay.empty())
+    reasons.push_back(std::move(delay));
   return absl::StrJoin(reasons, "; ");
 }
 
@@ -263,7 +234,7 @@ Migration Report::status() const {
     // These were last measured while it was sending.
     status.clear_rate_bytes_per_s();
     status.clear_dirty_bytes_per_s();
-    status.clear_vms_throttled();
+    if (!waits_for_etcd()) status.clear_vms_throttled();
   }
   describe_guests(status);
   describe_stalls(status);
@@ -302,10 +273,12 @@ void Report::describe_guests(Migration& status) const {
 }
 
 void Report::describe_stalls(Migration& status) const {
-  const std::vector<Duration> stalls = stalls_.longest(ended_at_.value_or(source_.now()));
-  Migration::Stall& shown = *status.mutable_stall_ms();
-  shown.set_median(stalls.empty() ? 0 : to_milliseconds(stalls[stalls.size() / 2]));
-  shown.set_max(stalls.empty() ? 0 : to_milliseconds(stalls.back()));
+  const auto runs_there = [&](GuestIndex guest) {
+    const auto* const gone = std::get_if<Gone>(&protocol_.loan(guest));
+    return gone != nullptr && gone->moved && !source_.group()[guest]->metadata().quarantined;
+  };
+  stalls_.describe(status, ended_at_.value_or(source_.now()),
+                   /*on_lease=*/!ended_at_ && source_.now() < state_.facts.lease_end, runs_there);
 }
 
 }  // namespace caravan

@@ -21,7 +21,12 @@ class Report {
 
   // Takes the figures that only the destination has from any of its messages.
   void hear(const wire::Header& header);
+  // These count until the very end, and also while there is no link to go on by.
+  void hear_waits(const wire::Header& header);
   void note(const wire::Capacity& capacity);
+  void note_redirect(GuestIndex guest) {
+    stalls_.redirect(guest, source_.now(), source_.round_trip());
+  }
   // Call it with every effect that names a guest.
   void follow(GuestIndex guest);
   // While the guests' tables still show which pages they share.
@@ -35,6 +40,9 @@ class Report {
   api::Migration status() const;
   // Whether it is up to an operator or to etcd that the migration gets on.
   bool excused() const;
+  bool waits_for_etcd() const { return obstacle() == api::Migration::ETCD; }
+  // Empty, unless a destination that is in touch has been sitting on its leave.
+  std::string delay_of_destination() const;
 
  private:
   template <typename... States>
@@ -48,10 +56,6 @@ class Report {
   void describe_guests(api::Migration& status) const;
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
-  void note_running(const wire::Tally& tally);
-  void note_stops_on_loan();
-  Instant last_ran(GuestIndex guest) const;
-  bool runs_on_loan(GuestIndex guest) const;
   uint32_t count_on_loan() const;
 
   const Participant& source_;
@@ -61,10 +65,10 @@ class Report {
   const Lender& lender_;
   api::Migration heard_;  // The parts that are not computed on demand.
   Stalls stalls_;
-  PerGuest<std::optional<Instant>> ran_on_loan_at_;  // As last known, for those that are on loan.
   RateMeter reverse_rate_{1s};
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;
+  std::optional<Instant> leave_stands_since_;  // With a link.
   std::optional<Instant> ended_at_;
 };
 

@@ -90,11 +90,15 @@ Status Source::handle(Lane, const Message& message) {
     RETURN_IF_ERROR(group().check(header.returned().written()).status());
     returned_ = header.returned().written();
   }
+  report_.hear_waits(header);
   if (is<Freeing, Closing, Closed>(copy)) return ok();
   if (protocol_.suspended() && header.has_resumed()) return on_resumed(header.resumed());
   if (protocol_.suspended() && header.has_heartbeat()) return ok();
   report_.hear(header);
-  if (header.has_heartbeat()) return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
+  if (header.has_heartbeat()) {
+    hear_of_silent(header.heartbeat().tally());
+    return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
+  }
 
   if (is<Offering>(copy) && header.has_accept()) return on_accept(header.accept());
   if (is<Offering>(copy) && header.has_refuse())
@@ -110,6 +114,16 @@ Status Source::handle(Lane, const Message& message) {
     return lender_.receive(guest, header.digests());
   }
   return reject_data(header);
+}
+
+// The destination cannot return a guest that was stopped in the middle of a step.
+void Source::hear_of_silent(const wire::Tally& tally) {
+  silent_.clear();
+  for (const uint32_t guest : tally.guests_silent()) {
+    if (guest >= group().size() || (!silent_.empty() && guest <= raw(silent_.back()))) break;
+    silent_.push_back(GuestIndex{guest});
+  }
+  for (const GuestIndex guest : silent_) tell(Wanted{guest});
 }
 
 Status Source::on_accept(const wire::Accept& accept) {
@@ -147,6 +161,7 @@ bool Source::produce_more(Lane lane, Message& message) {
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
+  exporter_.set_waiting(report_.waits_for_etcd() || !report_.delay_of_destination().empty());
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
@@ -163,7 +178,8 @@ Remaining Source::remaining() const {
   for (const GuestIndex guest : group().indexes()) {
     if (!is<source_loan::Gone>(protocol_.loan(guest))) left += lender_.audited(guest) ? 1 : 2;
   }
-  return {left, exporter_.obstacle()};
+  std::string delay = report_.delay_of_destination();
+  return {left, delay.empty() ? exporter_.obstacle() : std::move(delay)};
 }
 
 void Source::guest_signalled(Vm& vm) {
@@ -177,8 +193,10 @@ void Source::hand_over_due() {
   size_t before = 0;
   do {
     before = pausing_.size();
-    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone))
+    for (const GuestIndex guest : exporter_.due(ready != Readiness::kNone)) {
+      if (contains(silent_, guest)) continue;
       tell(on_loan || ready == Readiness::kForAny ? Event(Due{guest, on_loan}) : ProbeWanted{});
+    }
   } while (pausing_.size() > before);
   Guests paused;
   for (const auto& [guest, stop] : pausing_) {
@@ -244,12 +262,12 @@ void Source::carry_out(HandOver handover) {
   handed.set_state(vm.execution().save_state());
   handed.set_loan(handover.loan);
   handed.set_on_loan(handover.on_loan);
-  handed.set_stopped_ns(peer_ns());
 }
 
 void Source::carry_out(Redirect redirect) {
   const uint64_t there = there_.guests(static_cast<int>(raw(redirect.guest))).address();
-  group()[redirect.guest]->output().redirect(Endpoint::unpack(there));
+  group()[redirect.guest]->output().redirect(Endpoint::unpack(there), redirect.until);
+  if (redirect.until > now()) report_.note_redirect(redirect.guest);
 }
 
 void Source::carry_out(NoteRound noted) {

@@ -74,6 +74,7 @@ class Source final : public Participant {
   Status on_accept(const wire::Accept& accept);
   Status on_ready(const wire::Ready& ready);
   Status on_resumed(const wire::Resumed& resumed);
+  void hear_of_silent(const wire::Tally& tally);
   protocol::Remaining remaining() const;
   void hand_over_due();
   void send_handover();
@@ -96,6 +97,7 @@ class Source final : public Participant {
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
   wire::Handover handover_;  // Guests that pause together go in one message.
   wire::Ready there_;        // The guests' processes on the destination.
+  protocol::Guests silent_;  // Those that show no life there.
   wire::Pages returned_;     // Those of the last Returned.
 };
 

@@ -1,57 +1,74 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/per_guest.h"
+#include "proto/model.pb.h"
+#include "proto/wire.pb.h"
 
 namespace caravan {
 
 // Each guest's longest stop in the whole migration, one that is still going on included.
+//
+// Each host times the waits that it sees. Here a client waits from the pause until it is sent to
+// the destination, and again once it has been sent home. The destination times the rest (waits.h).
+// A lent guest answers nobody without this host, so what the destination has not accounted for was
+// a stop. But one that has moved has run on unheard, and then the figure is not known.
 class Stalls {
  public:
   explicit Stalls(size_t guests) : guests_(guests) {}
 
-  // It has not run since then. Of several such times, the earliest counts.
-  void stop(GuestIndex guest, Instant since) {
-    std::optional<Instant>& stopped_at = guests_[guest].stopped_at;
-    stopped_at = std::min(stopped_at.value_or(since), since);
-  }
-  void run(GuestIndex guest, Instant now) {
-    if (guests_[guest].stopped_at) guests_[guest].ran_at = now;
-    if (const auto since = std::exchange(guests_[guest].stopped_at, std::nullopt))
-      note(guest, now - *since);
-  }
-  // Its last stop, which may be over, turns out to have begun as early as this.
-  void backdate(GuestIndex guest, Instant since) {
-    guests_[guest].stopped_at ? stop(guest, since) : note(guest, guests_[guest].ran_at - since);
-  }
-  // A stop that was measured elsewhere.
-  void note(GuestIndex guest, Duration stop) {
-    guests_[guest].longest = std::max(guests_[guest].longest, stop);
-  }
+  void pause(GuestIndex guest, Instant now);
+  void hand_over(GuestIndex guest, uint32_t loan) { guests_[guest].trip->loan = loan; }
+  void redirect(GuestIndex guest, Instant now, Duration round_trip);
+  // It is known to run for good on one host or the other.
+  void settle(GuestIndex guest, Instant now);
 
-  // Of the guests that have stopped at all, shortest first.
-  std::vector<Duration> longest(Instant now) const {
-    std::vector<Duration> stops;
-    for (const Guest& guest : guests_) {
-      const Duration stop = std::max(guest.longest, now - guest.stopped_at.value_or(now));
-      if (stop > 0s) stops.push_back(stop);
-    }
-    std::ranges::sort(stops);
-    return stops;
-  }
+  // Each heartbeat shows a little more exactly how the destination's clock stands to this one.
+  void hear(const wire::Heartbeat& heartbeat, Instant now, Duration round_trip);
+  // A heartbeat has the news of every guest, so it is also news of those that it leaves out.
+  void hear(const wire::Waits& waits, bool of_all, Instant now);
+
+  // While guests are `on_lease`, it can wait for the destination to say how they have fared.
+  void describe(api::Migration& status, Instant now, bool on_lease,
+                absl::FunctionRef<bool(GuestIndex)> runs_there) const;
 
  private:
+  // From one pause on.
+  struct Trip {
+    Instant paused_at;
+    uint32_t loan = 0;
+    std::optional<Instant> redirected_at;
+    // A wait there that began by then is that of a client which had been waiting here.
+    Instant followed_by{};
+    std::optional<Instant> waiting_since;  // There, at the last news.
+    bool accounted_for = false;
+    std::optional<Instant> settled_at;
+
+    Instant start_of(Instant wait_since) const {
+      return wait_since <= followed_by ? std::min(paused_at, wait_since) : wait_since;
+    }
+  };
   struct Guest {
-    std::optional<Instant> stopped_at;
-    Instant ran_at{};
+    std::optional<Trip> trip;
     Duration longest{};
+    std::optional<Trip> last_trip;  // Its clients may be sent home after it has left again.
+  };
+  struct Range {
+    Duration least{};
+    Duration most{};
   };
 
+  Range longest(const Guest& guest, Instant now) const;
+
   PerGuest<Guest> guests_;
+  std::optional<Duration> clock_offset_;  // This clock less the destination's.
+  Instant news_at_{};                     // When the last heartbeat was sent.
 };
 
 }  // namespace caravan

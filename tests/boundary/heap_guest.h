@@ -64,6 +64,8 @@ class HeapGuest final : public GuestInstance,
   bool booted() const override { return alive_; }
   int pid() const override { return 1; }
   void kill() override { alive_ = false; }
+  void ask_for_life(bool) override {}
+  bool has_shown_life() const override { return alive_; }
   bool prepared() const override { return true; }
   void enter_service() override {}
   void retire() override {}
@@ -105,7 +107,9 @@ class HeapGuest final : public GuestInstance,
   void stop_counting() override { counted_ = false; }
 
   Endpoint address() const override { return Endpoint::unpack(1); }
-  void redirect(std::optional<Endpoint> to) override { redirected_ = to.has_value(); }
+  void redirect(Endpoint, Instant) override { redirected_ = true; }
+  void stop_redirecting() override { redirected_ = false; }
+  std::optional<PageNumber> awaited_page() const override { return std::nullopt; }
   bool redirected() const override { return redirected_; }
   void hold() override { batches_ = {0}; }
   bool waiting() const override { return !batches_.empty() && batches_.back() > 0; }

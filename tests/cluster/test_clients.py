@@ -5,7 +5,7 @@ import time
 
 import pytest
 import redis
-from harness import PAGE, SCENARIOS, GuestClient, Writers, apply_herd
+from harness import PAGE, SCENARIOS, GuestClient, Stops, Writers, apply_herd, free_address
 
 
 def redis_cli(address, *words):
@@ -78,19 +78,23 @@ def test_a_paused_guest_answers_when_it_runs_again(cluster, herd):
 
 @pytest.mark.sanitize
 def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
-    cluster.add_hosts("a", "b")
+    http = {name: free_address() for name in "ab"}
+    for name, address in http.items():
+        cluster.add_host(name, flags=("--http", address))
     names = cluster.apply(SCENARIOS / "lumenfield.toml", "--scale", "1/1024")
-    with Writers(cluster, names[::8]) as writers:
+    with Stops(http.values()) as stops, Writers(cluster, names[::8]) as writers:
         cluster.cli("drain", "a", "--to", "b", "--bandwidth", "500mbit", *way)
         writers.wait_for_answers()
 
     vms = cluster.vms()
     assert cluster.placement() == {("b", "running")}
     for name, writer in writers.items():
-        # A client is sent on only once, unless a loan of its guest has ended early.
-        recalled = f'vm={name} msg="is handed over again"' in cluster.hosts["a"].log()
-        assert writer.client.trail[-1 if recalled else 1 :] == [vms[name]["address"]]
-        assert writer.broken_requests == 0
+        # A client is sent on once, and back and forth again each time that its guest is recalled.
+        recalls = cluster.hosts["a"].log().count(f'vm={name} msg="is handed over again"')
+        home, *trail = writer.client.trail
+        there = vms[name]["address"]
+        assert trail in [[there] + [home, there] * times for times in range(recalls + 1)]
+        assert not [each for each in writer.breaks if not stops.explain(*each)]
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()
 

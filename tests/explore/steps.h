@@ -65,7 +65,7 @@ void World::step(Host<P>& host, size_t index, const Event& event) {
   for (const Effect& effect :
        party.protocol.step(party.recovered_round ? for_party(event, members) : event, now_,
                            look_at(host.copies, members))) {
-    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect>(effect)) continue;
+    if (is<SetExpiry, NoteCommit, NoteEpoch, HoldClients, Redirect, SendHome>(effect)) continue;
     if (is<Send>(effect) && (!host.linked || party.recovered_round)) continue;
     const GuestIndex* const guest = guest_in(effect);
     carry_out(host, effect, guest != nullptr ? members[raw(*guest)] : GuestIndex{0});

@@ -109,6 +109,18 @@ TEST_P(Range, EveryModeKeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Range, testing::Range<uint64_t>(1, 31));
 
+// Post-copies with a queue on one way or the other, in which the report was once far out.
+class ReportedStall : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(ReportedStall, IsWhatClientsSaw) {
+  Drain drain = draw_drain(GetParam()).value().drain;
+  drain.options.set_mode(Options::POSTCOPY);
+  for (const Complaint& complaint : judge(drain, measure(drain).value()))
+    ADD_FAILURE() << complaint.to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReportedStall, testing::Values(5015, 5165, 5197, 5202, 5314));
+
 Figures judged(const Drain& drain) {
   const Figures figures = measure(drain).value();
   for (const Complaint& complaint : judge(drain, figures)) ADD_FAILURE() << complaint.to_string();

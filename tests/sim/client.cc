@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "migration/protocol/timing.h"
+
 namespace caravan::sim {
 
 bool Client::write(uint32_t page, Duration patience) {
@@ -33,11 +35,16 @@ std::optional<std::string> Client::call(const std::vector<std::string>& words, D
   std::string request = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) request += fmt::format("${}\r\n{}\r\n", word.size(), word);
 
-  const Time deadline = world_.scheduler.now() + patience;
+  const Time asked_at = world_.scheduler.now();
+  const Time deadline = asked_at + patience;
   if ((!socket_ || socket_->closed) && !connect([](const Copy&) { return true; })) return {};
-  for (int redirects = 0;; ++redirects) {
-    // Two hosts may send it to and fro for a round trip, which is costly to simulate.
-    if (world_.calm && redirects > 2) world_.scheduler.sleep(1ms);
+  for (redirects_ = 0;; ++redirects_) {
+    // It may pass by every old address, and go there and back with each loan.
+    const int64_t loans = 1 + (world_.scheduler.now() - asked_at) / kRest;
+    if (redirects_ > std::ssize(life_.copies) + 2 * loans) {
+      world_.chronicle.violation("a client of {} is sent round in a loop", life_.spec.name);
+      return {};
+    }
     socket_->to_guest += request;
     copy_->ring();
     socket_->changed.wait_until([&] { return socket_->closed || !socket_->to_client.empty(); },

@@ -24,6 +24,8 @@ class Client {
   // These return whether a reply came in time.
   bool write(uint32_t page, Duration patience);
   bool read(uint32_t page, Duration patience);
+  // How often its last request was sent on.
+  int redirects() const { return redirects_; }
 
  private:
   std::optional<std::string> call(const std::vector<std::string>& words, Duration patience);
@@ -33,6 +35,7 @@ class Client {
   Life& life_;
   Copy* copy_ = nullptr;
   std::shared_ptr<Socket> socket_;
+  int redirects_ = 0;
 };
 
 }  // namespace caravan::sim

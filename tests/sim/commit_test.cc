@@ -215,13 +215,16 @@ TEST_F(Commit, TheSourceDoesNotWaitForAListThatIsHeldBack) {
   EXPECT_TRUE(live_on(source, vms, kConfirmationWait / 2));
 }
 
-TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody) {
+TEST_F(Commit, AGuestThatIsOnlyFrozenIsConfirmedIfItsCopyMayBeTheOnlyOne) {
   start_and_hold_leave();
   Copy& frozen = copy(vms[0], destination);
   ++frozen.process().freezes;
   release();
-  AWAIT(frozen.is(Standing::kResident));
+  ASSERT_TRUE(await_commit());
+  source.crash();
+  EXPECT_TRUE(live_on(destination, vms, 5s));
   world.scheduler.thaw(frozen.process());
+  source.restart();
 }
 
 TEST_F(Commit, AGuestThatWasDeletedByForceOnTheWayDoesNotArrive) {

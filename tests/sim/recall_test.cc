@@ -88,6 +88,68 @@ TEST_F(Recall, AnOrphanTurnsItsClientsAwayOnceItsLeaseIsOver) {
   destination.restart();
 }
 
+TEST_F(Recall, AClientIsNotSentHomeBeforeTheSourceKnowsThatTheLoanIsOver) {
+  lend();
+  Time news_arrives = kForever;
+  held = [&](const Crossing& crossing) {
+    return crossing.header.has_checkpoints() ||
+           (crossing.header.has_returned() && world.scheduler.now() < news_arrives);
+  };
+  client(vms[0]).write(1, 1ms);
+  AWAIT(count(Kind::kReturned) == 1);
+  news_arrives = world.scheduler.now() + 50ms;
+
+  Client asker = client(vms[0]);
+  EXPECT_TRUE(asker.read(2, 100ms));
+  EXPECT_EQ(asker.redirects(), 2) << "there, and home";
+}
+
+TEST_F(Recall, AFrozenSourceSendsNoClientToALoanThatHasLapsed) {
+  lend();
+  ++source.agent().process().freezes;
+  AWAIT(count(Kind::kReturned) == 1);
+  Client asker = client(vms[0]);
+  EXPECT_FALSE(asker.read(2, 1s));
+  EXPECT_EQ(asker.redirects(), 0);
+  world.scheduler.thaw(source.agent().process());
+  EXPECT_EQ(finish(), kCommitted);
+}
+
+TEST_F(Recall, ADestinationThatMayHaveMissedALeaveTurnsClientsAwayAndSendsNoneHome) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++source.agent().process().freezes;
+  world.scheduler.sleep(1s);
+  Client asker = client(vms[0]);
+  EXPECT_FALSE(asker.read(2, 1s));
+  EXPECT_EQ(asker.redirects(), 1);
+  world.scheduler.thaw(source.agent().process());
+  finish();
+}
+
+TEST_F(Recall, AClientThatKnowsOnlyTheDestinationIsSentHomeDuringACut) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  cut_link(1);
+  world.scheduler.sleep(700ms);
+  Client there(world, vms[0]);
+  ASSERT_TRUE(there.connect([&](const Copy& copy) { return &copy.machine() == &destination; }));
+  EXPECT_TRUE(there.read(0, 10ms));
+  cut_link(0);
+}
+
+TEST_F(Recall, AGuestThatDiesUnseenHasStalledSinceItWasLastSeenAlive) {
+  lend();
+  ++destination.agent().process().freezes;
+  world.kill(copy(vms[0], destination));
+  world.scheduler.sleep(300ms);
+  world.scheduler.thaw(destination.agent().process());
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_GE(move->ending->stall_ms().max(), 300);
+}
+
 TEST_F(Recall, AFinishedCopyWaitsAtHomeForEtcd) {
   lend();
   cut_etcd(1);

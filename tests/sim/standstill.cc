@@ -48,6 +48,14 @@ size_t count_left(const Move& move) {
   return left;
 }
 
+// Only the destination's word over the link says when a guest that has moved began to run there.
+bool stall_is_rightly_unknown(const Move& move, const api::Migration& status) {
+  return !status.has_stall_ms() &&
+         std::ranges::any_of(status.committed_vms(), [&](const std::string& name) {
+           return !move.member(name).word_heard_by.contains(move.started_by);
+         });
+}
+
 }  // namespace
 
 Standstill::Standstill(World& world) : world_(world) { world.network.taps.push_back(this); }
@@ -79,7 +87,9 @@ void Standstill::patrol() {
     if (watch.longest_stop <= watch.reported_stop + kReportLag ||
         patrolled_at_ - watch.source_held_at < kReportLag)
       continue;
-    watch.reported_stop = from_seconds(move.outbounds().at(0)->status().stall_ms().max() / 1e3);
+    const api::Migration status = move.outbounds().at(0)->status();
+    if (stall_is_rightly_unknown(move, status)) continue;
+    watch.reported_stop = from_seconds(status.stall_ms().max() / 1e3);
     if (watch.longest_stop * 0.9 > watch.reported_stop + kReportLag) {
       world_.chronicle.violation("P9: {} reports a stall of {} while {} has stood for {}", move.id,
                                  format_duration(watch.reported_stop), watch.stopped_longest,
@@ -129,6 +139,7 @@ Duration Standstill::watch_gates(const Move& move, const Move::Member& member, G
 }
 
 void Standstill::check_report(const Move& move, const api::Migration& status) {
+  if (stall_is_rightly_unknown(move, status)) return;
   const Watch& watch = watches_[move.id];
   const Duration stop = watch.longest_stop;
   const Duration reported = from_seconds(status.stall_ms().max() / 1e3);

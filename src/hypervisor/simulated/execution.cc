@@ -18,6 +18,11 @@ void SimulatedExecution::kill() {
   if (alive()) process_->kill();
 }
 
+void SimulatedExecution::ask_for_life(bool wake) {
+  control_.life_query = wake ? ControlBlock::Query::kWoken : ControlBlock::Query::kAsked;
+  if (wake) ring();
+}
+
 void SimulatedExecution::enter_service() {
   control_.started = true;
   ring();
@@ -63,7 +68,7 @@ void SimulatedExecution::set_cpu(const CpuState& cpu) {
 
 void SimulatedExecution::set_lease(Instant until, Instant turn_away_at) {
   const bool sooner = turn_away_at < control_.turn_away_at.exchange(turn_away_at);
-  if (control_.lease_end.exchange(until) <= environment_.now() || sooner) ring();
+  if (has_passed(control_.lease_end.exchange(until)) || sooner) ring();
 }
 
 void SimulatedExecution::set_dirty_limit(uint64_t limit) {

@@ -18,6 +18,7 @@ class SimulatedExecution final : public Execution {
   void attach(std::unique_ptr<GuestProcess> process) { process_ = std::move(process); }
   void detach() { process_.reset(); }
   void ring() const;
+  bool has_passed(Instant instant) const { return instant <= environment_.now(); }
 
   static Result<CpuState> parse_state(std::string_view state);
   void set_cpu(const CpuState& cpu);
@@ -28,6 +29,8 @@ class SimulatedExecution final : public Execution {
   bool booted() const override { return control_.booted; }
   int pid() const override { return process_->pid(); }
   void kill() override;
+  void ask_for_life(bool wake) override;
+  bool has_shown_life() const override { return control_.life_query == ControlBlock::Query::kNone; }
 
   bool prepared() const override { return control_.prepared; }
   void enter_service() override;

@@ -2,9 +2,14 @@
 
 namespace caravan {
 
-void SimulatedOutput::redirect(std::optional<Endpoint> to) {
-  control_.moved_to = to ? to->pack() : 0;
-  if (to) execution_.ring();
+void SimulatedOutput::redirect(Endpoint to, Instant until) {
+  const bool lapsed = execution_.has_passed(control_.moved_until.exchange(until));
+  if (control_.moved_to.exchange(to.pack()) == 0 || lapsed) execution_.ring();
+}
+
+std::optional<PageNumber> SimulatedOutput::awaited_page() const {
+  if (control_.client_faults.count == 0) return std::nullopt;
+  return control_.client_faults.pages.front();
 }
 
 void SimulatedOutput::seal() {

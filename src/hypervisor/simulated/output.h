@@ -15,8 +15,10 @@ class SimulatedOutput final : public Output {
       : area_(AgentArea::of(region)), control_(region.control()), execution_(execution) {}
 
   Endpoint address() const override { return Endpoint::unpack(area_.address); }
-  void redirect(std::optional<Endpoint> to) override;
+  void redirect(Endpoint to, Instant until) override;
+  void stop_redirecting() override { control_.moved_to = 0; }
   bool redirected() const override { return control_.moved_to != 0; }
+  std::optional<PageNumber> awaited_page() const override;
 
   void hold() override { control_.checkpoints_acknowledged = control_.checkpoints_taken.load(); }
   bool waiting() const override { return control_.checkpoint_wanted > control_.checkpoints_taken; }

@@ -310,17 +310,10 @@ Status Planner::check_stop(const Situation& now, std::string_view why_not_lent) 
 }
 
 std::string Planner::obstacle(const Situation& now) const {
-  if (now.stuck_for < kStuckUntilStopped) return "";
-  const auto rate = [](double pages_per_s) {
-    return format_frames(static_cast<uint64_t>(pages_per_s));
-  };
-  const std::string link = fmt::format(
-      "the link carries {} a second there and {} back, with a round trip of {}",
-      rate(now.link.pages_per_s), rate(now.back.pages_per_s), format_duration(now.round_trip));
-  if (!now.may_hand_over) return link + ", and answers come too late for a handover";
+  if (!now.may_hand_over) return "answers come too late for a handover";
   const Duration stop = stop_time(now, next_to_stop(now));
-  return fmt::format("{}, and the VMs write {}; pause the busiest, or allow more --bandwidth{}",
-                     link, rate(writes_of(now, now.guests.all())),
+  return fmt::format("the VMs write {} a second; pause the busiest, or allow more --bandwidth{}",
+                     format_frames(static_cast<uint64_t>(writes_of(now, now.guests.all()))),
                      can_stop(now) ? " or --max-stall" : "; " + advice_on_stop(now, stop));
 }
 

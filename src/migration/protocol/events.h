@@ -110,7 +110,7 @@ struct HandedOver { GuestIndex guest; uint32_t loan; bool on_loan = true; };
 struct Checkpoint { GuestIndex guest; uint32_t loan; uint64_t number; bool last = false; };
 struct Applied { GuestIndex guest; uint64_t number; };
 struct Rejected { GuestIndex guest; };     // The source cannot apply its checkpoint.
-struct Overdue { GuestIndex guest; };      // It has waited a whole lease for a page or a receipt.
+struct Overdue { GuestIndex guest; };      // For a whole lease it has had no page or receipt, or no life.
 struct Audited { GuestIndex guest; };      // It has passed, as far as this end can tell.
 struct Died { GuestIndex guest; };
 
@@ -146,7 +146,7 @@ struct NoteCommit { GuestIndex guest; };
 
 // The source's.
 struct HandOver { GuestIndex guest; uint32_t loan; bool on_loan; };  // Note that, and send its state.
-struct Redirect { GuestIndex guest; };     // Send its clients to the destination.
+struct Redirect { GuestIndex guest; Instant until; };  // Send its clients to the destination.
 struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer sent on.
 struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
@@ -161,14 +161,16 @@ struct SetExpiry { GuestIndex guest; Instant at; };  // It ends itself then, sho
 struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };  // Up to that one.
 struct TakeLastCheckpoint { GuestIndex guest; };     // And leave it paused.
 struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that has had no receipt.
-// Discard the output that is held, send its clients home, and list the pages that the source may
-// lack, for each Returned to carry.
+struct SendHome { GuestIndex guest; };               // Its clients. The source will keep them.
+// Discard the output that is held, and list the pages that the source may lack, for each Returned
+// to carry. Send its clients home as soon as the source cannot be sending them here.
 struct RollBack { GuestIndex guest; };
 
 using Effect = std::variant<
     Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
     HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Retire,
-    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, RollBack>;
+    Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, SendHome,
+    RollBack>;
 
 // clang-format on
 

@@ -49,9 +49,22 @@ Next on(Pausing state, Paused, GuestIndex guest, Turn& turn) {
   return lent;
 }
 
-// Until then they wait here. There they could wait for a handover that has been lost.
-Next on(const Lent& state, Running, GuestIndex guest, Turn& turn) {
-  if (!state.standing_until) turn.order(Redirect{guest});
+// Every redirection ends by itself, since it must not outlive the loan even if this agent dies.
+void redirect(const Lent& state, GuestIndex guest, Turn& turn) {
+  if (!state.redirecting) return;
+  turn.order(Redirect{
+      guest, state.has_leave ? turn.now + kLongestRedirect : turn.facts.lease_end - kLeaseSlack});
+}
+
+// Until then its clients wait here. There they could wait for a handover that has been lost.
+Next on(Lent state, Running, GuestIndex guest, Turn& turn) {
+  state.redirecting |= !state.standing_until;
+  redirect(state, guest, turn);
+  return state;
+}
+
+Next on(const Lent& state, Renew, GuestIndex guest, Turn& turn) {
+  redirect(state, guest, turn);
   return kStay;
 }
 
@@ -80,8 +93,8 @@ Next on(const S& state, const Checkpoint& checkpoint, GuestIndex guest, Turn& tu
 }
 
 Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
-  turn.order(Redirect{guest});  // Its digests may have overtaken the Running.
-  state.has_leave = true;
+  state.has_leave = state.redirecting = true;  // Its digests may have overtaken the Running.
+  redirect(state, guest, turn);
   if (state.standing_until) state.standing_until = turn.now + kRegistryWait;
   return state;
 }
@@ -180,8 +193,13 @@ Next on(const Recalling& state, Returned returned, GuestIndex guest, Turn& turn)
   return on(Reconciling{state.loan, resume(guest, turn)}, returned, guest, turn);
 }
 
-Next on(const Lent& state, Returned returned, GuestIndex guest, Turn& turn) {
-  if (returned.loan != state.loan || state.has_leave) return kStay;
+Next on(Lent state, Returned returned, GuestIndex guest, Turn& turn) {
+  if (returned.loan != state.loan) return kStay;
+  if (state.has_leave) {
+    turn.order(HoldClients{guest});  // The leave has crossed this, and will be declined.
+    state.redirecting = false;
+    return state;
+  }
   turn.raise(LoanEnded{guest});
   return on(Recalling{state.loan}, returned, guest, turn);
 }
@@ -312,10 +330,15 @@ Arriving give_back(uint32_t loan, GuestIndex guest, Turn& turn) {
   return {loan};
 }
 
-Next on(const In<Borrowed, Returning> auto& state, const In<Overdue, LinkLost> auto&,
-        GuestIndex guest, Turn& turn) {
-  if (has_leave(state)) return kStay;
-  return revoke(state.loan, guest, turn);
+template <In<Borrowed, Returning> S, In<Overdue, LinkLost> E>
+Next on(const S& state, const E&, GuestIndex guest, Turn& turn) {
+  if (!has_leave(state)) return revoke(state.loan, guest, turn);
+  // The source goes on granting leases, so it has to be told. It may reach etcd sooner.
+  if (std::same_as<E, Overdue> && !turn.facts.trouble) {
+    turn.give_up("VM {} stood still on {} for a whole lease, while its commit waited",
+                 turn.terms.name(guest), turn.terms.destination);
+  }
+  return kStay;
 }
 
 Next on(Arriving, Tick, GuestIndex guest, Turn& turn) {
@@ -341,6 +364,7 @@ Next on(Revoking state, Tick, GuestIndex guest, Turn& turn) {
 }
 
 Next on(const Borrowed& state, Recall recall, GuestIndex guest, Turn& turn) {
+  turn.order(SendHome{guest});
   if (state.has_leave) return kStay;
   if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, turn);
   turn.order(TakeLastCheckpoint{guest});
@@ -350,6 +374,11 @@ Next on(const Borrowed& state, Recall recall, GuestIndex guest, Turn& turn) {
 
 Next on(const Returning& state, Recall, GuestIndex guest, Turn& turn) {
   return revoke(state.loan, guest, turn);
+}
+
+Next on(Revoking, Recall, GuestIndex guest, Turn& turn) {
+  turn.order(SendHome{guest});
+  return kStay;
 }
 
 Next on(Returning state, Checkpoint checkpoint, GuestIndex, Turn&) {
@@ -370,7 +399,9 @@ Next on(Revoking state, Paused, GuestIndex guest, Turn& turn) {
 }
 
 // Its handover, or the first Returned, was lost with a link.
-Next on(const In<Arriving, Dropped> auto&, const Recall& recall, GuestIndex guest, Turn& turn) {
+template <In<Arriving, Dropped> S>
+Next on(const S&, const Recall& recall, GuestIndex guest, Turn& turn) {
+  if (std::same_as<S, Arriving>) turn.order(SendHome{guest});
   turn.send(Returned{guest, recall.loan});
   return kStay;
 }

@@ -10,6 +10,10 @@
 // Until the guest has leave to commit, either end may end its loan at any time, and the migration
 // goes on. The destination then says which pages the source may not have seen it write. Those are
 // sent again, and the guest can be lent anew.
+//
+// The two ends never send its clients to each other. Until it gives leave, the source sends them on
+// only under the lease. The destination sends them home only once the source knows that the loan is
+// over, or can have given neither leave nor a lease that still runs.
 
 #include "migration/protocol/turn.h"
 
@@ -31,6 +35,7 @@ struct Lent {
   // Without a loan, or once a checkpoint could not be applied, it stands still until the commit, but
   // no longer than this.
   std::optional<Instant> standing_until;
+  bool redirecting = false;  // Its clients are sent on.
 };
 struct Recalling { uint32_t loan; Instant lease_over_at; std::optional<uint64_t> checkpoint; };
 // It runs here, and the destination has yet to say what it wrote there.

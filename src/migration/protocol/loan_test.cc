@@ -21,9 +21,12 @@ TEST(SourceLoan, TheWayOut) {
       {Reconciling{1}, Due{kA}, ""},
       {pausing, Tick{}, ""},
       {Pausing{2, true, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {pausing, Paused{kA}, "Lent(2 no 0 -), HandOver(0 2 yes)"},
-      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms), HandOver(0 2 no)"},
-      {Lent{2}, Running{kA}, "Redirect(0)"},
+      {pausing, Paused{kA}, "Lent(2 no 0 - no), HandOver(0 2 yes)"},
+      {Pausing{2, false}, Paused{kA}, "Lent(2 no 0 14800ms no), HandOver(0 2 no)"},
+      {Lent{2}, Running{kA}, "Lent(2 no 0 - yes), Redirect(0 10300ms)", kLeased},
+      {Lent{.redirecting = true}, Renew{}, "Redirect(0 10300ms)", kLeased},
+      {Lent{.has_leave = true, .redirecting = true}, Renew{}, "Redirect(0 490000ms)", kLeased},
+      {Lent{2}, Renew{}, "", kLeased},
       {Lent{2, false, 0, at(11s)}, Running{kA}, ""},
       {Recalling{2}, Running{kA}, ""},
 
@@ -45,8 +48,8 @@ TEST(SourceLoan, WhileItIsAway) {
   const Lent lent{.loan = 2, .checkpoint = 3};
   const Lent with_leave{2, true, 3};
   EXPECT_EQ("", failures<State>({
-      {lent, Checkpoint{kA, 2, 4}, "Lent(2 no 4 -), ApplyCheckpoint(0)"},
-      {with_leave, Checkpoint{kA, 2, 6}, "Lent(2 yes 6 -), ApplyCheckpoint(0)"},
+      {lent, Checkpoint{kA, 2, 4}, "Lent(2 no 4 - no), ApplyCheckpoint(0)"},
+      {with_leave, Checkpoint{kA, 2, 6}, "Lent(2 yes 6 - no), ApplyCheckpoint(0)"},
       {lent, Checkpoint{kA, 2, 3}, ""},
       {lent, Checkpoint{kA, 1, 4}, ""},
       {Recalling{2, at(11s), 3}, Checkpoint{kA, 2, 4},
@@ -56,7 +59,7 @@ TEST(SourceLoan, WhileItIsAway) {
       {Reconciling{2}, Checkpoint{kA, 2, 4}, ""},
       {Home{2}, Checkpoint{kA, 2, 4}, ""},
 
-      {with_leave, Rejected{kA}, "Lent(2 yes 3 12000ms)"},
+      {with_leave, Rejected{kA}, "Lent(2 yes 3 12000ms no)"},
       {Lent{2, true, 3, at(11s)}, Checkpoint{kA, 2, 4}, ""},
       {Lent{2, true, 3, at(11s)}, Tick{}, ""},
       {Lent{2, true, 3, at(9s)}, Tick{}, "!GiveUp(aborted)"},
@@ -65,8 +68,9 @@ TEST(SourceLoan, WhileItIsAway) {
       {Lent{2, false, 0, at(10s)}, Tick{},
        "Reconciling(2 19800ms), Send(Recall(0 2 no)), Resume(0), !LoanEnded(0)", kLeased},
 
-      {lent, Enrolled{kA}, "Lent(2 yes 3 -), Redirect(0)"},
-      {Lent{2, false, 0, at(11s)}, Enrolled{kA}, "Lent(2 yes 0 12000ms), Redirect(0)"},
+      {lent, Enrolled{kA}, "Lent(2 yes 3 - yes), Redirect(0 490000ms)"},
+      {Lent{2, false, 0, at(11s)}, Enrolled{kA},
+       "Lent(2 yes 0 12000ms yes), Redirect(0 490000ms)"},
       {with_leave, Moved{kA}, "Gone(yes), Retire(0)"},
       {with_leave, Deleted{kA}, "Gone(no), Destroy(0)"},
       {Gone{true}, Ended{}, ""},
@@ -103,7 +107,8 @@ TEST(SourceLoan, TheWayHome) {
       {with_leave, LinkLost{}, ""},
       {with_leave, GiveUp{}, ""},
       {with_leave, Tick{}, ""},
-      {with_leave, Returned{kA, 2}, ""},
+      {with_leave, Returned{kA, 2}, "HoldClients(0)"},
+      {with_leave, Returned{kA, 1}, ""},
       {with_leave, Unenrolled{kA}, told, kLeased},
       {with_leave, Ended{}, told, kLeased},
       {with_leave, Ended{}, taken},
@@ -187,20 +192,23 @@ TEST(DestinationLoan, TheWayBack) {
   const Returning returning{2, at(11s), {5, 3}, false};
   const Returning last_taken{2, at(11s), {5, 3}, true};
   const std::string revoked = "Revoking(2 20000ms), Pause(0), !LoanEnded(0)";
+  const std::string recalled = "Revoking(2 20000ms), SendHome(0), Pause(0), !LoanEnded(0)";
   EXPECT_EQ("", failures<State>({
       {running, Overdue{kA}, revoked},
       {running, LinkLost{}, revoked},
-      {running, Recall{kA, 2}, revoked},
-      {Borrowed{2}, Recall{kA, 2, true}, revoked},
+      {running, Recall{kA, 2}, recalled},
+      {Borrowed{2}, Recall{kA, 2, true}, recalled},
       {Borrowed{2, true, false, at(10s)}, Tick{},
        "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
-      {with_leave, Overdue{kA}, ""},
+      {with_leave, Overdue{kA}, "!GiveUp(aborted)"},
+      {with_leave, Overdue{kA}, "", kTroubled},
       {with_leave, LinkLost{}, ""},
-      {with_leave, Recall{kA, 2}, ""},
+      {with_leave, Recall{kA, 2}, "SendHome(0)"},
       {with_leave, Tick{}, ""},
 
       {running, Recall{kA, 2, true},
-       "Returning(2 11000ms Checkpoints(5 3) no), TakeLastCheckpoint(0), !LoanEnded(0)"},
+       "Returning(2 11000ms Checkpoints(5 3) no), SendHome(0), TakeLastCheckpoint(0), "
+       "!LoanEnded(0)"},
       {returning, Checkpoint{kA, 2, 6, true}, "Returning(2 11000ms Checkpoints(6 3) yes)"},
       {returning, Applied{kA, 5}, "Returning(2 11000ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
       {last_taken, Applied{kA, 4}, "Returning(2 11000ms Checkpoints(5 4) yes), ReleaseOutput(0 4)"},
@@ -215,10 +223,10 @@ TEST(DestinationLoan, TheWayBack) {
 
       {Revoking{2, at(11s)}, Tick{}, ""},
       {Revoking{2, at(9s)}, Tick{}, "!GiveUp(aborted)"},
-      {Revoking{2}, Recall{kA, 2}, ""},
+      {Revoking{2}, Recall{kA, 2}, "SendHome(0)"},
       {Revoking{2}, Paused{kA}, "Arriving(2), RollBack(0), Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 2}, "Send(Returned(0 2))"},
-      {Arriving{2}, Recall{kA, 3}, "Send(Returned(0 3))"},
+      {Arriving{2}, Recall{kA, 2}, "SendHome(0), Send(Returned(0 2))"},
+      {Arriving{2}, Recall{kA, 3}, "SendHome(0), Send(Returned(0 3))"},
       {Dropped{}, Recall{kA, 2}, "Send(Returned(0 2))"},
       {Resident{}, Recall{kA, 2}, ""},
   }));

@@ -69,7 +69,7 @@ std::string name_of() {
   return name.substr(name.rfind(':') + 1);
 }
 
-// Such as "Lent(1 no 0 -)". Reasons are for people, and are left out.
+// Such as "Lent(1 no 0 - no)". Reasons are for people, and are left out.
 template <typename T>
 std::string describe(const T& value) {
   std::vector<std::string> parts;

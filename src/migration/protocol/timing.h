@@ -43,6 +43,11 @@ static_assert(2 * kLongestLease + kLapseGrace < 5s, "P4: and within 5 s on any")
 inline constexpr Duration kLongestPathForLoans = 600ms;
 static_assert(2 * kLongestPathForLoans + 2 * kLeaseSlack < kLongestLease);
 
+// A guest with leave may commit without its source, whose process therefore sends its clients on
+// for this long after the destination was last heard. No other VM gets that address for ten
+// minutes.
+inline constexpr Duration kLongestRedirect = 8min;
+
 // P10: until it has leave, no guest is kept from running for longer than this. One that is handed
 // over without a loan is resumed when its time is up, and one that is slowed may write a page this
 // often.

@@ -35,8 +35,6 @@ std::vector<GuestIndex> Fetcher::landed(Instant now) {
   std::erase_if(waiters_, [&](const Waiter& waiter) {
     if (!group_[waiter.guest]->memory().present(waiter.page)) return false;
     latency_.record(now - waiter.since);
-    Span& last = last_waits_[waiter.guest];
-    last = {last.until == now ? std::min(last.since, waiter.since) : waiter.since, now};
     woken.push_back(waiter.guest);
     return true;
   });

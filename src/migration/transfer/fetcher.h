@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "base/meters.h"
@@ -24,10 +23,6 @@ class Fetcher {
   void forget(GuestIndex guest);
 
   std::optional<Instant> waiting_since(GuestIndex guest) const;
-  // The last wait of this guest that is over.
-  Span last_wait(GuestIndex guest) const {
-    return last_waits_.contains(guest) ? last_waits_.at(guest) : Span{};
-  }
   void tally(wire::Tally& tally) const;
 
  private:
@@ -41,7 +36,6 @@ class Fetcher {
 
   const Group& group_;
   std::vector<Waiter> waiters_;  // Few, since a guest stops at its fault.
-  std::map<GuestIndex, Span> last_waits_;
   uint64_t faults_ = 0;
   uint64_t requests_ = 0;
   Histogram latency_;

@@ -294,6 +294,8 @@ class OneFault(Trial):
             return True
         rounds = self._drain.commits_each and self._moment.name != "copying"
         leave = rounds or "committing" in self._passed[SOURCE]
+        if fault.victim == DESTINATION:  # A process that is stopped is not committed.
+            return leave
         return fault.severs and (leave or not self._resumes)
 
     def _check_service(self, status):
@@ -306,7 +308,7 @@ class OneFault(Trial):
         if name in drain.residents:
             return fault.stops and drain.hosts[fault.stops].name == drain.residents[name]
         if fault.victim and name == drain.victim and not fault.lethal:
-            return True
+            return fault.victim == SOURCE or self._strike.may_have_looked
         if name in status["committed_vms"] and name not in self._unmoved:
             return fault.mutes == DESTINATION or self._in_doubt(DESTINATION)
         return fault.mutes == SOURCE or self._in_doubt(SOURCE)

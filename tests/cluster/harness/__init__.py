@@ -10,6 +10,7 @@ from .fleet import Fleet
 from .http import fetch, metrics
 from .memory import CLIENT_PAGES, MIB, PAGE, Snapshot, frames_of, page_map, snapshot, structure
 from .scenarios import SCENARIOS, SPLITTER, apply_herd, write_scenario
+from .stops import Stops
 from .twins import Twins, family
 
 # Every test that takes the `mode` fixture runs with each of these.

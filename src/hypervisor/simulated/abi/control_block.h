@@ -98,6 +98,14 @@ struct ControlBlock {
   // The process exits by itself at this instant. It is put off without a ring. The guest brings
   // it forward if it finds that its agent has died (Guest::agent_died).
   std::atomic<Instant> exit_at = kNever;
+
+  // The regions of earlier versions have zeros here, and their guests ignore these.
+
+  // From this instant `moved_to` counts as 0, unless the instant is zero itself.
+  std::atomic<Instant> moved_until = Instant{};
+  // The guest clears it whenever it runs, and rings if it was woken for that.
+  enum class Query : uint8_t { kNone, kAsked, kWoken };
+  std::atomic<Query> life_query = Query::kNone;
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

@@ -45,7 +45,13 @@ Guest::Effects Guest::run(Instant now) {
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
 
-  const uint64_t moved_to = control_.moved_to;
+  if (control_.life_query != ControlBlock::Query::kNone) {
+    effects_.ring_agent |=
+        control_.life_query.exchange(ControlBlock::Query::kNone) == ControlBlock::Query::kWoken;
+  }
+
+  uint64_t moved_to = control_.moved_to;
+  if (const Instant until = control_.moved_until; until != Instant{} && now >= until) moved_to = 0;
   if (moved_to != 0) {
     answer_requests([&](Connection& client) {
       client.answer(redirect(*client.request(), Endpoint::unpack(moved_to)), 0);

@@ -1,0 +1,19 @@
+# Redirections outlived their loans
+
+Cases: `clients:a_source_without_an_agent_names_an_address_that_is_gone`, `clients:a_cut_link_sends_clients_to_and_fro` and `clients:a_frozen_source_agent_sends_clients_to_and_fro`.
+
+**How it showed.** A source without an agent named the destination's address for ever, even once that could be another VM's. And when a loan lapsed, each host answered `MOVED` with the other's address, up to thousands of times.
+
+**Cause.** The source's redirection lasted until its agent took it back. A destination that ended a loan by itself sent clients home at once, whether or not the source had heard.
+
+**Fix.** Most of it comes from 09f7980.
+
+- The source's guest stops redirecting by itself. Until leave, that is when the lease ends. After leave the destination may commit alone, so it is eight minutes after the destination last asked for a lease. An address stays unused for ten.
+- The destination sends clients home when it is recalled, or when a heartbeat that followed its `Returned` has been answered. Failing both, it does so when every lease is over,
+  unless it has sent all the digests that a leave needs: it cannot tell a lost leave from none. Then it only closes their connections.
+
+**Tests.** Every simulated client counts its redirections, and no longer sleeps between them. `Recall.AClientIsNotSentHomeBeforeTheSourceKnowsThatTheLoanIsOver`, the three tests after it,
+`Stopped.ASourceWithoutAnAgent…` and `Stopped.AfterLeave…` force the cases. `test_clients.py` has its bound again, which e7cd761 and 80774d6 had loosened: one redirection, and two more for each recall.
+
+**Cost.** A client waits where it used to be sent round. If a commit comes over seven minutes after the source last heard the destination, the old address answers `MOVED` for less than a minute, or not at all.
+The control block has a new field, in which zero means no end, and an offer says whether guests commit each. A process that was started by 411e67d ignores the field, and so redirects as before until its VM has moved once.

@@ -1,0 +1,34 @@
+#include "migration/stalls.h"
+
+#include <gtest/gtest.h>
+
+namespace caravan {
+namespace {
+
+constexpr GuestIndex kGuest{0};
+constexpr Instant kStart{1h};
+
+TEST(Stalls, JoinsTwoTripsIfAClientIsSentHomeAfterItsGuestHasLeftAgain) {
+  Stalls stalls(1);
+  stalls.pause(kGuest, kStart);
+  stalls.hand_over(kGuest, 1);
+  stalls.redirect(kGuest, kStart + 100ms, 0ms);
+  stalls.settle(kGuest, kStart + 500ms);
+  stalls.pause(kGuest, kStart + 700ms);
+  stalls.hand_over(kGuest, 2);
+
+  wire::Waits waits;
+  wire::Waits::Guest& news = *waits.add_guests();
+  news.set_loan(1);
+  news.set_over(true);
+  news.mutable_longest()->set_began_us_ago(700'000);
+  news.mutable_longest()->set_lasted_us(700'000);
+  stalls.hear(waits, /*of_all=*/true, kStart + 800ms);
+
+  api::Migration status;
+  stalls.describe(status, kStart + 1s, /*on_lease=*/true, [](GuestIndex) { return false; });
+  EXPECT_EQ(status.stall_ms().max(), 1000);
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,63 @@
+// What a report says of the guests' longest stop.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class Stall : public Stage {
+ protected:
+  // The source hears nothing more, and the destination takes the guest over.
+  void commit_unheard() {
+    held = every(Kind::kLeave);
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kLeave) == 1);
+    ++etcd_cuts(source);
+    held = [](const Crossing& crossing) { return !crossing.forward; };
+    AWAIT(copy(vms[0], destination).is(Standing::kResident));
+  }
+
+  const Names vms = make_guests(1, 0.5);
+};
+
+TEST_F(Stall, IsNotGivenIfOnlyEtcdSaysThatTheGuestHasMoved) {
+  commit_unheard();
+  cut_link(1);
+  world.scheduler.sleep(10s);
+  --etcd_cuts(source);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_FALSE(move->ending->has_stall_ms());
+  cut_link(0);
+}
+
+TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {
+  commit_unheard();
+  world.scheduler.sleep(1s);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  --etcd_cuts(source);
+  EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+}
+
+TEST_F(Stall, LeavesOutTheTimeAtHomeBeforeAHandoverThatIsLost) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  ASSERT_TRUE(
+      source.call([&](Agent& agent) { return agent.migrations().pause(move->id, "me").status(); })
+          .ok());
+  release();
+  world.scheduler.sleep(15s);
+  held = every(Kind::kHandover);
+  ASSERT_TRUE(
+      source.call([&](Agent& agent) { return agent.migrations().resume(move->id).status(); }).ok());
+  AWAIT(count(Kind::kHandover) == 2);
+  world.network.circuit_of(move->id)->reset();
+  world.scheduler.sleep(1ms);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_LT(move->ending->stall_ms().max(), 1000);
+}
+
+}  // namespace
+}  // namespace caravan::sim

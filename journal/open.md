@@ -15,11 +15,10 @@
 ## Rolls and rules
 
 - A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
-- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label. A command that stands still for over 5 s between its check and its start can lose its turn to another.
+- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label.
 - A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end.
 - A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
-- If an operator changes a roll's options while a standby of another operator has become its runner, that runner stops, as it would for a forgery.
-- Rolls that were stored by f70948f are under other keys, and are not read. End one before upgrading.
+- Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading.
 
 ## What the exploration shows of the commit
 
@@ -53,7 +52,6 @@ These are all that failed of a million at b284c63.
 ## Templates, hosts and the command line
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
-- A dry run ends for a real migration, but for its second or so it still holds its VMs against `vm pause`, `vm delete` and another dry run.
 - `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. Its figure in `bench/fleet.md` predates the rosters.
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.

@@ -16,6 +16,7 @@
 #include "cli/roll_flags.h"
 #include "cli/table.h"
 #include "control/client/short_ids.h"
+#include "control/fleet/footprints.h"
 #include "control/fleet/forecast.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
@@ -68,14 +69,15 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
 }
 
 Result<Report> take_over(const Client& client, const Roll& found, RollFlags& flags) {
-  ASSIGN_OR_RETURN(const Roll roll, amend_roll(client, found.id(), [&](const auto& options) {
-                     return flags.over(options);
-                   }));
+  const api::RollOptions ordered = flags.over_defaults(0);
+  ASSIGN_OR_RETURN(const Roll roll,
+                   amend_roll(client, found.id(), ordered,
+                              [&](const auto& options) { return flags.over(options); }));
   const Names changes = format_changes(found.options(), roll.options());
   Names what = changes;
   what.insert(what.begin(), "roll " + roll.id());
   record(client, {"take-over-roll", absl::StrJoin(what, "; ")});
-  return run(client, roll, found.options().exec(), Roll::DONE, changes);
+  return run(client, roll, ordered.exec(), Roll::DONE, changes);
 }
 
 bool agrees_to(const std::string& question) {
@@ -98,7 +100,10 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   *roll.mutable_options() = flags.options.over_defaults(roll.hosts_size());
   if (flags.dry_run || asks) {
     ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
-    const api::RollForecast plan = forecast(roll, fleet, rules, flags.service_time);
+    Footprints footprints;
+    footprints.survey(client, roll, fleet);
+    const api::RollForecast plan =
+        forecast(roll, footprints.applied_to(fleet), rules, flags.service_time);
     if (flags.dry_run) return Report{as_json(plan), format_details(plan)};
     RETURN_IF_ERROR(check_sites_are_free(client.store(), roll));
     tell(format_details(plan));
@@ -149,7 +154,7 @@ Result<std::string> choose(Store& store, const SteerFlags& flags) {
 Result<Roll> change(const Client& client, const SteerFlags& flags, const std::string& verb,
                     const std::function<Status(Roll&)>& order) {
   ASSIGN_OR_RETURN(const std::string id, choose(client.store(), flags));
-  ASSIGN_OR_RETURN(Roll roll, change_roll(client.store(), id, order));
+  ASSIGN_OR_RETURN(Roll roll, change_roll(client, id, order));
   record(client, {verb + "-roll", "roll " + id, "", flags.hosts});
   return roll;
 }

@@ -8,6 +8,7 @@
 #include "control/client/hosts.h"
 #include "control/client/parallel.h"
 #include "control/client/retirement.h"
+#include "control/fleet/cordon.h"
 
 namespace caravan {
 namespace {
@@ -46,13 +47,15 @@ struct CordonFlags {
 template <bool kCordoned>
 Result<Report> set_cordon(const Client& client, const CordonFlags& flags) {
   Registry& registry = client.registry();
-  for (const std::string& name : flags.names) RETURN_IF_ERROR(registry.host(name).status());
+  for (const std::string& name : flags.names) {
+    RETURN_IF_ERROR(registry.host(name).status());
+    if (!kCordoned) RETURN_IF_ERROR(check_not_held(client.store(), name));
+  }
   Report report;
   Deed deed{kCordoned ? "cordon" : "uncordon", flags.reason};
   Status set;
   for (const std::string& name : flags.names) {
-    set = kCordoned ? registry.cordon(name, client.operator_name(), flags.reason)
-                    : registry.uncordon(name);
+    set = kCordoned ? take_cordon(client, name, flags.reason) : registry.uncordon(name);
     if (!set.ok()) break;
     deed.hosts.push_back(name);
     report.text += fmt::format("{} is {}cordoned.\n", name, kCordoned ? "" : "un");

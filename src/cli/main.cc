@@ -1,3 +1,4 @@
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -35,6 +36,8 @@ int run(int argc, char** argv) {
 // Threads of gRPC may still be in a handshake with a slow host, so the exit handlers must not run:
 // OpenSSL's would free what those threads use.
 int main(int argc, char** argv) {
+  // If our parent ignored it, the kernel would reap our children before we saw how they ended.
+  std::signal(SIGCHLD, SIG_DFL);
   const int code = run(argc, argv);
   std::fflush(nullptr);
 #ifdef __SANITIZE_ADDRESS__

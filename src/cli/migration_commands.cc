@@ -13,6 +13,7 @@
 #include "cli/progress.h"
 #include "cli/table.h"
 #include "control/client/migrations.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
 
 namespace caravan {
@@ -47,6 +48,12 @@ void catch_interrupts() {
 std::optional<Instant> deadline_for(const api::MigrationOptions& options) {
   if (options.timeout_ms() == 0) return std::nullopt;
   return Clock::now() + options.timeout_ms() * 1ms + kAbortPatience;
+}
+
+GivenUp given_up_for(const api::MigrationOptions& options) {
+  return [deadline = deadline_for(options)] {
+    return interrupted || (deadline && Clock::now() > *deadline);
+  };
 }
 
 // Shows progress until the migration ends, or until waiting would only hide that it has not: its
@@ -130,7 +137,8 @@ Result<Report> move(const Client& client, const MoveFlags& flags, bool drain) {
   announce_dry_run(flags);
   catch_interrupts();
   ASSIGN_OR_RETURN(Migration status,
-                   start_migration(client, flags.source, request, flags.ignore_rules));
+                   start_migration(client, flags.source, request, flags.ignore_rules,
+                                   given_up_for(flags.options)));
   const std::optional<Instant> deadline = deadline_for(flags.options);
   if (!flags.dry_run) {
     ASSIGN_OR_RETURN(status, wait_until_recorded(client, status));
@@ -169,7 +177,8 @@ Report report_split(const std::vector<Migration>& groups, const MoveFlags& flags
 }
 
 Result<Report> move_to_neighbours(const Client& client, const MoveFlags& flags) {
-  DrainOrder order{flags.source, flags.vms, flags.options, flags.split, flags.ignore_rules};
+  DrainOrder order{flags.source, flags.vms,          flags.options,
+                   flags.split,  flags.ignore_rules, given_up_for(flags.options)};
   order.options.set_dry_run(flags.dry_run);
   announce_dry_run(flags);
   catch_interrupts();
@@ -210,15 +219,35 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
     report.exit = Exit::kFailed;
 }
 
+// The host stays empty only under a cordon that no roll will lift. The drain's agent has left one,
+// unless it found a roll's there `before`, and that must do if etcd is away now.
+Result<Remains> look_under_cordon(const Client& client, const std::string& host,
+                                  const AgentClient& agent, const std::vector<std::string>& moved,
+                                  Cordon before) {
+  const Status taken = take_cordon(client, host);
+  if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
+  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, host, agent, moved));
+  if (taken.ok() &&
+      read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
+    return error(Code::kFailedPrecondition, "somebody has lifted its cordon");
+  }
+  return remains;
+}
+
 Result<Report> drain(const Client& client, const MoveFlags& flags) {
   // Found now, because etcd may be away afterwards.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
+  ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));
   ASSIGN_OR_RETURN(Report report, flags.destination.empty() ? move_to_neighbours(client, flags)
                                                             : move(client, flags, /*drain=*/true));
   (*report.json)["source_empty"] = false;
-  if ((*report.json)["state"] != enum_name(Migration::COMMITTED)) return report;
+  if ((*report.json)["state"] != enum_name(Migration::COMMITTED)) {
+    if (before == Cordon::kOfARoll && !flags.dry_run && report.exit != Exit::kRefused)
+      take_cordon(client, flags.source).IgnoreError();  // This report does not call it empty.
+    return report;
+  }
   const std::vector<std::string> moved = (*report.json)["committed_vms"];
-  add_remains(report, look_for_remains(client, flags.source, source, moved), flags);
+  add_remains(report, look_under_cordon(client, flags.source, source, moved, before), flags);
   return report;
 }
 

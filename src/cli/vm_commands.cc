@@ -49,22 +49,46 @@ Result<Report> report_one(const Result<std::vector<api::Vm>>& vms) {
   return Report{as_json(vms->at(0)), format_details(vms->at(0))};
 }
 
+// Another command may have brought a VM here, or taken this one away, if the turn was lost.
+Result<std::string> obstacle_after_all(const Client& client, Clearance& clearance,
+                                       const Bindings& bound, const NewVmFlags& flags) {
+  ASSIGN_OR_RETURN(const bool stands, clearance.stands());
+  if (stands) return "";
+  clearance = {};
+  ASSIGN_OR_RETURN(clearance, ask_clearance(client, bound, flags.host));
+  ASSIGN_OR_RETURN(const std::vector<api::Vm> vms, show_vms(client, {flags.set.workload.name}));
+  if (vms.front().host() == flags.host && vms.front().migration().empty())
+    return clearance.obstacle;
+  return "it was moved before it had its labels";
+}
+
+// A VM that rules bind does not run until they are known to be kept, so that it can be undone.
 Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentClient& agent,
-                                             const api::CreateVmsRequest& request,
+                                             api::CreateVmsRequest request,
                                              const NewVmFlags& flags) {
   const std::string& name = flags.set.workload.name;
   ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
-  ASSIGN_OR_RETURN(const Clearance clearance,
-                   ask_clearance(client, bindings_of(name, flags.labels, rules), flags.host));
+  const Bindings bound = bindings_of(name, flags.labels, rules);
+  ASSIGN_OR_RETURN(Clearance clearance, ask_clearance(client, bound, flags.host));
   if (!clearance.obstacle.empty())
     return error(Code::kFailedPrecondition, "{}; choose another host", clearance.obstacle);
+  request.set_paused(flags.paused || !bound.empty());
   RETURN_IF_ERROR(agent.create_vms(request).status());
+
   const Result<records::Vm> vm = client.registry().vm(name);
-  const Status labelled =
-      vm.ok() ? change_labels(client.store(), *vm, {flags.labels}) : vm.status();
-  if (labelled.ok()) return show_vms(client, {name});
-  return error(labelled.code(), "{} was made, but may lack its labels ({}); see `caravan vm label`",
-               name, message_of(labelled));
+  Status done = vm.ok() ? change_labels(client.store(), *vm, {flags.labels}) : vm.status();
+  const Result<std::string> obstacle =
+      done.ok() ? obstacle_after_all(client, clearance, bound, flags) : done;
+  if (obstacle.ok() && !obstacle->empty()) {
+    const bool undone = delete_vms(client, {name}, /*force=*/false).ok();
+    return error(Code::kFailedPrecondition, "{}; {}", *obstacle,
+                 undone ? "try again" : name + " is left paused, so delete it and try again");
+  }
+  done = obstacle.status();
+  if (done.ok() && request.paused() && !flags.paused) done = agent.resume_vms({name}).status();
+  if (done.ok()) return show_vms(client, {name});
+  return error(done.code(), "{} was made, but may lack its labels{} ({}); see `caravan vm label`",
+               name, request.paused() ? " or be paused" : "", message_of(done));
 }
 
 Result<Report> make(const Client& client, NewVmFlags flags, uint64_t pages) {

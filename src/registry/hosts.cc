@@ -36,7 +36,7 @@ Result<HostEntry> host_in(const Snapshot& snapshot, const std::string& name) {
       absl::StrSplit(cordoned ? order : "", absl::MaxSplits('\n', 1));
   return HostEntry{.record = std::move(record),
                    .alive = snapshot.has(keys::alive(name)),
-                   .cordoned = cordoned,
+                   .cordoned = cordoned || snapshot.has(keys::held(name)),
                    .cordoned_by = printable(lines.first),
                    .cordon_reason = printable(lines.second),
                    .figures = figures_in(snapshot, name)};
@@ -82,16 +82,22 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
   const std::string key = keys::cordoned(host);
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store.read({KeyRange::under(keys::host(host))}));
-    ASSIGN_OR_RETURN(const HostEntry entry, host_in(before, host));
+    RETURN_IF_ERROR(host_in(before, host).status());
     std::string value = by ? keys::kBy + *by : keys::kNo;
     if (!reason.empty()) {
       value += '\n' + reason;
-    } else if (by && entry.cordoned) {
-      value = before.find(key)->value;
+    } else if (by && before.value_of(key).starts_with(keys::kBy)) {
+      value = before.value_of(key);
+    }
+    const KeyRange hold = KeyRange::only(keys::held(host));
+    if (!by && before.has(hold.begin)) {
+      return error(Code::kFailedPrecondition, "a roll has {} in hand; see `caravan fleet status`",
+                   host);
     }
     // Written even if it is no change, to void an earlier write that is still in flight.
     const Transaction write{
-        .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision)},
+        .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision),
+                       Condition::not_written_since(hold, before.revision)},
         .writes = {{key, value}},
         .reads = {{KeyRange::only(key)}}};
     ASSIGN_OR_RETURN(const auto after, store.transact(write));

@@ -6,6 +6,7 @@
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
+//   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
 //   hosts/HOST/struck/UID     a tombstone: the name of a deleted VM, until its agent has ended it
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   hosts/HOST/roster         records::Roster, likewise
@@ -63,6 +64,7 @@ inline std::string host_record(Name name) { return host(name) + "record"; }
 inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
+inline std::string held(Name name) { return host(name) + "held"; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string roster(Name name) { return host(name) + "roster"; }

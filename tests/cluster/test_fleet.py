@@ -57,6 +57,10 @@ def test_a_hook_that_was_cut_short_is_reported_and_not_run_again(cluster, fleet)
     wait_until(fleet.hooked, "the first hook")
     runner.kill()
 
+    # Its hook may still run, so it is the one host that may be out of service.
+    assert cluster.cli("fleet", "resume", expect=FAILED)["state"] == "halted"
+    assert fleet.hooked() == ["oslo1"]
+    cluster.cli("fleet", "roll", "--exec", fleet.hook, "--max-unavailable", 2, expect=FAILED)
     roll = cluster.cli("fleet", "resume", expect=FAILED)
     assert roll["state"] == "incomplete" and "cut short" in roll["hosts"][1]["reason"]
     assert fleet.steps() == {"oslo0": "done", "oslo1": "interrupted", "oslo2": "done"}

@@ -107,7 +107,7 @@ def test_without_access_control_no_hook_runs_for_a_host_that_was_not_drained(ope
     with held_roll(open_cluster) as roll:
         assert all(plant_in_roll(open_cluster, roll, "h2"))
     assert roll.hooked() == ["h1"]
-    assert "this runner did not drain it" in roll.log()
+    assert "somebody has rewritten" in roll.log()
 
 
 def test_a_host_that_gives_itself_another_name_gets_no_hook_under_it(local_cluster):

@@ -1,18 +1,41 @@
 #include "agent/daemon/service.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
+#include "base/number.h"
 #include "hypervisor/recount.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
 namespace {
+
+Duration since_boot() noexcept {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
+}
+
+// When the kernel made this process, which may be well before it was loaded.
+Duration process_began() {
+  constexpr size_t kStartTime = 20;  // Fields after the name, in proc(5).
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line);
+  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
+  const int64_t ticks =
+      fields.size() > kStartTime ? parse_number<int64_t>(fields[kStartTime]).value_or(0) : 0;
+  return ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+}
 
 std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
   return "VMs " + absl::StrJoin(vms, ",");
@@ -21,6 +44,31 @@ std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
+}
+
+// A dry run has its VMs for a second or so, and must make no command fail. `call` fails without
+// effect while it does, so that is tried again once it is over. One that drags on is ended.
+Status after_dry_runs(Host& host, const Migrations& migrations,
+                      const std::function<Status()>& call) {
+  constexpr Duration kPatience = 10s;
+  const auto dry_run = [&]() -> std::shared_ptr<Outbound> {
+    const Locked locked(host.lock);
+    for (const auto& [name, vm] : host.hypervisor.vms()) {
+      if (vm->observer == nullptr) continue;
+      const auto outbound = migrations.find(vm->metadata().migration.str());
+      if (outbound.ok() && (*outbound)->dry_run()) return *outbound;
+    }
+    return nullptr;
+  };
+  for (const Instant began = Clock::now();; std::this_thread::sleep_for(50ms)) {
+    const std::shared_ptr<Outbound> before = dry_run();
+    Status result = call();
+    if (!absl::IsFailedPrecondition(result)) return result;
+    const std::shared_ptr<Outbound> holder = before ? before : dry_run();
+    const Duration waited = Clock::now() - began;
+    if (!holder || waited > 2 * kPatience) return result;
+    if (waited > kPatience) holder->cancel("the dry run was ended for another command");
+  }
 }
 
 }  // namespace
@@ -45,8 +93,11 @@ void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
 }
 
 grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
-  while (!open_) {
+  constexpr Duration kPatience = 10s;
+  for (const Instant began = Clock::now(); !open_;) {
     if (context->IsCancelled()) return grpc::Status::CANCELLED;
+    if (Clock::now() - began > kPatience)
+      return {grpc::UNAVAILABLE, "the agent has yet to start, and may lack etcd: see its log"};
     std::this_thread::sleep_for(2ms);
   }
   return to_grpc(open_calls_.run(*context, call));
@@ -94,12 +145,19 @@ grpc::Status Service::GetCensus(Context* context, const api::Empty*, api::Census
 
 grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCheck* reply) {
   return serve(context, reply, [&] {
+    const Migrations::History history = migrations_->history();
     const MutexLock one_at_a_time(recounting_);
     Recount walk(host_->store());
     const Locked locked(host_->lock, /*background=*/true);
     while (walk.count_some(host_->hypervisor)) host_->lock.yield();
     const Recount::Findings& recount = walk.findings();
     api::HostCheck check;
+    for (const api::Migration& migration : history.latest) {
+      if (migration.destination() == host_->name() && !is_final(migration))
+        check.add_inbound_migrations(migration.id());
+    }
+    check.set_agent_age_ms((since_boot() - process_began()) / 1ms + 1);
+    check.set_machine_age_ms(since_boot() / 1ms + 1);
     check.set_frames_used(host_->store().used());
     check.set_frames_reserved(host_->store().reserved());
     check.set_frames_mapped(recount.mapped);
@@ -145,7 +203,7 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     const auto create = [&] { return create_vms(*host_, *request); };
     const auto called_off = [&] { return context->IsCancelled(); };
     RETURN_IF_ERROR(request->has_clone_of()
-                        ? create()
+                        ? after_dry_runs(*host_, *migrations_, create)
                         : exchange_->with_template(request->template_name(), called_off, create));
     return describe_vms(*host_, *migrations_, names);
   });
@@ -168,7 +226,8 @@ grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
 
 grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    RETURN_IF_ERROR(set_paused(*host_, *request, true));
+    RETURN_IF_ERROR(
+        after_dry_runs(*host_, *migrations_, [&] { return set_paused(*host_, *request, true); }));
     return describe_vms(*host_, *migrations_, *request);
   });
   return record(context, {"pause", listed(request->names())}, outcome);
@@ -176,22 +235,27 @@ grpc::Status Service::PauseVms(Context* context, const api::Names* request, api:
 
 grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    RETURN_IF_ERROR(set_paused(*host_, *request, false));
+    RETURN_IF_ERROR(
+        after_dry_runs(*host_, *migrations_, [&] { return set_paused(*host_, *request, false); }));
     return describe_vms(*host_, *migrations_, *request);
   });
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
-  const grpc::Status outcome = serve(context, [&] { return delete_vms(*host_, *request); });
+  const grpc::Status outcome = serve(context, [&] {
+    return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
+  });
   return record(context, {"delete", listed(request->names())}, outcome);
 }
 
 grpc::Status Service::DumpVm(Context* context, const api::Name* request,
                              Writer<api::Chunk>* writer) {
   const grpc::Status outcome = serve(context, [&] {
-    return dump_vm(*host_, request->name(),
-                   [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+    return after_dry_runs(*host_, *migrations_, [&] {
+      return dump_vm(*host_, request->name(),
+                     [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+    });
   });
   return record(context, {"dump", "VM " + request->name()}, outcome);
 }
@@ -199,8 +263,10 @@ grpc::Status Service::DumpVm(Context* context, const api::Name* request,
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
                                  Writer<api::Chunk>* writer) {
   return serve(context, [&] {
-    return dump_page_map(*host_, request->name(),
-                         [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+    return after_dry_runs(*host_, *migrations_, [&] {
+      return dump_page_map(*host_, request->name(),
+                           [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+    });
   });
 }
 
@@ -218,8 +284,13 @@ grpc::Status Service::Survey(Context* context, const api::Names* request, api::C
 
 grpc::Status Service::StartMigration(Context* context, const api::StartMigrationRequest* request,
                                      api::Migration* reply) {
-  const grpc::Status outcome =
-      serve(context, reply, [&] { return migrations_->start(*request, caller(context)); });
+  const grpc::Status outcome = serve(context, [&] {
+    const auto start = [&]() -> Status {
+      ASSIGN_OR_RETURN(*reply, migrations_->start(*request, caller(context)));
+      return ok();
+    };
+    return request->options().dry_run() ? after_dry_runs(*host_, *migrations_, start) : start();
+  });
   return record(context,
                 {request->drain() ? "drain" : "migrate",
                  summary(*request, *reply),

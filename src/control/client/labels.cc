@@ -30,8 +30,9 @@ Transaction replacement(const Snapshot& snapshot, const records::Vm& vm, const L
   records::Labels record;
   record.set_uid(vm.uid());
   record.mutable_labels()->insert(labels.begin(), labels.end());
+  // Even without labels it is not erased, or a late copy of an earlier write would not be void.
   return {.conditions = {Condition::not_written_since(KeyRange::only(key), snapshot.revision)},
-          .writes = {labels.empty() ? Write::erase(key) : Write{key, record.SerializeAsString()}}};
+          .writes = {{key, record.SerializeAsString()}}};
 }
 
 }  // namespace
@@ -66,7 +67,14 @@ Status erase_labels(Store& store, std::span<const records::Vm> vms) {
     ASSIGN_OR_RETURN(const Snapshot snapshot, read_keys(store, group));
     std::vector<Transaction> parts;
     for (const records::Vm& vm : group) {
-      if (!labels_in(snapshot, vm).empty()) parts.push_back(replacement(snapshot, vm, {}));
+      const std::string key = keys::labels(vm.name());
+      records::Labels record;
+      if (!snapshot.has(key) || !record.ParseFromString(snapshot.value_of(key)) ||
+          record.uid() != vm.uid()) {
+        continue;
+      }
+      parts.push_back({{Condition::not_written_since(KeyRange::only(key), snapshot.revision)},
+                       {Write::erase(key)}});
     }
     Transaction erasure;
     erasure.add_parts(std::move(parts));

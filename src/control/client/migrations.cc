@@ -64,13 +64,6 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   return status;
 }
 
-// Whether the registry gives reason to think that someone will still settle the migration.
-bool is_attended(const Client& client, const Result<MigrationEntry>& entry) {
-  if (!entry.ok()) return false;
-  const Result<HostEntry> source = client.registry().host(entry->record.status().source());
-  return source.ok() && source->alive;
-}
-
 Result<MigrationEntry> find_migration(Registry& registry, const std::string& id) {
   Result<MigrationEntry> exact = registry.migration(id);
   if (!absl::IsNotFound(exact.status())) return exact;
@@ -116,7 +109,6 @@ Result<api::Migration> watch_migration(
     const Result<MigrationEntry> entry = client.registry().migration(id);
     if (!report(entry.ok() ? as_recorded(status, *entry) : status)) break;
 
-    if (is_attended(client, entry)) last_sign = Clock::now();
     if (Clock::now() - last_sign > kPatience) {
       return unsettled(status.source(),
                        fmt::format("the source, {0}, has been silent for {1}, and the outcome of "
@@ -129,12 +121,6 @@ Result<api::Migration> watch_migration(
     if (auto renewed = client.agent(status.source()); renewed.ok()) source = std::move(renewed);
   }
   return status;
-}
-
-Result<api::Migration> await_admission(const Client& client, const api::Migration& status) {
-  return watch_migration(client, status, [](const api::Migration& latest) {
-    return latest.state() == api::Migration::ADMITTING;
-  });
 }
 
 }  // namespace caravan

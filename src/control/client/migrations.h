@@ -22,7 +22,4 @@ Result<api::Migration> show_migration(const Client& client, const std::string& i
 // That error `is_unsettled`.
 Result<api::Migration> watch_migration(const Client& client, api::Migration status,
                                        const std::function<bool(const api::Migration&)>& on_status);
-// Follows it until the destination has admitted or refused the group.
-Result<api::Migration> await_admission(const Client& client, const api::Migration& status);
-
 }  // namespace caravan

@@ -313,7 +313,8 @@ Result<Vms> show_vms(const Client& client, const Names& names) {
 }
 
 Status check_not_migrating(const api::Vm& vm) {
-  if (vm.state() != api::Vm::MIGRATING) return ok();
+  // A dry run names no migration, and the agent waits for its end.
+  if (vm.state() != api::Vm::MIGRATING || vm.migration().empty()) return ok();
   return error(Code::kFailedPrecondition,
                "VM {0} is in migration {1}: wait for it, or run `caravan migration cancel {1}`",
                vm.name(), vm.migration());

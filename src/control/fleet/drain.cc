@@ -12,6 +12,7 @@
 #include "control/client/parallel.h"
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
 #include "control/fleet/rule_store.h"
 
@@ -122,6 +123,14 @@ Result<Migration> refuse_by_rule(const Client& client, const std::string& source
                 obstacle + "; leave that VM out, see `caravan rule list`, or use --ignore-rules");
 }
 
+// Waits for the destination's answer, for as long as the caller does.
+Result<Migration> await_answer(const Client& client, const Migration& started,
+                               const GivenUp& given_up) {
+  return watch_migration(client, started, [&](const Migration& latest) {
+    return latest.state() == Migration::ADMITTING && check_not_given_up(given_up).ok();
+  });
+}
+
 // All groups start before any is followed, so that none depends on the caller staying.
 Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
                     std::vector<Migration>& started) {
@@ -130,16 +139,17 @@ Status start_groups(const Client& client, const DrainOrder& whole, const api::Pl
     request.set_destination(group.destination());
     *request.mutable_vms() = group.vms();
     *request.mutable_options() = whole.options;
-    ASSIGN_OR_RETURN(Migration status,
-                     start_migration(client, whole.source, request, whole.ignore_rules));
+    ASSIGN_OR_RETURN(Migration status, start_migration(client, whole.source, request,
+                                                       whole.ignore_rules, whole.given_up));
     started.push_back(std::move(status));
   }
   bool admitted = false;
   for (Migration& status : started) {
-    ASSIGN_OR_RETURN(status, await_admission(client, status));
-    admitted |= status.state() != Migration::REFUSED && !whole.options.dry_run();
+    ASSIGN_OR_RETURN(status, await_answer(client, status, whole.given_up));
+    admitted |= status.state() != Migration::REFUSED && status.state() != Migration::ADMITTING &&
+                !whole.options.dry_run();
   }
-  return admitted ? client.registry().cordon(whole.source, client.operator_name()) : ok();
+  return admitted ? take_cordon(client, whole.source) : ok();
 }
 
 Result<std::vector<Migration>> start_split(const Client& client, const DrainOrder& whole,
@@ -163,10 +173,9 @@ Result<std::vector<std::string>> inbound_migrations(const Client& client, const 
     std::vector<std::string> ids;
     for (const MigrationEntry& entry : open) {
       const Migration& status = entry.record.status();
-      if (status.destination() != host || entry.outcome || is_round(status.id())) continue;
-      // Without etcd, its source gives no leave to commit.
-      ASSIGN_OR_RETURN(const HostEntry source, client.registry().host(status.source()));
-      if (source.alive) ids.push_back(status.id());
+      // A source that is silent may only be standing still.
+      if (status.destination() == host && !entry.outcome && !is_round(status.id()))
+        ids.push_back(status.id());
     }
     if (ids.empty() || Clock::now() - began > kRefusalTime) return ids;
   }
@@ -226,6 +235,11 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
   const Result<std::vector<std::string>> recorded =
       inbound.ok() ? recorded_vms(client, source, moved) : inbound.status();
+  if (!inbound.ok()) {
+    // The agent knows of those that have reached it, and the others will find the cordon.
+    ASSIGN_OR_RETURN(const api::HostCheck check, agent.check_host());
+    remains.migrations.assign(check.inbound_migrations().begin(), check.inbound_migrations().end());
+  }
   const Result<AgentClient::Vms> held = agent.list_vms({});
   if (held.ok() && inbound.ok() && lags_a_commit(client, *held)) return std::nullopt;
   const Result<api::Host> host = held.ok() ? agent.get_host() : held.status();
@@ -247,29 +261,39 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
 }  // namespace
 
 Result<Migration> start_migration(const Client& client, const std::string& source,
-                                  const api::StartMigrationRequest& request, bool ignore_rules) {
+                                  const api::StartMigrationRequest& request, bool ignore_rules,
+                                  const GivenUp& given_up) {
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(source));
-  ASSIGN_OR_RETURN(const RuleMap rules, ignore_rules ? RuleMap() : read_rule_map(client, source));
-  const Bindings group = movers_among(rules.on(source), request);
-  if (const std::string held = why_held(group); !held.empty())
-    return refuse_by_rule(client, source, request, held);
-  ASSIGN_OR_RETURN(const Clearance clearance, ask_clearance(client, group, request.destination()));
-  if (!clearance.obstacle.empty())
-    return refuse_by_rule(client, source, request, clearance.obstacle);
-  ASSIGN_OR_RETURN(const Migration started, agent.start_migration(request));
-  return clearance.turn ? await_admission(client, started) : started;
+  // All that can take long comes before the last look at the turns and at the caller.
+  RETURN_IF_ERROR(agent.get_host().status());
+  const auto movers = [&](Bindings all) { return movers_among(std::move(all), request); };
+  while (true) {
+    ASSIGN_OR_RETURN(Clearance clearance,
+                     ignore_rules
+                         ? Clearance()
+                         : ask_clearance(client, source, movers, request.destination(), given_up));
+    if (!clearance.obstacle.empty())
+      return refuse_by_rule(client, source, request, clearance.obstacle);
+    ASSIGN_OR_RETURN(const bool stands, clearance.stands());
+    RETURN_IF_ERROR(check_not_given_up(given_up));
+    if (!stands) continue;
+    ASSIGN_OR_RETURN(const Migration started, agent.start_migration(request));
+    clearance.source_turn.reset();  // The agent has chosen the group.
+    return clearance.turn ? await_answer(client, started, given_up) : started;
+  }
 }
 
 Result<Migration> offer_drain(const Client& client, const DrainOrder& order,
                               const std::string& destination) {
-  ASSIGN_OR_RETURN(
-      const Migration started,
-      start_migration(client, order.source, request_for(order, destination), order.ignore_rules));
-  return await_admission(client, started);
+  ASSIGN_OR_RETURN(const Migration started,
+                   start_migration(client, order.source, request_for(order, destination),
+                                   order.ignore_rules, order.given_up));
+  return await_answer(client, started, order.given_up);
 }
 
 Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(order.source));
+  RETURN_IF_ERROR(source.get_host().status());  // A survey has no time limit.
   ASSIGN_OR_RETURN(const api::Census group, source.survey(order.staying));
   ASSIGN_OR_RETURN(const RuleMap rules, order.ignore_rules ? RuleMap() : read_rule_map(client));
   const api::StartMigrationRequest request = request_for(order, "");

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/client/client.h"
+#include "control/fleet/rule_store.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -18,12 +19,13 @@ struct DrainOrder {
   api::MigrationOptions options;
   bool split = false;  // If no single host fits, move separate groups.
   bool ignore_rules = false;
+  GivenUp given_up;  // Once it says so, nothing more is started or waited for.
 };
 
 // Has the source's agent start it, unless a rule forbids that. Then it is REFUSED, like any other.
 Result<api::Migration> start_migration(const Client& client, const std::string& source,
                                        const api::StartMigrationRequest& request,
-                                       bool ignore_rules = false);
+                                       bool ignore_rules = false, const GivenUp& given_up = {});
 
 struct PlacedDrain {
   api::Placement placement;

@@ -8,8 +8,10 @@
 #include <unistd.h>
 
 #include <array>
+#include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "base/process.h"
 #include "registry/validation.h"
 
@@ -22,7 +24,7 @@ constexpr size_t kChunkBytes = 4096;
 
 using LineSink = std::function<void(const std::string&)>;
 
-// Follows a file that a hook writes. With a pipe, the hook would die with its reader.
+// Follows the file that has a hook's output.
 class Tail {
  public:
   Tail(const Fd& file, const LineSink& on_line) : file_(file), on_line_(on_line) {}
@@ -55,39 +57,70 @@ class Tail {
   std::string line_;
 };
 
+// False if the process has not ended within `patience`.
+bool follow(Tail& tail, pid_t child, Duration patience) {
+  constexpr Duration kLookInterval = 100ms;
+  const Result<Fd> process = watch_process(child);
+  if (!process.ok()) return patience == Duration::max();
+  pollfd ended{.fd = process->get(), .events = POLLIN};
+  for (; ::poll(&ended, 1, kLookInterval / 1ms) <= 0; tail.catch_up()) {
+    if (patience != Duration::max() && (patience -= kLookInterval) <= 0ms) return false;
+  }
+  return true;
+}
+
+// The hook writes to a pipe, because a file would be emptied by each `>/dev/stderr`. Its reader is
+// a `cat` of its own, because the hook would die with that reader if this process did.
 Status run_and_follow(const std::vector<std::string>& command, const LineSink& on_line) {
-  constexpr int kLookIntervalMs = 100;
+  constexpr int kNull = SpawnOptions::kDevNull;
   ASSIGN_OR_RETURN(const Fd output, create_memory_file("hook", 0));
   ::fcntl(output.get(), F_SETFL, O_APPEND);
-  const SpawnOptions options{.descriptors = {SpawnOptions::kDevNull, output.get(), output.get()},
-                             .apart = true};
-  ASSIGN_OR_RETURN(const pid_t child, spawn(command, options));
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return os_error("cannot start its hook");
+  const Fd reading(ends[0]);
+  Fd writing(ends[1]);
+  ASSIGN_OR_RETURN(
+      const pid_t relay,
+      spawn({"cat"}, {.descriptors = {reading.get(), output.get(), kNull}, .apart = true}));
+  const Result<pid_t> child =
+      spawn(command, {.descriptors = {kNull, writing.get(), writing.get()}, .apart = true});
+  writing = Fd();
+
   Tail tail(output, on_line);
-  if (const Result<Fd> process = watch_process(child); process.ok()) {
-    pollfd ended{.fd = process->get(), .events = POLLIN};
-    while (::poll(&ended, 1, kLookIntervalMs) <= 0) tail.catch_up();
+  if (child.ok()) follow(tail, *child, Duration::max());
+  const int code = child.ok() ? wait_for_exit(*child) : 0;
+  // Something that the hook has left running may keep the pipe open.
+  pollfd pipe{.fd = reading.get()};
+  if (follow(tail, relay, ::poll(&pipe, 1, 0) > 0 ? Duration::max() : 1s)) {
+    wait_for_exit(relay);
+  } else {
+    std::thread(wait_for_exit, relay).detach();
   }
-  const int code = wait_for_exit(child);
   tail.catch_up();
   tail.end_line();
+  RETURN_IF_ERROR(child.status());
   return code == 0 ? ok() : error(Code::kInternal, "its hook exited with {}", code);
 }
 
 }  // namespace
+
+std::string bytes_of(const api::Roll& roll) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream sink(&bytes);
+    google::protobuf::io::CodedOutputStream stream(&sink);
+    stream.SetSerializationDeterministic(true);  // The selector is a map.
+    roll.SerializeToCodedStream(&stream);
+  }
+  return bytes;
+}
 
 std::string plan_of(const api::Roll& roll) {
   api::Roll plan;
   plan.set_id(roll.id());
   *plan.mutable_options() = roll.options();
   for (const api::RollHost& host : roll.hosts()) plan.add_hosts()->set_name(host.name());
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream sink(&bytes);
-    google::protobuf::io::CodedOutputStream stream(&sink);
-    stream.SetSerializationDeterministic(true);  // The selector is a map.
-    plan.SerializeToCodedStream(&stream);
-  }
-  return bytes;
+  return bytes_of(plan);
 }
 
 std::string seal_of(const api::Roll& roll, const Security& security) {

@@ -2,10 +2,9 @@
 
 // The operator's hook.
 //
-// It is stored with the roll, for whoever takes over. But etcd may let hosts write there too, and
-// they must not be able to run commands on an operator's machine, or to choose whom a hook is run
-// for. So a stored plan is followed only if it bears a seal that takes the operator's own key to
-// make.
+// It is stored with the roll, for whoever takes over. voucher.h proves that a stored roll is some
+// operator's. But one operator must not run commands on another's machine either, so a hook is
+// taken from etcd only if it bears a seal that takes one's own key to make.
 
 #include <functional>
 #include <string>
@@ -17,6 +16,8 @@
 
 namespace caravan {
 
+// The same bytes for the same roll.
+std::string bytes_of(const api::Roll& roll);
 // What the operator has ordered: the roll's id, options and hosts, as bytes.
 std::string plan_of(const api::Roll& roll);
 std::string seal_of(const api::Roll& roll, const Security& security);

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/units.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
 #include "control/fleet/roll.h"
 #include "control/fleet/roll_store.h"
@@ -42,10 +44,63 @@ Status check_templates_survive(const Client& client, const api::RollHost& host) 
                fmt::join(lost, ", "));
 }
 
+// A hook that upgrades the agent restarts it too, and may order a reboot after that. So a new agent
+// counts only if it began after the hook's end, or its machine did after the hook's start.
+bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64_t asked_ms) {
+  if (host.hook_ended_unix_ms() == 0 || check.agent_age_ms() == 0) return true;  // Not known.
+  return std::cmp_less_equal(check.agent_age_ms(), asked_ms - host.hook_ended_unix_ms()) ||
+         std::cmp_less_equal(check.machine_age_ms(), asked_ms - host.hook_began_unix_ms());
+}
+
 }  // namespace
+
+// The roll's hosts were chosen by the labels in etcd, which others than the host can write.
+Status HostTask::check_selected() const {
+  // A hook that has run may have changed them.
+  if (options.selector().empty() || host.hook_began_unix_ms() != 0) return ok();
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  ASSIGN_OR_RETURN(const api::Host now, agent.get_host());
+  if (matches(now, {options.selector().begin(), options.selector().end()})) return ok();
+  return error(Code::kFailedPrecondition, "its agent does not have the labels of the selector");
+}
+
+// The cordon keeps the host empty, so that is looked at last. If the look took long, this process
+// may have stood still in it for long enough to be replaced.
+Status HostTask::check_fit_for_hook() const {
+  ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
+  if (vms > 0) return error(Code::kFailedPrecondition, "it has {} VMs again", vms);
+  for (Poll poll;; poll.pause()) {
+    const Instant began = Clock::now();
+    Status held = check_held(client.store(), host.name(), roll);
+    if (held.ok()) held = check_in_charge();
+    if (absl::IsUnavailable(held) ? directive != Directive::kGoOn
+                                  : Clock::now() - began < LeasedKey::kLife / 2) {
+      return held;
+    }
+  }
+}
+
+void HostTask::outlast_moves() const {
+  const bool draining = host.step() == api::RollHost::DRAINING;
+  const auto goes_on = [&](const MigrationEntry& entry) {
+    const api::Migration& status = entry.record.status();
+    if (entry.outcome || (draining ? status.source() : status.destination()) != host.name())
+      return false;
+    if (directive == Directive::kCancel) cancel(status);
+    if (client.registry().is_alive(status.source()).value_or(true)) return true;
+    const Result<AgentClient> agent = client.agent(status.source());
+    return !agent.ok() ? absl::IsUnavailable(agent.status()) : agent->get_host().ok();
+  };
+  for (Poll poll; directive != Directive::kLeave; poll.pause()) {
+    const auto open = client.registry().open_migrations_of(host.name());
+    if (open.ok() ? std::ranges::none_of(*open, goes_on) : !absl::IsUnavailable(open.status()))
+      return;
+  }
+}
 
 Status HostTask::empty_host() const {
   ASSIGN_OR_RETURN(uint32_t vms, count_vms_when_quiet());
+  RETURN_IF_ERROR(check_selected());
   if (vms == 0) return ok();
   RETURN_IF_ERROR(drain());
   ASSIGN_OR_RETURN(vms, count_vms_when_quiet());
@@ -59,13 +114,17 @@ Status HostTask::empty_host() const {
 // its destination looks at its own cordon, so one that is not open by now will be refused.
 Result<uint32_t> HostTask::count_vms_when_quiet() const {
   for (Poll poll; directive != Directive::kLeave; poll.pause()) {
-    ASSIGN_OR_RETURN(auto open, client.registry().open_migrations_of(host.name()));
+    auto found = client.registry().open_migrations_of(host.name());
+    if (absl::IsUnavailable(found.status())) continue;
+    ASSIGN_OR_RETURN(auto open, std::move(found));
     // Such a record is open only until its source has taken back what did not arrive here.
     std::erase_if(open, [&](const MigrationEntry& entry) {
       return entry.record.status().destination() == host.name() &&
              entry.account.state == api::Migration::ABORTED && !entry.account.left_out.empty();
     });
-    ASSIGN_OR_RETURN(const api::Host now, show_host(client, host.name()));
+    const Result<api::Host> shown = show_host(client, host.name());
+    if (absl::IsUnavailable(shown.status())) continue;  // That is etcd, and not the host.
+    ASSIGN_OR_RETURN(const api::Host now, shown);
     if (now.state() == api::Host::UNREACHABLE)
       return error(Code::kUnavailable, "it is unreachable");
     if (open.empty()) return now.vms() + now.vms_arriving();
@@ -82,7 +141,8 @@ Result<uint32_t> HostTask::count_vms_when_quiet() const {
 // This process may have been frozen for long enough to be replaced.
 Status HostTask::check_in_charge() const {
   ASSIGN_OR_RETURN(const api::Roll head, read_roll_head(client.store(), roll));
-  return head.runner() == runner && directive == Directive::kGoOn ? ok() : called_off();
+  const bool goes_on = !is_called_off(head) && directive == Directive::kGoOn;
+  return head.runner() == runner && goes_on ? ok() : called_off();
 }
 
 Status HostTask::drain() const {
@@ -158,11 +218,14 @@ Status HostTask::await_return() const {
     if (absl::IsNotFound(now.status())) return ok();  // The hook, or an operator, has deleted it.
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
+      const int64_t asked_ms = unix_ms();
       const Result<api::HostCheck> check = client.agent(now->name(), now->address()).check_host();
-      if (check.ok() && check->problems().empty()) {
+      const bool back =
+          check.ok() && (!options.expect_restart() || has_restarted(host, *check, asked_ms));
+      if (back && check->problems().empty()) {
         Status kept = check_templates_survive(client, host);
         if (!absl::IsUnavailable(kept)) return kept;
-      } else if (check.ok()) {
+      } else if (back) {
         return error(Code::kDataLoss, "it is back, but {}", check->problems(0));
       }
     }

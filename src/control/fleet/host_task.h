@@ -26,6 +26,11 @@ struct HostTask {
 
   // OK once the host has no VM and no copy of one, and none can arrive.
   Status empty_host() const;
+  // The last look before its hook: this runner still holds its cordon, and it is still empty.
+  Status check_fit_for_hook() const;
+  // After a failure, returns once no move of this step goes on, since the limits count it till
+  // then.
+  void outlast_moves() const;
   // OK once its agent answers, and its reference counts are right.
   Status await_return() const;
   // OK once those of `lodgers` that shared a host with other VMs have come to this one.
@@ -33,6 +38,7 @@ struct HostTask {
 
  private:
   Result<uint32_t> count_vms_when_quiet() const;
+  Status check_selected() const;
   Status check_in_charge() const;
   Status drain() const;
   Status take_in(const std::vector<std::string>& lodgers) const;

@@ -32,22 +32,28 @@ Result<api::Roll> start_roll(const Client& client, api::Roll roll) {
   roll.set_seal(seal_of(roll, client.security()));
   RETURN_IF_ERROR(forget_old_rolls(store, kRollsKept));
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    const Result<Revision> written = write_roll(store, {}, roll);
-    if (written.ok() && *written != Revision::kNone) return true;
+    const Result<std::optional<StoredRoll>> written = write_roll(client, {}, roll);
+    if (written.ok() && written->has_value()) return true;
     ASSIGN_OR_RETURN(const auto same, find_same_roll(store, roll.options()));
     if (!same) {
       RETURN_IF_ERROR(written.status());
       return false;
     }
-    ASSIGN_OR_RETURN(StoredRoll stored, read_roll(store, same->id()));
+    ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client, same->id()));
+    RETURN_IF_ERROR(check_vouched(stored));
     roll = std::move(stored.roll);
     return true;
   }));
   return roll;
 }
 
-Result<api::Roll> amend_roll(const Client& client, const std::string& id, const Amendment& amend) {
-  return change_roll(client.store(), id, [&](api::Roll& roll) {
+Result<api::Roll> amend_roll(const Client& client, const std::string& id,
+                             const api::RollOptions& ordered, const Amendment& amend) {
+  return change_roll(client, id, [&](api::Roll& roll) {
+    if (purpose_of(roll.options()) != purpose_of(ordered)) {
+      return error(Code::kFailedPrecondition,
+                   "roll {0} has another selector or hook; see `caravan fleet status {0}`", id);
+    }
     const api::RollOptions wanted = amend(roll.options());
     const bool same =
         google::protobuf::util::MessageDifferencer::Equivalent(wanted, roll.options());

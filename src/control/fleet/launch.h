@@ -16,10 +16,11 @@ Result<std::optional<api::Roll>> find_same_roll(Store& store, const api::RollOpt
 // Stores a new roll, and returns it. If the same one has been started meanwhile, that is returned.
 Result<api::Roll> start_roll(const Client& client, api::Roll roll);
 
-// Gives an open roll the options that `amend` makes of its own, which must keep the selector and
-// the hook. A runner under the same key follows them at once. One under another key could not tell
-// them from a forgery, so while there is one they are refused.
+// Gives an open roll, whose selector and hook must be as `ordered`, the options that `amend` makes
+// of its own. A runner under the same key follows them at once. While there is one under another
+// key, they are refused.
 using Amendment = std::function<api::RollOptions(const api::RollOptions&)>;
-Result<api::Roll> amend_roll(const Client& client, const std::string& id, const Amendment& amend);
+Result<api::Roll> amend_roll(const Client& client, const std::string& id,
+                             const api::RollOptions& ordered, const Amendment& amend);
 
 }  // namespace caravan

@@ -22,7 +22,7 @@ Result<std::unique_ptr<LeasedKey>> LeasedKey::acquire(Store& store, const std::s
 }
 
 LeasedKey::LeasedKey(Store& store, const std::string& key, LeaseId lease)
-    : renewer_([this, &store, key, lease]() mutable {
+    : store_(store), first_lease_(lease), renewer_([this, &store, key, lease]() mutable {
         while (ending_.wait(1s)) {
           if (lease != LeaseId::kNone && store.renew_lease(lease).value_or(true)) continue;
           lease = claim(store, key).value_or(LeaseId::kNone);

@@ -20,7 +20,12 @@ class LeasedKey {
   LeasedKey(Store& store, const std::string& key, LeaseId lease);
   ~LeasedKey();
 
+  // Whether this process has had it all along. If so it has it for kLife more.
+  Result<bool> is_unbroken() const { return store_.renew_lease(first_lease_); }
+
  private:
+  Store& store_;
+  const LeaseId first_lease_;
   Notifier ending_;
   std::jthread renewer_;
 };

@@ -90,10 +90,8 @@ void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
   } else if (std::cmp_equal(fleet.at(host.name()).vms(), host.lodgers_size())) {
     clear_lodgers(host);  // The drain that was to double them up has failed.
   }
-  if (host.started_unix_ms() == 0) {
-    host.set_started_unix_ms(now_ms);
-    host.set_was_cordoned(fleet.at(host.name()).state() == api::Host::CORDONED);
-  }
+  if (host.started_unix_ms() == 0) host.set_started_unix_ms(now_ms);
+  host.clear_hook_ended_unix_ms();
   host.set_step(RollHost::DRAINING);
   host.set_destination(turn.destination);
   host.set_cordoned(true);
@@ -169,6 +167,10 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,
                                 roll.options().max_failures()));
+  } else if (may_begin && count_unavailable(roll) >= most_unavailable(roll.options())) {
+    roll.set_state(Roll::HALTED);
+    roll.set_reason(fmt::format("interrupted hosts: {}, and --max-unavailable is {}",
+                                count_unavailable(roll), most_unavailable(roll.options())));
   } else {
     return;
   }
@@ -203,6 +205,11 @@ Result<RollHost*> find_stuck(Roll& roll, const std::string& name) {
 
 uint32_t count_hosts(const Roll& roll, RollHost::Step step) {
   return std::ranges::count(roll.hosts(), step, &RollHost::step);
+}
+
+int64_t count_unavailable(const Roll& roll) {
+  return std::ranges::count_if(roll.hosts(), is_under_way) +
+         count_hosts(roll, RollHost::INTERRUPTED);
 }
 
 int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier) {
@@ -264,6 +271,13 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
     member->set_cordoned(false);
     finish(*member, RollHost::DONE, templates_missing(*member, host), now_ms);
   }
+}
+
+void put_off(Roll& roll, const std::string& host) {
+  RollHost& member = *find_host(roll, host);
+  if (!is_moving(member)) return;
+  member.set_step(member.step() == RollHost::REFILLING ? RollHost::DONE : RollHost::PENDING);
+  member.set_cordoned(false);
 }
 
 void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
@@ -339,6 +353,7 @@ Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
     ASSIGN_OR_RETURN(RollHost* const host, find_stuck(roll, name));
     finish(*host, RollHost::RETURNING, "", 0);
     host->clear_incarnation();  // The operator has vouched for it, restarted or not.
+    host->clear_hook_ended_unix_ms();
     host->clear_templates();
   }
   reopen(roll);

@@ -26,6 +26,9 @@ using Fleet = std::map<std::string, api::Host>;
 inline bool is_over(const api::Roll& roll) { return roll.state() >= api::Roll::HALTED; }
 // An open roll has its sites to itself. One that has halted is over for its runner, but still open.
 inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::HALTED; }
+inline bool is_called_off(const api::Roll& roll) {
+  return roll.state() == api::Roll::CANCELLING || roll.state() == api::Roll::CANCELLED;
+}
 inline bool is_moving(const api::RollHost& host) {
   return host.step() == api::RollHost::DRAINING || host.step() == api::RollHost::REFILLING;
 }
@@ -38,6 +41,8 @@ uint32_t count_hosts(const api::Roll& roll, api::RollHost::Step step);
 api::RollHost* find_host(api::Roll& roll, const std::string& name);
 // The wait before a retry, when there have been so many earlier ones.
 int64_t backoff_ms(const api::RollOptions& options, uint32_t earlier);
+// Hosts that are under way, and those whose hook may still be running.
+int64_t count_unavailable(const api::Roll& roll);
 inline uint32_t most_unavailable(const api::RollOptions& options) {
   return options.max_unavailable() > 0 ? options.max_unavailable() : options.max_parallel();
 }
@@ -51,6 +56,8 @@ Result<api::Roll> make_roll(const std::string& id, const api::RollOptions& optio
 void take_over(api::Roll& roll, const std::string& runner);
 // The work of `host`'s step has ended so. `host` has the figures from after it.
 void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
+// The work of `host`'s step was not begun, and must wait. That is not a failure.
+void put_off(api::Roll& roll, const std::string& host);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do.

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "control/fleet/cordon.h"
 #include "control/fleet/roll.h"
+#include "control/fleet/voucher.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 
@@ -39,7 +41,8 @@ std::vector<KeyRange> keys_of_head(Name id) {
 
 std::vector<KeyRange> keys_of_roll(Name id) {
   std::vector<KeyRange> ranges = keys_of_head(id);
-  ranges.insert(ranges.end(), {KeyRange::only(members_key(id)), KeyRange::under(host_key(id))});
+  ranges.insert(ranges.end(), {KeyRange::only(members_key(id)), KeyRange::under(host_key(id)),
+                               keys_of_voucher(id)});
   return ranges;
 }
 
@@ -96,26 +99,21 @@ bool overlap(const api::Roll& one, const api::Roll& other) {
              one.hosts().end();
 }
 
-// A cordon that is somebody else's stays in their name.
-Transaction change_of_cordon(const api::Roll& roll, const api::RollHost& host) {
-  const std::string key = keys::cordoned(host.name());
-  const std::string ours =
-      fmt::format("{}{}, for roll {}", keys::kBy, roll.started_by(), roll.id());
-  Transaction change{.writes = {{key, host.cordoned() ? ours : keys::kNo}}};
-  if (host.was_cordoned()) change.conditions = {Condition::equals(key, keys::kNo)};
-  return change;
-}
-
-std::vector<Transaction> changes_of_hosts(const api::Roll& before, const api::Roll& after) {
+Result<std::vector<Transaction>> changes_of_hosts(Store& store, const api::Roll& before,
+                                                  const api::Roll& after) {
+  std::vector<KeyRange> ranges;
+  for (int i = 0; i < after.hosts_size(); ++i) {
+    if (begins(before.hosts(i), after.hosts(i)))
+      ranges.push_back(KeyRange::only(keys::cordoned(after.hosts(i).name())));
+  }
+  ASSIGN_OR_RETURN(const Snapshot cordons, ranges.empty() ? Snapshot() : store.read(ranges));
   std::vector<Transaction> parts;
   for (int i = 0; i < after.hosts_size(); ++i) {
     const api::RollHost& host = after.hosts(i);
-    std::string value = host.SerializeAsString();
-    if (value == before.hosts(i).SerializeAsString()) continue;
-    parts.push_back({.writes = {{host_key(after.id(), host.name()), std::move(value)}}});
-    const bool begins = host.step() == api::RollHost::DRAINING;
-    if (begins || (host.cordoned() != before.hosts(i).cordoned() && !host.was_cordoned()))
-      parts.back().parts.push_back(change_of_cordon(after, host));
+    Transaction part{.parts = change_of_cordon(before, after, i, cordons)};
+    if (std::string value = host.SerializeAsString(); value != before.hosts(i).SerializeAsString())
+      part.writes.push_back({host_key(after.id(), host.name()), std::move(value)});
+    if (!part.writes.empty() || !part.parts.empty()) parts.push_back(std::move(part));
   }
   return parts;
 }
@@ -152,6 +150,31 @@ Result<StoredRoll> read_roll(Store& store, const std::string& id) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
   ASSIGN_OR_RETURN(api::Roll roll, roll_in(snapshot, id));
   return StoredRoll{std::move(roll), snapshot.revision};
+}
+
+Result<StoredRoll> read_roll(const Client& client, const std::string& id) {
+  Store& store = client.store();
+  StoredRoll stored;
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
+    ASSIGN_OR_RETURN(stored.roll, roll_in(snapshot, id));
+    stored.revision = snapshot.revision;
+    const Security& keyring = client.security();
+    ASSIGN_OR_RETURN(stored.vouched,
+                     keyring ? is_vouched_for(store, snapshot, stored.roll, *keyring) : true);
+    if (stored.vouched) return true;
+    return try_write(store, {.conditions = {unchanged(id, stored.revision)}, .ordered = true});
+  }));
+  return stored;
+}
+
+Status check_vouched(const StoredRoll& stored) {
+  if (stored.vouched) return ok();
+  return error(Code::kPermissionDenied,
+               "roll {0} is not trusted, because no operator has signed it as it stands in etcd: "
+               "somebody has rewritten it, or an earlier version of Caravan has; end it with "
+               "`caravan fleet cancel {0}`, and see docs/security.md",
+               stored.roll.id());
 }
 
 Result<Rolls> read_current_rolls(Store& store) {
@@ -194,8 +217,11 @@ Status check_sites_are_free(Store& store, const api::Roll& roll) {
   return ok();
 }
 
-Result<Revision> write_roll(Store& store, const StoredRoll& before, const api::Roll& after) {
+Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredRoll& before,
+                                             api::Roll after) {
+  Store& store = client.store();
   const bool fresh = before.roll.id().empty();
+  after.set_writes(before.roll.writes() + 1);
   api::Roll head = after;
   head.clear_hosts();
   head.clear_runner_alive();
@@ -212,21 +238,36 @@ Result<Revision> write_roll(Store& store, const StoredRoll& before, const api::R
     for (const api::RollHost& host : after.hosts()) names += host.name() + '\n';
     write.writes.push_back({members_key(after.id()), std::move(names)});
   } else {
-    write.add_parts(changes_of_hosts(before.roll, after));
+    ASSIGN_OR_RETURN(auto parts, changes_of_hosts(store, before.roll, after));
+    write.add_parts(std::move(parts));
+  }
+  const bool vouched = fresh || before.vouched;
+  if (const Security& keyring = client.security()) {
+    Revision pinned = before.revision;
+    if (fresh) {
+      const Transaction pins{write.conditions, void_vouchers(after.id())};
+      ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(pins));
+      pinned = reply.revision;
+    }
+    std::ranges::move(vouched ? vouch_for(after, pinned, *keyring) : void_vouchers(after.id()),
+                      std::back_inserter(write.writes));
   }
   ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
-  return reply.applied ? reply.revision : Revision::kNone;
+  if (!reply.applied) return std::nullopt;
+  return StoredRoll{std::move(after), reply.revision, vouched};
 }
 
-Result<api::Roll> change_roll(Store& store, const std::string& id,
+Result<api::Roll> change_roll(const Client& client, const std::string& id,
                               const std::function<Status(api::Roll&)>& change) {
   api::Roll after;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(store, id));
+    ASSIGN_OR_RETURN(const StoredRoll before, read_roll(client, id));
     after = before.roll;
-    RETURN_IF_ERROR(change(after));
-    ASSIGN_OR_RETURN(const Revision written, write_roll(store, before, after));
-    return written != Revision::kNone;
+    const Status changed = change(after);
+    if (!is_called_off(after)) RETURN_IF_ERROR(check_vouched(before));
+    RETURN_IF_ERROR(changed);
+    ASSIGN_OR_RETURN(const auto written, write_roll(client, before, after));
+    return written.has_value();
   }));
   return after;
 }

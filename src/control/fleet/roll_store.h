@@ -2,19 +2,23 @@
 
 // The fleet's rolls, in etcd under /caravan/roll/:
 //
-//   heads/ID        api::Roll without its hosts. Every change rewrites it, and is conditional on
-//   it. members/ID      the hosts' names, a line each hosts/ID/HOST   api::RollHost; if it is
-//   absent, the host is pending alive/ID        there while a runner renews its lease opened
-//   rewritten whenever a roll starts or is taken up again
+//   heads/ID        api::Roll without its hosts; every change rewrites it, and is conditional on it
+//   members/ID      the hosts' names, a line each
+//   hosts/ID/HOST   api::RollHost; if it is absent, the host is pending
+//   vouchers/ID/    see voucher.h
+//   alive/ID        there while a runner renews its lease
+//   opened          rewritten whenever a roll starts or is taken up again
 //
 // The head names the runner, so one that has been replaced can write nothing. A host's cordon
 // changes in the same transaction as its step, so no crash leaves one behind. A roll plans with all
 // the spares of its sites, so no two open rolls have a site or a host in common.
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "control/client/client.h"
 #include "control/fleet/lease.h"
 #include "proto/fleet.pb.h"
 #include "registry/store.h"
@@ -24,6 +28,7 @@ namespace caravan {
 struct StoredRoll {
   api::Roll roll;
   Revision revision = Revision::kNone;
+  bool vouched = false;  // It is known to be what an operator last made of it.
 };
 
 using Rolls = std::vector<api::Roll>;
@@ -33,6 +38,10 @@ Result<Rolls> read_roll_heads(Store& store);
 Result<api::Roll> read_roll_head(Store& store, const std::string& id);
 Result<Rolls> with_hosts(Store& store, Rolls heads);
 Result<StoredRoll> read_roll(Store& store, const std::string& id);
+// The same, and finds out whether it is vouched for. Nothing may be done on the word of another.
+Result<StoredRoll> read_roll(const Client& client, const std::string& id);
+// PERMISSION_DENIED, saying what to do, if it is not.
+Status check_vouched(const StoredRoll& stored);
 // For each site, the roll that is open there, or else its last.
 Result<Rolls> read_current_rolls(Store& store);
 Result<bool> has_changed(Store& store, const StoredRoll& stored);
@@ -40,11 +49,13 @@ Result<bool> has_changed(Store& store, const StoredRoll& stored);
 // FAILED_PRECONDITION if another roll is open at one of its sites.
 Status check_sites_are_free(Store& store, const api::Roll& roll);
 
-// Gives the new revision, or kNone if the roll has changed since `before`, if only by an earlier
-// try of this same write. For a new roll, `before` is empty.
-Result<Revision> write_roll(Store& store, const StoredRoll& before, const api::Roll& after);
-// Reads, changes and writes until that works.
-Result<api::Roll> change_roll(Store& store, const std::string& id,
+// Gives what is now stored, or nothing if the roll has changed since `before`, if only by an
+// earlier try of this same write. For a new roll, `before` is empty. A roll that was not vouched
+// for stays so.
+Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredRoll& before,
+                                             api::Roll after);
+// Reads, changes and writes until that works. A roll that is not vouched for can only be cancelled.
+Result<api::Roll> change_roll(const Client& client, const std::string& id,
                               const std::function<Status(api::Roll&)>& change);
 // Erases all but the newest `kept` of the rolls that are not open.
 Status forget_old_rolls(Store& store, size_t kept);

@@ -37,15 +37,15 @@ class RollStore : public RegistryFixture {
   }
 
   Result<api::Roll> set_state(const std::string& id, api::Roll::State state) {
-    return change_roll(*store_, id, [&](api::Roll& roll) {
+    return change_roll(client_, id, [&](api::Roll& roll) {
       roll.set_state(state);
       return ok();
     });
   }
 
   void step() {
-    const StoredRoll stored = must(read_roll(*store_, "r1"));
-    must(write_roll(*store_, stored, stepped(stored.roll)));
+    const StoredRoll stored = must(read_roll(client_, "r1"));
+    ASSERT_TRUE(must(write_roll(client_, stored, stepped(stored.roll))));
   }
 
   bool cordoned(const std::string& host) { return must(registry_.host(host)).cordoned; }
@@ -84,9 +84,9 @@ TEST_P(RollStore, ARunnerThatMissedAChangeWritesNothing) {
   must(start_with("r1", "patch"));
   const StoredRoll stale = must(read_roll(*store_, "r1"));
   EXPECT_FALSE(must(has_changed(*store_, stale)));
-  must(change_roll(*store_, "r1", [](api::Roll& roll) { return pause_roll(roll, "ada"); }));
+  must(change_roll(client_, "r1", [](api::Roll& roll) { return pause_roll(roll, "ada"); }));
   EXPECT_TRUE(must(has_changed(*store_, stale)));
-  EXPECT_EQ(must(write_roll(*store_, stale, stepped(stale.roll))), Revision::kNone);
+  EXPECT_FALSE(must(write_roll(client_, stale, stepped(stale.roll))));
   EXPECT_FALSE(cordoned("a"));
 }
 
@@ -139,17 +139,21 @@ TEST_P(RollStore, ForgetsOldRollsWholeButNoOpenOne) {
 
 TEST_P(RollStore, OptionsAreNotChangedUnderAnotherOperatorsRunner) {
   const TestAuthority authority;
-  const Client other(store_, authority.of_operator());
+  const Issued issued =
+      must(issue_certificate(authority.path(), {Principal::Role::kOperator, "bo"}));
+  const Client other(store_, must(Keyring::of_person(issued.file.parent_path())));
   const Amendment hasten = [](api::RollOptions options) {
     options.set_max_parallel(9);
     return options;
   };
-  must(start_with("r1", "patch"));
+  client_ = Client(store_, authority.of_operator());
+  const api::RollOptions ordered = must(start_with("r1", "patch")).options();
   auto lease = must(acquire_runner_lease(*store_, "r1"));
-  must(amend_roll(other, "r1", std::identity()));
-  EXPECT_THAT(amend_roll(other, "r1", hasten), FailsWith(Code::kFailedPrecondition, "another"));
+  must(amend_roll(other, "r1", ordered, std::identity()));
+  EXPECT_THAT(amend_roll(other, "r1", ordered, hasten),
+              FailsWith(Code::kFailedPrecondition, "another"));
   lease.reset();
-  const api::Roll amended = must(amend_roll(other, "r1", hasten));
+  const api::Roll amended = must(amend_roll(other, "r1", ordered, hasten));
   EXPECT_EQ(amended.options().max_parallel(), 9);
   EXPECT_EQ(amended.seal(), seal_of(amended, other.security()));
 }

@@ -171,6 +171,21 @@ TEST_F(RollTest, LeavesAHookThatNobodySawEndToTheOperator) {
   EXPECT_EQ(member("a1").step(), RollHost::RETURNING);
 }
 
+TEST_F(RollTest, CountsAHostWhoseHookMayStillRunAsUnavailable) {
+  add_site("a", 0, 2);
+  start();
+  end("a0");
+  take_over(roll_, "second");
+  tick();
+  EXPECT_THAT(under_way(), IsEmpty());
+  EXPECT_EQ(roll_.state(), Roll::HALTED);
+
+  must(accept_hosts(roll_, {"a0"}));
+  must(resume_roll(roll_));
+  complete("a0");
+  EXPECT_THAT(under_way(), ElementsAre("a1"));
+}
+
 TEST_F(RollTest, APauseBeginsNothingAndACancelStartsNoHook) {
   add_site("a", 0, 4);
   set_limits(3, 3);
@@ -312,7 +327,13 @@ TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
     for (const char* site : {"a", "b", "c"}) add_site(site, 8, 4);
     std::mt19937 random(seed);
     std::set<std::string> hooked;
-    for (start(); !is_over(roll_); tick(100)) {
+    for (start(); is_open(roll_); tick(100)) {
+      if (roll_.state() == Roll::HALTED) {  // Its interrupted hosts are as many as may be away.
+        ASSERT_EQ(count_hosts(roll_, RollHost::INTERRUPTED), 7);
+        const auto first = std::ranges::find(roll_.hosts(), RollHost::INTERRUPTED, &RollHost::step);
+        must(accept_hosts(roll_, {first->name()}));
+        must(resume_roll(roll_));
+      }
       std::vector<std::string> busy;
       std::multiset<std::string> involved;
       std::map<char, int> drains;
@@ -326,7 +347,7 @@ TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
         if (!host.destination().empty()) involved.insert(host.destination());
       }
       ASSERT_LE(count_hosts(roll_, RollHost::DRAINING), 5);
-      ASSERT_LE(busy.size(), 7);
+      ASSERT_LE(busy.size() + count_hosts(roll_, RollHost::INTERRUPTED), 7);
       ASSERT_EQ(std::ranges::adjacent_find(involved), involved.end());
       if (busy.empty()) continue;
 

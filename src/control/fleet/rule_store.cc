@@ -10,6 +10,10 @@
 namespace caravan {
 namespace {
 
+// Rewritten by each deletion, so that a late copy of the write that added a rule cannot bring it
+// back. No rule can have its name.
+constexpr const char* kDeletions = "/caravan/rules/~deletions";
+
 Status validate_rule(const api::Rule& rule, const std::string& key) {
   if (key != keys::rule(rule.name())) return invalid("it is the record of '{}'", rule.name());
   return check_name("rule", rule.name());
@@ -42,10 +46,12 @@ Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const s
   return vms;
 }
 
-Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host) {
+Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& host,
+                                              const GivenUp& given_up = {}) {
   constexpr Duration kPatience = 1min;
   for (const Instant began = Clock::now(); Clock::now() - began < kPatience;
        std::this_thread::sleep_for(100ms)) {
+    RETURN_IF_ERROR(check_not_given_up(given_up));
     auto turn = LeasedKey::acquire(store, keys::placing(host));
     if (!turn.ok() || *turn != nullptr) return turn;
   }
@@ -56,27 +62,36 @@ Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& h
 
 Status add_rule(Store& store, const api::Rule& rule) {
   const std::string key = keys::rule(rule.name());
-  ASSIGN_OR_RETURN(const auto after,
-                   store.transact({.conditions = {Condition::absent(KeyRange::only(key))},
-                                   .writes = {{key, rule.SerializeAsString()}},
-                                   .reads = {{KeyRange::only(key)}}}));
-  ASSIGN_OR_RETURN(const auto stored, decode<api::Rule>(after, key, validate_rule));
-  if (after.applied || google::protobuf::util::MessageDifferencer::Equals(stored, rule))
-    return ok();
-  return error(Code::kAlreadyExists,
-               "another rule is named '{}'; choose another name, or delete that rule first",
-               rule.name());
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(key)}));
+    if (found.has(key)) {
+      ASSIGN_OR_RETURN(const auto stored, decode<api::Rule>(found, key, validate_rule));
+      if (!google::protobuf::util::MessageDifferencer::Equals(stored, rule)) {
+        return error(Code::kAlreadyExists,
+                     "another rule is named '{}'; choose another name, or delete that rule first",
+                     rule.name());
+      }
+    }
+    // Written even if it is there, to void a deletion that is still in flight.
+    return try_write(store,
+                     {{Condition::not_written_since(KeyRange::only(key), found.revision),
+                       Condition::not_written_since(KeyRange::only(kDeletions), found.revision)},
+                      {{key, rule.SerializeAsString()}}});
+  });
 }
 
 Status delete_rule(Store& store, const std::string& name) {
   ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::rule(name))}));
   if (found.entries.empty())
     return error(Code::kNotFound, "no rule is named '{}'; see `caravan rule list`", name);
-  return store.transact({.writes = {Write::erase(keys::rule(name))}}).status();
+  // If that fails, the rule has gone, and one of the same name is not this command's to erase.
+  const Condition same =
+      Condition::not_written_since(KeyRange::only(keys::rule(name)), found.revision);
+  return store.transact({{same}, {Write::erase(keys::rule(name)), {kDeletions, name}}}).status();
 }
 
 Result<std::vector<api::Rule>> read_rules(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store.glance({KeyRange::under(keys::rule())}));
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(keys::rule())}));
   std::vector<api::Rule> rules;
   for (const std::string& name : names_under(snapshot, keys::rule())) {
     // To pass over a damaged rule would be to break it in silence.
@@ -94,10 +109,51 @@ Result<RuleMap> read_rule_map(const Client& client, const std::string& host) {
   return map_rules(client.store(), [&] { return vms_on_or_bound_for(client.registry(), host); });
 }
 
+Result<bool> Clearance::stands() const {
+  for (const LeasedKey* const each : {turn.get(), source_turn.get()}) {
+    if (each == nullptr) continue;
+    ASSIGN_OR_RETURN(const bool unbroken, each->is_unbroken());
+    if (!unbroken) return false;
+  }
+  return true;
+}
+
+Status check_not_given_up(const GivenUp& given_up) {
+  if (!given_up || !given_up()) return ok();
+  return error(Code::kCancelled, "it was interrupted, or ran out of time, before it could start");
+}
+
+// Turns are taken in the order of the hosts' names, so that no two commands wait for each other.
+Result<Clearance> ask_clearance(const Client& client, const std::string& source,
+                                const std::function<Bindings(Bindings)>& movers,
+                                const std::string& destination, const GivenUp& given_up) {
+  Store& store = client.store();
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(store));
+  if (rules.empty()) return Clearance();
+  for (bool both = false;; both = true) {
+    Clearance clearance;
+    if (both && destination < source) {
+      ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
+    }
+    ASSIGN_OR_RETURN(clearance.source_turn, await_turn(store, source, given_up));
+    if (both && destination > source) {
+      ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
+    }
+    ASSIGN_OR_RETURN(const RuleMap here, read_rule_map(client, source));
+    const Bindings group = movers(here.on(source));
+    clearance.obstacle = why_held(group);
+    if (!clearance.obstacle.empty() || group.empty() || destination.empty()) return clearance;
+    if (!both) continue;
+    ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, destination));
+    clearance.obstacle = there.why_barred(group, destination);
+    return clearance;
+  }
+}
+
 Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
                                 const std::string& host) {
   Clearance clearance;
-  if (std::ranges::count(group, api::Rule::APART, &Binding::kind) == 0) return clearance;
+  if (group.empty()) return clearance;
   ASSIGN_OR_RETURN(clearance.turn, await_turn(client.store(), host));
   ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, host));
   clearance.obstacle = there.why_barred(group, host);

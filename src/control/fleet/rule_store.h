@@ -2,6 +2,7 @@
 
 // The rules in etcd, and how a command makes sure that it keeps them. Agents know nothing of rules.
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,14 +23,29 @@ Result<RuleMap> read_rule_map(const Client& client);
 // Of one host, with the VMs that are on their way to it.
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host);
 
-// Whether VMs may come to a host. Keep it until their migration, or they and their labels, are in
-// etcd. Until then other commands wait with VMs that rules keep apart, so that two of those cannot
-// each find the host free of the other.
+// What the rules say of some VMs' coming or going, and the *turns* that keep that true. One command
+// at a time has a host's turn. So two VMs cannot each find a host free of the other, and a VM does
+// not leave between being made and being labelled. Keep it until the migration, or the VMs and
+// their labels, are in etcd.
 struct Clearance {
-  std::string obstacle;  // Empty if they may.
-  std::unique_ptr<LeasedKey> turn;
+  std::string obstacle;                    // Empty if they may.
+  std::unique_ptr<LeasedKey> turn;         // At the host that they come to.
+  std::unique_ptr<LeasedKey> source_turn;  // At the one that they leave.
+
+  // False if this process has stood still for long enough to lose a turn. Then ask again.
+  Result<bool> stands() const;
 };
+
+// Says whether the caller has stopped waiting. It may be empty.
+using GivenUp = std::function<bool()>;
+Status check_not_given_up(const GivenUp& given_up);
+
+// For new VMs.
 Result<Clearance> ask_clearance(const Client& client, const Bindings& group,
                                 const std::string& host);
+// For those VMs of `source` that `movers` picks.
+Result<Clearance> ask_clearance(const Client& client, const std::string& source,
+                                const std::function<Bindings(Bindings)>& movers,
+                                const std::string& destination, const GivenUp& given_up);
 
 }  // namespace caravan

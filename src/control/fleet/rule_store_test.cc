@@ -58,6 +58,30 @@ TEST_P(RuleStore, ANameMeansOneRule) {
   EXPECT_THAT(delete_rule(*store_, "databases"), FailsWith(Code::kNotFound, "databases"));
 }
 
+TEST_P(RuleStore, ALateWriteUndoesNoLaterOne) {
+  const auto timed_out = FailsWith(Code::kUnavailable, "timed out");
+  unruly_->delay_next_write();
+  EXPECT_THAT(delete_rule(*unruly_, "databases"), timed_out);
+  must(delete_rule(*store_, "databases"));
+  must(add_rule(*store_, rule_));
+  unruly_->deliver();
+  EXPECT_EQ(must(read_rules(*store_)).size(), 1);
+
+  must(delete_rule(*store_, "databases"));
+  unruly_->delay_next_write();
+  EXPECT_THAT(add_rule(*unruly_, rule_), timed_out);
+  must(add_rule(*store_, rule_));
+  must(delete_rule(*store_, "databases"));
+  unruly_->deliver();
+  EXPECT_THAT(must(read_rules(*store_)), IsEmpty());
+
+  unruly_->delay_next_write();
+  EXPECT_THAT(change_labels(*unruly_, vms_[0], {{{"tier", "1"}}}), timed_out);
+  must(change_labels(*store_, vms_[0], {.removed = {"role", "tier"}}));
+  unruly_->deliver();
+  EXPECT_THAT(labels_of(vms_[0]), IsEmpty());
+}
+
 TEST_P(RuleStore, SaysWhereARuleIsBroken) {
   const api::Rule described = must(read_rule_map(client_)).describe(rule_);
   EXPECT_THAT(described.vms(), ElementsAre("vm0", "vm1"));

@@ -11,11 +11,13 @@
 #include "base/mutex.h"
 #include "base/random.h"
 #include "control/client/hosts.h"
+#include "control/fleet/footprints.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
 #include "control/fleet/roll_store.h"
 #include "control/fleet/rule_store.h"
 #include "control/fleet/stocking.h"
+#include "control/fleet/window.h"
 
 namespace caravan {
 namespace {
@@ -48,6 +50,12 @@ Status check_ready_for_hook(const std::string& name, const std::vector<api::Host
   return ok();
 }
 
+bool is_open_now(const std::string& window) {
+  const Result<Window> parsed = Window::parse(window);
+  const int64_t now_ms = unix_ms();
+  return parsed.ok() && parsed->opens_at(now_ms) == now_ms;
+}
+
 // One process's term as the runner. Each host that is under way has a thread for its task; all
 // else happens in the thread that calls `run`.
 class Runner {
@@ -77,20 +85,18 @@ class Runner {
     Status result;
     std::vector<api::Host> seen;  // Its host and its destination, afterwards.
     std::vector<std::string> hook_output;
+    int64_t hook_began_ms = 0;
+    int64_t hook_ended_ms = 0;
+    bool put_off = false;
   };
 
   // Returns whether there is more to do.
   Result<bool> step() {
     RETURN_IF_ERROR(catch_up());
     const api::Roll& roll = stored_.roll;
-    if (is_over(roll) || (in_charge_ && roll.runner() != name_)) return false;
-    if (!is_as_ordered(roll)) {
-      return error(Code::kDataLoss,
-                   "somebody has rewritten the hosts or options of roll {} in etcd, and not under "
-                   "this operator's key; unless that was another operator, end it with "
-                   "`caravan fleet cancel`, and see docs/security.md",
-                   roll.id());
-    }
+    if (is_over(roll)) return false;
+    RETURN_IF_ERROR(check_as_ordered());
+    if (in_charge_ && roll.runner() != name_) return false;
     RETURN_IF_ERROR(refresh_fleet());
     RETURN_IF_ERROR(refresh_rules());
 
@@ -104,6 +110,13 @@ class Runner {
 
     api::Roll next = decide(endings, leaving);
     RETURN_IF_ERROR(name_lodgers(next));
+    // Hosts that this write begins, and not those that are taken over.
+    std::set<std::string> fresh;
+    for (int i = 0; i < next.hosts_size(); ++i) {
+      const std::string& name = next.hosts(i).name();
+      if (is_moving(next.hosts(i)) && (!is_moving(roll.hosts(i)) || endings.contains(name)))
+        fresh.insert(name);
+    }
     ASSIGN_OR_RETURN(const bool stored, store(std::move(next)));
     if (!stored) return true;
     in_charge_ = true;
@@ -118,7 +131,7 @@ class Runner {
     if (leaving) return !tasks_.empty();
     for (const RollHost& host : roll.hosts()) {
       if (is_under_way(host) && !tasks_.contains(host.name()))
-        start_task(host, emptied.contains(host.name()));
+        start_task(host, emptied.contains(host.name()), fresh.contains(host.name()));
     }
     stocker_.stock_waiting_spares(roll, rules_);
     return !is_over(roll);
@@ -126,19 +139,23 @@ class Runner {
 
   Status catch_up() {
     ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
-    if (!changed) return ok();
-    ASSIGN_OR_RETURN(stored_, read_roll(client_.store(), options_.roll.id()));
+    if (!changed && stored_.revision != Revision::kNone) return ok();
+    ASSIGN_OR_RETURN(stored_, read_roll(client_, options_.roll.id()));
     options_.log.count(stored_.roll);
     next_rules_ = {};  // An operator who retries a host may just have deleted its rule.
     return ok();
   }
 
-  bool is_as_ordered(const api::Roll& roll) const {
-    if (plan_of(roll) == plan_) return true;
+  // Without a hook it winds a roll down, whoever wrote that.
+  Status check_as_ordered() const {
+    const api::Roll& roll = stored_.roll;
+    if (options_.hook || !is_called_off(roll)) RETURN_IF_ERROR(check_vouched(stored_));
+    if (!options_.hook || plan_of(roll) == plan_) return ok();
     api::Roll amended = options_.roll;
     *amended.mutable_options() = roll.options();
-    return plan_of(amended) == plan_of(roll) && roll.seal() == seal_of(roll, client_.security()) &&
-           roll.options().exec() == options_.roll.options().exec();
+    if (plan_of(amended) == plan_of(roll) && roll.options().exec() == *options_.hook) return ok();
+    return error(Code::kDataLoss, "another operator has rewritten the hosts or the hook of roll {}",
+                 roll.id());
   }
 
   // With rules this reads every VM's record, so a large fleet's are read less often. They are only
@@ -186,23 +203,39 @@ class Runner {
 
   api::Roll decide(const std::map<std::string, Ending>& endings, bool leaving) {
     api::Roll next = stored_.roll;
-    if (next.runner() != name_) take_over(next, name_);
+    if (next.runner() != name_) {
+      take_over(next, name_);
+      // The seal tells whose the runner is.
+      if (options_.hook) next.set_seal(seal_of(next, client_.security()));
+    }
     for (const auto& [name, ending] : endings) {
       for (const api::Host& host : ending.seen) note_seen(host);
       // The next turn may come before the rules are read again.
       if (ending.result.ok() && ending.seen.size() > 1)
         rules_.move_all(name, ending.seen[1].name());
+      RollHost& member = *find_host(next, name);
+      // Its hook was not started, so it is as if the drain had ended so.
+      if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
+        member.set_step(RollHost::DRAINING);
+      if (ending.put_off) put_off(next, name);
       // One who leaves records only how hooks ended. The next runner does the other steps again.
-      if (leaving && ending.step != RollHost::SERVICING) continue;
+      if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
       end_step(next, fleet_.at(name), ending.result, unix_ms());
+      if (ending.step != RollHost::SERVICING) continue;
+      member.set_hook_began_unix_ms(ending.hook_began_ms);
+      member.set_hook_ended_unix_ms(ending.hook_ended_ms);
       if (!ending.result.ok())
-        find_host(next, name)
-            ->mutable_hook_output()
-            ->Assign(ending.hook_output.begin(), ending.hook_output.end());
+        member.mutable_hook_output()->Assign(ending.hook_output.begin(), ending.hook_output.end());
     }
     for (const std::string& name : deleted_) excuse_deleted(next, name, unix_ms());
     note_cordons(next);
-    if (!leaving) advance(next, fleet_, rules_, unix_ms());
+    if (leaving) return next;
+    if (next.state() == api::Roll::RUNNING) footprints_.survey(client_, next, fleet_);
+    if (next.state() != api::Roll::RUNNING || footprints_.empty()) {
+      advance(next, fleet_, rules_, unix_ms());
+    } else {
+      advance(next, footprints_.applied_to(fleet_), rules_, unix_ms());
+    }
     return next;
   }
 
@@ -222,8 +255,8 @@ class Runner {
     for (int i = 0; i < next.hosts_size(); ++i) {
       const RollHost& member = next.hosts(i);
       api::Host& host = fleet_.at(member.name());
-      const bool released =
-          stored_.roll.hosts(i).cordoned() && !member.cordoned() && !member.was_cordoned();
+      const bool released = stored_.roll.hosts(i).cordoned() && !member.cordoned() &&
+                            host.cordoned_by().ends_with(next.id());
       if (released && host.state() == api::Host::CORDONED) host.set_state(api::Host::READY);
     }
   }
@@ -246,12 +279,14 @@ class Runner {
   }
 
   Result<StoredRoll> try_store(const api::Roll& next) {
-    ASSIGN_OR_RETURN(const Revision written, write_roll(client_.store(), stored_, next));
-    if (written != Revision::kNone) return StoredRoll{next, written};
-    return read_roll(client_.store(), next.id());
+    ASSIGN_OR_RETURN(std::optional<StoredRoll> written, write_roll(client_, stored_, next));
+    if (written) return *std::move(written);
+    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_, next.id()));
+    if (stored_.vouched) RETURN_IF_ERROR(check_vouched(found));
+    return found;
   }
 
-  void start_task(const RollHost& host, bool emptied) {
+  void start_task(const RollHost& host, bool emptied, bool fresh) {
     const HostTask task{client_, stored_.roll.id(), name_, stored_.roll.options(),
                         host,    directive_};
     std::vector<std::string> lodgers;
@@ -259,14 +294,16 @@ class Runner {
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
     std::unique_ptr<Stocking> stocking;
     if (host.step() == RollHost::DRAINING) stocking = stocker_.before_drain(stored_.roll, host);
-    tasks_[host.name()] =
-        std::jthread([this, task, emptied, lodgers, stocking = std::move(stocking)]() mutable {
+    tasks_[host.name()] = std::jthread(
+        [this, task, emptied, fresh, lodgers, stocking = std::move(stocking)]() mutable {
           while (stocking && !stocking->over() && directive_ == Directive::kGoOn)
             std::this_thread::sleep_for(10ms);
           stocking.reset();
-          Ending ending = task.host.step() == RollHost::SERVICING
-                              ? service(task.host.name(), emptied)
-                              : perform(task, lodgers);
+          // The write that began the host may have been held up for any length of time.
+          Ending ending = fresh && !is_open_now(task.options.window())
+                              ? Ending{.step = task.host.step(), .put_off = true}
+                          : task.host.step() == RollHost::SERVICING ? service(task, emptied)
+                                                                    : perform(task, lodgers);
           const MutexLock lock(mutex_);
           endings_[task.host.name()] = std::move(ending);
           ended_.signal();
@@ -274,17 +311,21 @@ class Runner {
   }
 
   // etcd's word is not enough for a hook, which may reboot its host.
-  Ending service(const std::string& host, bool emptied) const {
+  Ending service(const HostTask& task, bool emptied) const {
+    const std::string& host = task.host.name();
     constexpr RollHost::Step kStep = RollHost::SERVICING;
     if (!options_.hook) return {kStep, error(Code::kCancelled, "the roll was cancelled")};
     if (!emptied) {
       return {kStep, error(Code::kDataLoss,
                            "etcd says that it is drained, but this runner did not drain it")};
     }
+    if (Status ready = task.check_fit_for_hook(); !ready.ok())
+      return {RollHost::DRAINING, std::move(ready)};
+    const int64_t began_ms = unix_ms();
     auto [result, lines] = run_hook(*options_.hook, host, [&](const std::string& line) {
       options_.log.quote_hook(host, line);
     });
-    return {.step = kStep, .result = std::move(result), .hook_output = std::move(lines)};
+    return {kStep, std::move(result), {}, std::move(lines), began_ms, unix_ms()};
   }
 
   // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
@@ -301,6 +342,7 @@ class Runner {
     Ending ending{host.step(), draining                             ? task.empty_host()
                                : host.step() == RollHost::REFILLING ? task.refill(lodgers)
                                                                     : task.await_return()};
+    if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
     for (const std::string& name : {host.name(), draining ? destination_of(host) : ""}) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())
@@ -323,6 +365,7 @@ class Runner {
   std::map<std::string, Instant> seen_until_;
   Instant next_refresh_{};
   std::set<std::string> deleted_;  // Hosts of the roll that the fleet no longer has.
+  Footprints footprints_;
   Stocker stocker_{client_, fleet_, options_.log};
 
   std::atomic<Directive> directive_ = Directive::kGoOn;
@@ -359,7 +402,8 @@ Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
     const auto lease = acquire_runner_lease(store, id);
     if (lease.ok() && *lease != nullptr) RETURN_IF_ERROR(Runner(client, options).run());
   }
-  ASSIGN_OR_RETURN(StoredRoll last, read_roll(store, id));
+  ASSIGN_OR_RETURN(StoredRoll last, read_roll(client, id));
+  if (options.hook && !is_called_off(last.roll)) RETURN_IF_ERROR(check_vouched(last));
   return std::move(last.roll);
 }
 

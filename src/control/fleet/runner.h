@@ -16,8 +16,8 @@ namespace caravan {
 Result<Fleet> read_fleet(const Client& client, bool live);
 
 struct RunnerOptions {
-  // As it was ordered. The runner stops if etcd comes to hold another plan, unless only the options
-  // differ and they bear this operator's seal.
+  // As it was ordered. The runner stops if etcd comes to hold what no operator has vouched for, or
+  // another hook, selector or list of hosts.
   api::Roll roll;
   std::optional<std::string> hook;  // Never taken from etcd. None is for winding a roll down.
   // Once set, nothing new begins, and the runner returns when its hooks have ended.

@@ -171,7 +171,7 @@ std::vector<Turn> next_turns(const api::Roll& roll, const Fleet& fleet, const Ru
   const api::RollOptions& limits = roll.options();
   const int64_t slots =
       std::min(limits.max_parallel() - std::ranges::count_if(roll.hosts(), is_moving),
-               most_unavailable(limits) - std::ranges::count_if(roll.hosts(), is_under_way));
+               most_unavailable(limits) - count_unavailable(roll));
   std::vector<Turn> turns;
   if (slots <= 0) return turns;
 
@@ -194,7 +194,7 @@ std::vector<Turn> upcoming_drains(api::Roll roll, const Fleet& fleet, const Rule
                                   int64_t now_ms) {
   api::RollOptions& limits = *roll.mutable_options();
   const uint32_t parallel = limits.max_parallel();
-  limits.set_max_unavailable(std::ranges::count_if(roll.hosts(), is_under_way) + parallel);
+  limits.set_max_unavailable(count_unavailable(roll) + parallel);
   limits.set_max_parallel(std::ranges::count_if(roll.hosts(), is_moving) + parallel);
   std::vector<Turn> turns = next_turns(roll, fleet, rules, now_ms);
   std::erase_if(

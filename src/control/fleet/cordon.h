@@ -1,0 +1,33 @@
+#pragma once
+
+// Whose a host's cordon is. Agents go by the key `cordoned`, whoever wrote it.
+//
+// A roll writes that key, in its own name, only for a host that has no cordon, and lifts only a
+// cordon that is still in its name. So it never lifts an operator's. While it has the host in hand
+// it also has the key `held`, and then nobody can lift the cordon, whoever's that is.
+
+#include <string>
+
+#include "control/client/client.h"
+#include "proto/fleet.pb.h"
+
+namespace caravan {
+
+// What must be written with a change of a host's step. `cordons` has the host's key `cordoned` if
+// it `begins` a drain.
+bool begins(const api::RollHost& before, const api::RollHost& after);
+std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Roll& after, int host,
+                                          const Snapshot& cordons);
+
+// FAILED_PRECONDITION unless the roll's hold on the host is in etcd.
+Status check_held(Store& store, const std::string& host, const std::string& roll);
+
+// For an operator. A cordon that was only a roll's becomes theirs, and so outlasts the roll's.
+Status take_cordon(const Client& client, const std::string& host, const std::string& reason = "");
+enum class Cordon { kNone, kOfARoll, kOfAnOperator };
+Result<Cordon> read_cordon(Store& store, const std::string& host);
+// FAILED_PRECONDITION, saying what to do, while a roll holds the host. It erases a hold that no
+// roll answers for.
+Status check_not_held(Store& store, const std::string& host);
+
+}  // namespace caravan

@@ -1,0 +1,117 @@
+"""A command that waits, stands still or meets another acts only on what is still true."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+from harness import DONE, FAILED, REFUSED, wait_until
+from harness.gate import Gate
+from harness.intruder import etcdctl
+
+
+@pytest.fixture
+def start(cluster):
+    """Runs a command in the background. Hosts `a` and `b` have the template `web`."""
+    cluster.add_hosts("a", "b")
+    for host in "ab":
+        cluster.cli("template", "create", "web", "--host", host, "--size", "1MiB")
+    with contextlib.ExitStack() as closing:
+
+        def start(*words):
+            directory = cluster.directory / f"command-{words[0]}"
+            return closing.enter_context(cluster.cli.daemon(directory, *words))
+
+        yield start
+
+
+def create(name, host, label):
+    return ("vm", "create", name, "--host", host, "--template", "web", "--label", label)
+
+
+def ending_of(command):
+    wait_until(lambda: not command.running(), "the command to end")
+    return command.exit_code()
+
+
+def turns(cluster):
+    return etcdctl(cluster, "operator", "get", "--prefix", "/caravan/placing/").stdout
+
+
+@contextlib.contextmanager
+def made_but_not_labelled(cluster, start, *words):
+    """A `vm create` that stands still for the length of the block, and so loses its turn."""
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/vms/new")
+        command = start(*words, "--etcd", gate.url)
+        gate.wait_until_closed()
+        command.freeze()
+        gate.open()
+        wait_until(lambda: not turns(cluster), "its turn to end")
+        yield command
+        command.thaw()
+        ending_of(command)
+
+
+def test_a_vm_that_has_left_before_it_was_told_to_stay_is_not_made(cluster, start):
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    with made_but_not_labelled(cluster, start, *create("new", "a", "licence=usb")) as command:
+        cluster.cli("drain", "a", "--to", "b")
+    assert command.exit_code() == FAILED and not cluster.vms()
+
+
+def test_a_command_that_has_lost_its_turn_brings_no_vms_together(cluster, start):
+    cluster.cli("rule", "create", "db", "--apart", "role=db")
+    cluster.cli(*create("old", "a", "role=db"))
+    with made_but_not_labelled(cluster, start, *create("new", "b", "role=db")) as command:
+        cluster.cli("migrate", "old", "--to", "b")
+    assert command.exit_code() == FAILED and list(cluster.vms()) == ["old"]
+
+
+def wait_for_a_turn_at_b(cluster, start, gate):
+    """A drain of `a` that has read the rules, and waits until the key `placing/b` is erased."""
+    cluster.cli("rule", "create", "db", "--apart", "role=db")
+    cluster.cli(*create("old", "a", "role=db"))
+    etcdctl(cluster, "operator", "put", "/caravan/placing/b", "taken")
+    gate.close_at(rb"/caravan/placing/b")
+    drain = start("drain", "a", "--to", "b", "--etcd", gate.url)
+    gate.wait_until_closed()
+    gate.open()
+    return drain
+
+
+def test_a_drain_that_has_waited_for_its_turn_reads_the_rules_again(cluster, start):
+    with Gate(cluster) as gate:
+        drain = wait_for_a_turn_at_b(cluster, start, gate)
+        cluster.cli("rule", "create", "dongle", "--stay", "role=db")
+        etcdctl(cluster, "operator", "del", "/caravan/placing/b")
+        assert ending_of(drain) == REFUSED
+
+
+def test_a_drain_that_is_interrupted_as_it_waits_starts_nothing(cluster, start):
+    with Gate(cluster) as gate:
+        drain = wait_for_a_turn_at_b(cluster, start, gate)
+        os.kill(drain.pid, signal.SIGTERM)
+        etcdctl(cluster, "operator", "del", "/caravan/placing/b")
+        assert ending_of(drain) == FAILED
+    assert cluster.cli("migration", "list") == []
+
+
+def test_a_drain_of_a_host_whose_agent_cannot_start_ends(cluster, start):
+    a = cluster.hosts["a"]
+    a.kill_agent()
+    with Gate(cluster) as gate:
+        gate.close_at(rb"")
+        a.command += ["--etcd", gate.url]
+        a.begin_start()
+        gate.wait_until_closed()
+        commands = start("drain", "a"), start("host", "check", "a")
+        assert [ending_of(command) for command in commands] == [FAILED, FAILED]
+
+
+def test_a_dry_run_makes_no_command_fail(cluster, start):
+    cluster.cli(*create("old", "a", "role=db"))
+    cluster.hosts["b"].freeze()  # So the dry run lasts for seconds.
+    dry_run = start("drain", "a", "--to", "b", "--dry-run")
+    wait_until(lambda: cluster.vms()["old"]["state"] == "migrating" or not dry_run.running(), "it")
+    assert cluster.cli("vm", "pause", "old", expect=DONE)[0]["state"] == "paused"

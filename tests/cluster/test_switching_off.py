@@ -1,0 +1,102 @@
+"""Whoever says that a host may be switched off, or starts its hook, holds its cordon."""
+
+import fcntl
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import FAILED, apply_herd, wait_until
+from harness.intruder import etcdctl
+
+
+def test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it(cluster):
+    a = cluster.add_host("a", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    cluster.add_host("b")
+    herd = apply_herd(cluster)
+    point = a.directory / "admitting"
+    point.touch()
+    with cluster.cli.daemon(cluster.directory / "move", "migrate", *herd, "--to", "b"):
+        wait_until(lambda: not point.exists(), "the source to stand still")
+        wait_until(lambda: b"alive" not in keys_of(cluster, "a"), "its lease to end")
+        report = cluster.cli("drain", "b", "--to", "a", expect=FAILED)
+    assert not report["source_empty"] and len(report["inbound_migrations"]) == 1
+
+
+def keys_of(cluster, host):
+    prefix = f"/caravan/hosts/{host}/"
+    return etcdctl(cluster, "operator", "get", "--prefix", "--keys-only", prefix).stdout
+
+
+@pytest.mark.parametrize(
+    "order", [("drain", "oslo0"), ("host", "cordon", "oslo0")], ids=["drain", "cordon"]
+)
+def test_a_roll_leaves_a_cordon_that_an_operator_orders_during_the_hook(cluster, fleet, order):
+    fleet.add_site("oslo", full=0, spares=1)
+    held = fleet.hold("oslo0")
+    fleet.roll()
+    wait_until(fleet.hooked, "the hook")
+    cluster.cli(*order)
+    held.unlink()
+    fleet.wait_for("done")
+    assert cluster.hosts["oslo0"].show()["cordoned_by"] == "operator"
+
+
+def test_a_roll_leaves_a_cordon_from_before_a_retry(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    mended = cluster.directory / "mended"
+    cluster.cli("fleet", "roll", "--exec", f"test -e {mended}", expect=FAILED)
+    cluster.cli("host", "cordon", "oslo0", "--reason", "bad RAM")
+    mended.touch()
+    cluster.cli("fleet", "retry")
+    cluster.cli("fleet", "resume")
+    assert cluster.hosts["oslo0"].show()["cordon_reason"] == "bad RAM"
+
+
+def test_nobody_lifts_a_cordon_while_a_hook_may_run(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    cluster.cli("host", "cordon", "oslo0")
+    fleet.hold("oslo0")
+    runner = fleet.roll()
+    wait_until(fleet.hooked, "the hook")
+    assert "in hand" in cluster.cli.error("host", "uncordon", "oslo0", expect=FAILED)
+    runner.kill()
+    cluster.cli("fleet", "resume", expect=FAILED)
+    assert "in hand" in cluster.cli.error("host", "uncordon", "oslo0", expect=FAILED)
+    cluster.cli("fleet", "cancel")
+    assert cluster.cli("host", "uncordon", "oslo0")["state"] == "ready"
+
+
+def test_an_agent_that_the_hook_has_restarted_is_not_taken_for_the_reboot(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    held = fleet.hold("oslo0")
+    fleet.roll("--expect-restart", "--return-timeout", "1s")
+    wait_until(fleet.hooked, "the hook")
+    cluster.hosts["oslo0"].kill_agent()
+    cluster.hosts["oslo0"].start()
+    held.unlink()
+    wait_until(lambda: fleet.status()["ended_unix_ms"], "the roll to end")
+    assert "has not restarted" in fleet.status()["hosts"][0]["reason"]
+    assert fleet.hosts_that_are("cordoned") == {"oslo0"}
+
+
+def test_a_runner_that_was_replaced_starts_no_hook(cluster, fleet):
+    """Its output has room for two lines, so it stands still as it says that the hook is due."""
+    fleet.add_site("oslo", full=0, spares=1)
+    reading, writing = os.pipe()
+    with open(reading, "rb") as output:
+        os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096) - 100))
+        command = cluster.cli.command("fleet", "roll", "--yes", "--exec", fleet.hook)
+        first = subprocess.Popen(command, env=cluster.cli.environment, stderr=writing)
+        os.close(writing)
+        try:
+            wait_until(lambda: fleet.status().get("runner"), "the roll to begin")
+            wait_until(lambda: fleet.steps()["oslo0"] == "servicing", "the hook to be due")
+            first.send_signal(signal.SIGSTOP)
+            cluster.cli("fleet", "cancel")
+            first.send_signal(signal.SIGCONT)
+            output.read()
+        finally:
+            first.kill()
+            first.wait()
+    assert fleet.hooked() == []

@@ -10,7 +10,7 @@ A stall makes the wait longer and the heartbeats older at once, so it was counte
 
 **Fix.** The limit is never less than the shortest lease (`Destination::report_overdue`).
 
-**Tests.** `Stopped.ASourceThatStallsForLessThanALeaseEndsNoLoan` and `Stopped.NorDoesADestination`.
+**Test.** `Stopped.ASourceThatStallsForLessThanALeaseEndsNoLoan`.
 
 A stop that is longer than a lease must end the loan, and so may break a request. The cluster test therefore measures stops itself (`harness/stops.py`), and
 allows a broken request only if the two agents took over 0.4 s to answer it just before, or that VM had answered nothing for over 0.4 s. A recall excuses nothing.

@@ -33,6 +33,9 @@ struct Metadata {
   std::atomic<bool> committed;
   // And its round is over, and has left this copy in quarantine.
   std::atomic<bool> quarantined;
+  // While it is kLent: no leave has been given for this loan, and no later agent has put it to
+  // etcd.
+  std::atomic<bool> before_leave;
 };
 
 }  // namespace caravan

@@ -252,6 +252,7 @@ void Source::carry_out(Pause pause) {
 void Source::carry_out(HandOver handover) {
   Vm& vm = *group()[handover.guest];
   if (handover.loan > 1) spdlog::info("migration={} vm={} is handed over again", id_, vm.name());
+  vm.metadata().before_leave = true;
   vm.metadata().standing = Standing::kLent;
   pausing_.erase(handover.guest);
   exporter_.hand_over(handover.guest);
@@ -271,6 +272,7 @@ void Source::carry_out(Redirect redirect) {
 }
 
 void Source::carry_out(NoteRound noted) {
+  group()[noted.guest]->metadata().before_leave = false;
   group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
 }
 

@@ -43,6 +43,16 @@ void World::Explorer::deaths(Host<P> World::*side) {
   if (host.life == Life::kDead) return may_happen("the host is back, with nothing", restart);
   if (host.life == Life::kAgentDown) {
     may("the agent restarts", restart);
+    const auto before_leave = [](const Copy& copy) { return copy.memory.before_leave; };
+    if (std::ranges::any_of(host.copies, before_leave)) {
+      may_happen("an agent without etcd resumes the guests that had no leave", [=](World& next) {
+        next.now_ += kLeaseWait;
+        for (Copy& copy : (next.*side).copies) {
+          if (std::exchange(copy.memory.before_leave, false))
+            copy = {Standing::kResident, true, kNever, std::nullopt, copy.memory};
+        }
+      });
+    }
   } else {
     may_fail(kSource ? "the source's agent dies" : "the destination's agent dies",
              [=](World& next) { next.crash_agent(next.*side); });
@@ -72,6 +82,7 @@ void World::Explorer::restart(World& world, Host<P>& host) {
   host.life = Life::kUp;
   world.etcd_.new_incarnation(host.kPart);
   for (Copy& copy : host.copies) {
+    copy.memory.before_leave = false;
     if (copy.standing == Standing::kArriving) copy.killed = true;
     if (copy.killed || !copy.whole()) copy = {.killed = copy.killed};
   }

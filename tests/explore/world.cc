@@ -102,6 +102,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             copy.standing = Standing::kLent;
             copy.running = false;
             memory.loan = handover.loan;
+            memory.before_leave = true;
             send(&Link::forward, {HandedOver{guest, handover.loan, handover.on_loan},
                                   memory.differs ? std::optional(memory.version) : std::nullopt});
           },
@@ -117,9 +118,13 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             send(&Link::forward, {Applied{guest, number}});
           },
           [&](Resend) { memory.differs |= arriving_.has_value(); },
-          [&](NoteRound noted) { copy.round = noted.round; },
+          [&](NoteRound noted) {
+            copy.round = noted.round;
+            memory.before_leave = false;
+          },
           [&](Resume) {
             if (copy.killed) return;
+            memory.before_leave = false;
             copy = {Standing::kResident, true, kNever, std::nullopt, memory};
             std::erase_if(host.local,
                           [&](const Event& e) { return std::get<Paused>(e).guest == guest; });

@@ -30,6 +30,7 @@ struct Copy {
     uint64_t checkpoints = 0;
     uint64_t reply_awaits = 0;  // The checkpoint, if a reply is held.
     uint32_t loan = 0;
+    bool before_leave = false;  // As noted beside a lent copy.
   };
 
   Standing standing = Standing::kNone;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/host/reconciler.h"
+#include "agent/host/settlement.h"
 #include "hypervisor/simulated/instance.h"
 #include "sim/world.h"
 
@@ -88,6 +89,7 @@ void Agent::live() {
 
   take_over_host();
   spawn("guests", [this] { serve_guests(); });
+  resume_guests_without_leave(*this, *this, *hypervisor_);
 
   records::Host record;
   record.set_name(machine_.name());

@@ -1,5 +1,7 @@
 // What a migration that cannot get on costs the VMs, and what it says of that.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -60,6 +62,51 @@ TEST_F(Hindered, ADestinationWithoutEtcdIsNamedAndTheLinkIsNot) {
   EXPECT_THAT(move->ending->reason(), HasSubstr("etcd"));
   EXPECT_THAT(move->ending->reason(), testing::Not(HasSubstr("link")));
   --etcd_cuts(destination);
+}
+
+TEST_F(Hindered, ANewAgentWithoutEtcdResumesAGuestThatHadNoLeave) {
+  const Names vms = make_guests(1, 0.5);
+  ASSERT_TRUE(write(vms[0], 1));
+  held = every(Kind::kDigests);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  ASSERT_TRUE(write(vms[0], 1));
+  cut_etcd(1);
+  source.kill_agent();
+  source.restart();
+  EXPECT_TRUE(live_on(source, vms, 2s));
+  EXPECT_TRUE(read(vms[0], 1));
+  cut_etcd(0);
+  EXPECT_EQ(finish(), Migration::ABORTED);
+}
+
+TEST_F(Hindered, ButNotOneThatHadLeave) {
+  const Names vms = make_guests(1, 0.5);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(source);
+  source.kill_agent();
+  source.restart();
+  EXPECT_FALSE(live_on(source, vms, 10s));
+  --etcd_cuts(source);
+  finish();
+}
+
+// Expected to fail: journal/open.md has it.
+TEST_F(Hindered, AGuestThatDiesAfterLeaveDoesNotWaitForEtcd) {
+  const Names vms = make_guests(1, 0.5);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  world.kill(copy(vms[0], destination));
+  const bool answers_in_time = live_on(source, vms, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers_in_time), "answers_in_time");
+  cut_etcd(0);
+  finish();
 }
 
 TEST_F(Hindered, AReasonQuotesTheRoundTripThatTheLinkHasNow) {

@@ -14,6 +14,7 @@
 #include "agent/daemon/ports.h"
 #include "agent/daemon/token.h"
 #include "agent/host/reconciler.h"
+#include "agent/host/settlement.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
@@ -278,6 +279,7 @@ Status run_agent(const AgentOptions& options) {
     processes.adopt(orphans, hypervisor);
   }
   std::thread([&] { processes.serve(hypervisor); }).detach();
+  resume_guests_without_leave(platform, lock, hypervisor);
 
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok()) self = join_fleet(registry, options, record, has_guests, endings);

@@ -71,6 +71,7 @@ Status Migrations::recover() {
   const Locked locked(host_.lock);
   for (MigrationEntry& entry : unsettled) allow_for_older_source(host_, entry);
   for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
+    vm->metadata().before_leave = false;  // What this agent asks of etcd may settle it otherwise.
     if (vm->metadata().quarantined) keep_in_quarantine(*vm);
   }
   take_up(std::move(unsettled));

@@ -24,6 +24,22 @@ Terms terms_of(const records::Migration& record) {
 
 }  // namespace
 
+void resume_guests_without_leave(Platform& platform, HostLock& lock, Hypervisor& hypervisor) {
+  const auto without_leave = [](const Vm& vm) {
+    return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave;
+  };
+  const Locked locked(lock);
+  if (hypervisor.select(without_leave).empty()) return;
+  platform.spawn("homecoming", [&platform, &lock, &hypervisor, without_leave] {
+    platform.sleep(kLeaseWait);
+    const Locked again(lock);
+    // One that has an observer was lent anew by this agent.
+    for (const auto& vm : hypervisor.select(without_leave)) {
+      if (vm->observer == nullptr) vm->take_residence();
+    }
+  });
+}
+
 bool awaits_outcome(const Vm& vm) {
   return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
 }

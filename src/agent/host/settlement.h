@@ -7,6 +7,11 @@
 
 namespace caravan {
 
+// For a new agent, which may have to wait for etcd. A lent guest that had no leave can commit
+// nowhere, so it runs here again once its lease is surely over, unless it has been taken up by
+// then.
+void resume_guests_without_leave(Platform& platform, HostLock& lock, Hypervisor& hypervisor);
+
 // Runs one end's protocol without a link and without moving a page, until it has nothing more to
 // ask of etcd. It is what remains of a migration that has ended, or that an earlier agent left.
 //

@@ -1,0 +1,21 @@
+# Lent VMs without leave waited for etcd
+
+Case: `commit:lent_vms_without_leave_wait_for_etcd`.
+
+**How it showed.** The source's agent was restarted during a loan, while etcd was down. No leave had been given, and still the VMs stayed stopped until etcd was back.
+
+**Cause.** Only etcd said whether leave had been given.
+
+**Fix.** The source notes `before_leave` beside a guest as it hands it over, and clears that before it sends a leave. A new agent waits out the longest lease, and then resumes the guests that still have the note.
+An agent that does reach etcd clears the notes before it asks anything, because it may propose `commit` for a group of which it has lost some. So with etcd everything goes as before.
+The exploration has the new step.
+
+**Test.** `Hindered.ANewAgentWithoutEtcdResumesAGuestThatHadNoLeave`, with `Hindered.ButNotOneThatHadLeave`.
+
+**Cost.** One byte of a guest's metadata, which was padding. An earlier version's guests have zero there, and wait for etcd. So do guests whose new agent loses etcd between reading their record and aborting it.
+
+## Still open
+
+A VM whose process dies on the destination after leave is silent for as long as neither host can settle the round in etcd, although the link is sound (seed 2003 of the independent check).
+The destination's `commit` may be on its way, so the source would have to run the VM on a refusal that no record holds, and a restart of either agent would forget it.
+We did not build that. `Hindered.AGuestThatDiesAfterLeaveDoesNotWaitForEtcd` shows it, and is expected to fail.

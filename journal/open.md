@@ -88,25 +88,18 @@ These are all that failed of a million at b284c63.
 
 ## The whole range
 
-- A drain whose link is cut before its first connection is up is refused after 3 s. It does not wait for `--resume-within` (`bench/range`, seeds 5 and 10).
-- With `--commit each`, 160 guests on 4 Mbit/s abort within seconds, because a lease runs out as a round is to commit (`bench/range`, seed 22).
 - With round trips of 370 to 700 ms, real drains take 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). We have not looked for the cause.
 - No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
 
 ## Endings
 
 - Lending 1.03 times what the way back carries costs `wan` its goal for the work kept: 91 to 94%, where 0.88 keeps 95 to 98% ([endings.md](endings.md#what-was-taken-out-of-the-planner)).
-- A path whose round trip grows by over 250 ms in mid-drain can never be dialled again, so a cut then ends in an abort. `Outbound::dial` goes by the first dial's time.
 - Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.
-- A cut that strikes a round of the commit can abort the drain, where it should only suspend it (range seeds 5108, 5466, 6272 and 7595). No VM is lost.
-- On links of a few Mbit/s a drain can creep on by small new lows for minutes, with its guests slowed (range seeds 5895, 7180, 7300 and 7863).
+- A cut that strikes the commit of a whole group can abort the drain, where it should only suspend it ([bug-aborted-rounds.md](bug-aborted-rounds.md)). No VM is lost.
 - Seeds 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 report too short a stall, and in 400091605 a guest that is paused as its host freezes is not as the operator was told. They were run just before ebef43e, and have not been looked into.
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
 - A slowed guest takes no step while its agent is frozen.
-- Only the copying is watched for progress. A survey, an offer or the sending of maps can wait for ever on a peer whose heartbeats go on.
-- A paused migration whose link is cut twice, with nothing landing in between, has one `--resume-within` for both cuts.
-- The reason for a plain partition also mentions the MTU.
 - `Lent::standing_until` serves for three different waits, and would read better as two fields.
 - The planner is not much smaller than it was ([endings.md](endings.md)).
 
@@ -119,10 +112,7 @@ These are all that failed of a million at b284c63.
 
 None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-and-c9126b2) says how the check was run.
 
-- A drain can go round in circles. At cba40f1, 8 guests of 2 MiB wrote 3,000 pages a second each on a full source, with 5 Mbit/s there and 0.1 back. What was left fell to about 4.9 MB and jumped back to 6.8 MB, five times in ten minutes,
-  with the guests slowed throughout and no abort. Either each round makes a tiny new low, or the clock that stands for a setback does not run out; we have not found which. On an earlier commit the same drain aborted after 634 s.
 - A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
-- The path that cannot be dialled again, under [Endings](#endings), is real: a round trip that grew from 1 ms to 300 or 400 ms did it in all five trials. The reason says that the link did not come back, and blames the MTU.
 - In 26 of 602 drains on shaped links, a lease ran out just as the VMs were to commit, and the drain aborted where it could have tried again. At least two had no fault at all: 2 Mbit/s with 0.3 back and 400 ms, and with 0.5 back, 40 ms and 3% loss.
 - After the source's agent has restarted, a committed drain reports 0 for `seconds`, `pages_verified` and `stall_ms`, which it does not know.
 - At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.

@@ -25,6 +25,7 @@ class RateMeter {
     last_time_ = now;
   }
 
+  void set_window(Duration window) { window_s_ = to_seconds(window); }
   double per_second() const { return seconds_ > 0 ? amount_ / seconds_ : 0; }
 
  private:

@@ -36,6 +36,7 @@ Status Destination::handle(Lane, const Message& message) {
   const wire::Header& header = message.header;
   const State& copy = protocol_.state().copy;
   if (is<Waiting>(copy) && header.has_offer() && !importer_) return on_offer(header.offer());
+  if (header.heartbeat().link_proven()) prove_link();
   if (header.heartbeat().has_bandwidth_bits_per_s())
     new_bandwidth_ = header.heartbeat().bandwidth_bits_per_s();
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
@@ -106,6 +107,7 @@ bool Destination::consider_offer() {
   }();
   if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {
+    accept.set_retries_rounds(true);
     *send().mutable_accept() = accept_.emplace(std::move(accept));
     return true;
   }
@@ -163,6 +165,9 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   report_overdue();
   send_home_those_due();
   tally(*heartbeat.mutable_tally());
+  if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
+    heartbeat.set_guests_booted(group().size() - building->unbooted.size());
+  heartbeat.set_registry_away(registry_away_);
   if (importer_) importer_->tick(heartbeat);
   if (borrower_) borrower_->tick(heartbeat);
   wake(Duty::kWork);
@@ -394,12 +399,15 @@ void Destination::carry_out(SendHome home) {
 
 void Destination::carry_out(RollBack roll_back) {
   Vm& vm = *group()[roll_back.guest];
+  vm.metadata().standing = Standing::kArriving;  // Its round may have been aborted.
+  vm.metadata().migration = id_;
   const Instant turn_away_at = protocol_.state().facts.lease_end + kLapseGrace;
   vm.execution().set_lease(Instant{}, turn_away_at);
   borrower_->note_departure(roll_back.guest, turn_away_at);
   if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);
   borrower_->roll_back(roll_back.guest);
   importer_->unseal(roll_back.guest);
+  withdraw_digests(roll_back.guest);
   if (!vm.output().redirected()) unasked_[roll_back.guest] = {now(), count_leases() + kLeaseSlack};
   wake(Duty::kWork);
 }

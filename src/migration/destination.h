@@ -47,6 +47,7 @@ class Destination final : public Participant, public Reclaimable {
 
   const protocol::DestinationProtocol& rules() const { return protocol_; }
   bool suspended() const { return protocol_.suspended(); }
+  void note_registry(bool away) { registry_away_ = away; }  // The source is told.
   bool in_doubt() const;
   bool committed() const;
   std::vector<std::string> moved() const;
@@ -132,6 +133,7 @@ class Destination final : public Participant, public Reclaimable {
   Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
   Instant leased_since_{};        // Without a break, and since the last leave.
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
+  bool registry_away_ = false;
 };
 
 }  // namespace caravan

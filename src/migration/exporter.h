@@ -39,6 +39,7 @@ class Exporter {
   void resume(const wire::Resumed& resumed);
 
   // While it is paused no guest is due or slowed, and only pages that are asked for are sent.
+  bool paused() const { return paused_; }
   void set_paused(bool paused);
   void set_bandwidth(uint64_t bits_per_s) { gauge_.set_bandwidth(bits_per_s); }
   uint64_t bandwidth_bits_per_s() const { return gauge_.bandwidth_bits_per_s(); }

@@ -292,7 +292,18 @@ void Importer::report_if_audited(GuestIndex guest) {
   if (!borrowed(guest) || untried_.contains(guest) || !audit_->complete(guest) ||
       !digests_sent_.insert(raw(guest)))
     return;
-  *destination_.send(Lane::kBulk).mutable_digests() = audit_->digests(guest);
+  // Checkpoints share the lane, and cannot wait for all of a large guest's.
+  const wire::Digests all = audit_->digests(guest);
+  const uint32_t most = offer().digest_slice_blocks();
+  for (auto next = all.blocks().begin(); next != all.blocks().end();) {
+    const ptrdiff_t left = all.blocks().end() - next;
+    const auto end = next + (most == 0 ? left : std::min<ptrdiff_t>(left, most));
+    wire::Digests& slice = *destination_.send(Lane::kBulk).mutable_digests();
+    slice.set_guest(all.guest());
+    slice.set_loan(all.loan());
+    slice.mutable_blocks()->Add(std::exchange(next, end), end);
+    slice.set_more(end != all.blocks().end());
+  }
   destination_.tell(protocol::Audited{guest});
 }
 

@@ -203,10 +203,16 @@ void Lender::fill(std::span<Staged> checkpoints) {
 
 Status Lender::receive(GuestIndex guest, const wire::Digests& digests) {
   if (!audits(guest, digests.loan())) return ok();  // That is over.
-  if (digests_[guest].match || std::cmp_not_equal(digests.blocks_size(), audit_.blocks(guest))) {
+  wire::Digests& slices = digests_[guest].slices;
+  slices.MergeFrom(digests);
+  const size_t blocks = slices.blocks_size();
+  if (digests_[guest].match ||
+      (digests.more() ? blocks >= audit_.blocks(guest) : blocks != audit_.blocks(guest))) {
+    slices.Clear();
     return protocol_error("digests that were not expected");
   }
-  digests_[guest].theirs = digests;
+  if (digests.more()) return ok();
+  digests_[guest].theirs = std::exchange(slices, {});
   judge(guest);
   return ok();
 }

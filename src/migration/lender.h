@@ -82,7 +82,8 @@ class Lender final : public Reclaimable {
   };
 
   struct Digests {
-    std::optional<wire::Digests> theirs;
+    std::optional<wire::Digests> theirs;  // Once all of its slices have come.
+    wire::Digests slices;
     bool match = false;
   };
 

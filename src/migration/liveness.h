@@ -15,6 +15,15 @@ class Liveness {
  public:
   explicit Liveness(Instant now) : began_at_(now), heard_at_(now) {}
 
+  // A new link may come up behind the queue that ended the last, and never see the path empty. So
+  // the round trip of earlier links stands, until a longer one has proved to be the path's own.
+  Liveness for_new_link(Instant now) const {
+    Liveness next(now);
+    if (shortest_ || earlier_) next.earlier_ = round_trip();
+    if (earlier_) next.floor_ = floor_;
+    return next;
+  }
+
   void fill(wire::Heartbeat& heartbeat, Instant now) const {
     heartbeat.set_sent_ns(now.time_since_epoch().count());
     heartbeat.set_echo_ns(peer_sent_ns_);
@@ -33,13 +42,17 @@ class Liveness {
     latest_ = taken;
     shortest_ = std::min(shortest_.value_or(taken), taken);
     slowest_ = std::max(slowest_ - slowest_ / kHeartbeatsRemembered, taken);
+    if (floor_.follow(taken, now) > kPathMemory) earlier_.reset();
   }
 
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
   // The shortest seen, which is that of an empty link.
-  Duration round_trip() const { return shortest_.value_or(Duration::zero()); }
+  Duration round_trip() const {
+    const Duration own = shortest_.value_or(earlier_.value_or(Duration::zero()));
+    return std::min(own, earlier_.value_or(own));
+  }
   // The first round trip may have met an outage, so a path counts as short until a second is over.
   Duration proven_round_trip() const {
     return echoed_ >= first_answer_at_ ? round_trip() : Duration::zero();
@@ -50,6 +63,24 @@ class Liveness {
 
  private:
   static constexpr int kHeartbeatsRemembered = 5s / kTickInterval;
+  // No guest may be lent on a path that has grown until this is over, which must leave it time.
+  static constexpr Duration kPathMemory = kPatience / 4;
+
+  // Round trips keep coming back to that of their path, and never fall below it. A queue's wander.
+  struct Floor {
+    // Returns for how long it has stood.
+    Duration follow(Duration taken, Instant now) {
+      constexpr Duration kLongestAbsence = 3s;
+      const Duration margin = level / 8;
+      if (taken < level - margin || now - touched_at > kLongestAbsence) *this = {taken, now, now};
+      if (taken <= level + margin) touched_at = now;
+      return touched_at - since;
+    }
+
+    Duration level{};
+    Instant since{};
+    Instant touched_at{};
+  };
 
   Instant began_at_;
   Instant heard_at_;
@@ -59,6 +90,8 @@ class Liveness {
   std::optional<Duration> shortest_;
   Duration slowest_{};
   Duration latest_{};
+  std::optional<Duration> earlier_;
+  Floor floor_;
 };
 
 }  // namespace caravan

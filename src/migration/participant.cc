@@ -16,16 +16,39 @@ Participant::~Participant() {
 
 bool Participant::produce(Lane lane, Message& message) {
   if (!link_up_) return false;
+  // Digests take turns with checkpoints, which replies wait for.
+  constexpr size_t kTurnBytes = 2048;
+  if (lane == Lane::kBulk && !bulk_.empty() && digest_bytes_ >= kTurnBytes) {
+    digest_bytes_ = 0;
+    message.clear();
+    if (produce_more(lane, message)) {
+      bytes_sent_ += message.wire_bytes();
+      return true;
+    }
+  }
   message.clear();
   if (std::deque<wire::Header>& queued = outbox(lane); !queued.empty()) {
     message.header = std::move(queued.front());
     queued.pop_front();
+    if (message.header.has_digests()) digest_bytes_ += message.wire_bytes();
     if (message.header.has_word()) strike_out_dead(*message.header.mutable_word());
   } else if (!produce_more(lane, message)) {
     return false;
   }
   bytes_sent_ += message.wire_bytes();
   return true;
+}
+
+bool Participant::produce_brief(Message& message) {
+  constexpr size_t kBriefBytes = 1024;
+  return !control_.empty() && control_.front().ByteSizeLong() <= kBriefBytes &&
+         produce(Lane::kControl, message);
+}
+
+void Participant::withdraw_digests(GuestIndex guest) {
+  std::erase_if(bulk_, [&](const wire::Header& queued) {
+    return queued.has_digests() && queued.digests().guest() == raw(guest);
+  });
 }
 
 // A word must be true when it is sent, and may have waited for the link.
@@ -42,6 +65,7 @@ void Participant::consume(Lane lane, const Message& message) {
   if (message.header.has_heartbeat()) liveness_.hear(message.header.heartbeat(), now());
   check_liveness();  // An agent that has stood still must not act on what was said meanwhile.
   if (!link_up_ && !message.header.has_word()) return;  // A word holds for good.
+  peer_took_link_ = true;
   bytes_received_ += message.wire_bytes();
   give_up_unless(receive(lane, message));
   // Many messages call for an answer. An honest peer takes them as fast as they come.
@@ -94,16 +118,23 @@ void Participant::link_failed(const Status& why) {
   if (!std::exchange(link_up_, false)) return;
   tell(
       protocol::LinkLost{tidy_text(fmt::format("lost the link to {}: {}", peer(), message_of(why))),
-                         /*reset=*/why.code() != Code::kDeadlineExceeded});
+                         /*reset=*/why.code() != Code::kDeadlineExceeded && peer_took_link_});
   wake(Duty::kAttend);
+}
+
+// Nothing has begun, so a peer that etcd no longer shows alive is not worth waiting for.
+void Participant::first_link_failed(const Status& why) {
+  link_up_ = false;
+  tell(protocol::LinkLost{tidy_text(message_of(why)), /*reset=*/true, protocol::Verdict::kRefused});
 }
 
 void Participant::relinked() {
   control_.clear();
   bulk_.clear();
-  liveness_ = Liveness(now());
+  liveness_ = liveness_.for_new_link(now());
   link_up_ = true;
   unproven_since_ = now();
+  peer_took_link_ = false;
   on_new_link();
 }
 

@@ -40,6 +40,8 @@ class Participant : public GuestObserver {
   // The next thing to send on a lane, if there is one. It is asked for only when the lane has room,
   // so that choices are made as late as possible.
   bool produce(Lane lane, Message& message);
+  // The same for the control lane, if the next thing is queued and small, as a heartbeat is.
+  bool produce_brief(Message& message);
   void consume(Lane lane, const Message& message);
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
@@ -48,6 +50,7 @@ class Participant : public GuestObserver {
   void await_link() { liveness_ = Liveness(now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
   void link_failed(const Status& why);
+  void first_link_failed(const Status& why);  // There has never been one.
   // There is a new link, and no call for the last is still under way.
   void relinked();
   bool link_up() const { return link_up_; }
@@ -68,7 +71,9 @@ class Participant : public GuestObserver {
   void give_up_unless(const Status& status);
   // Queues a message, for the caller to fill in.
   wire::Header& send(Lane lane = Lane::kControl);
-  // Pages have landed by this link.
+  // Digests that are still queued when their loan ends would only hold up those of the next.
+  void withdraw_digests(GuestIndex guest);
+  // Pages have landed by this link, or the migration is paused.
   void prove_link();
   void wake(Duty duty) const { wake_(duty); }
 
@@ -148,9 +153,11 @@ class Participant : public GuestObserver {
   Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
+  bool peer_took_link_ = true;             // A later one may be left of a dial that has failed.
   std::deque<protocol::Event> events_;     // The first is the one that is being stepped.
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;
+  size_t digest_bytes_ = 0;  // Since checkpoints last had a turn.
   uint64_t bytes_sent_ = 0;
   uint64_t bytes_received_ = 0;
 };

@@ -111,7 +111,7 @@ uint32_t Report::count_on_loan() const {
 
 bool Report::excused() const {
   return paused_by_ || obstacle() == Migration::ETCD ||
-         !is<Open, Recording, Abandoning, InDoubt>(state_.commit);
+         !is<Open, Recording, Abandoning, InDoubt, Deciding>(state_.commit);
 }
 
 void Report::note(const wire::Capacity& capacity) {
@@ -146,7 +146,8 @@ void Report::tick() {
   const auto* const copying = std::get_if<source_copy::Copying>(&state_.copy);
   if (const auto* recording = std::get_if<Recording>(&state_.commit)) {
     asking_etcd_since_ = recording->since;
-  } else if (is<Abandoning>(state_.commit) || (copying != nullptr && copying->awaits_registry)) {
+  } else if (is<Abandoning, Deciding>(state_.commit) ||
+             (copying != nullptr && copying->awaits_registry)) {
     asking_etcd_since_ = asking_etcd_since_.value_or(source_.now());
   } else {
     asking_etcd_since_.reset();

@@ -97,6 +97,8 @@ Status Source::handle(Lane, const Message& message) {
   report_.hear(header);
   if (header.has_heartbeat()) {
     hear_of_silent(header.heartbeat().tally());
+    peer_lacks_registry_ = header.heartbeat().registry_away();
+    guests_booted_ = std::min<uint32_t>(header.heartbeat().guests_booted(), group().size());
     return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
   }
 
@@ -129,7 +131,7 @@ void Source::hear_of_silent(const wire::Tally& tally) {
 Status Source::on_accept(const wire::Accept& accept) {
   RETURN_IF_ERROR(exporter_.accept(accept));
   lender_.prepare();
-  tell(Admitted{});
+  tell(Admitted{accept.retries_rounds()});
   return ok();
 }
 
@@ -168,13 +170,22 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
+  if (exporter_.paused() && protocol_.state().facts.peer_present()) prove_link();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }
 
-// Besides its pages, each guest has to pass its audit, and to move.
 Remaining Source::remaining() const {
-  auto left = static_cast<int64_t>(exporter_.sender().frames_left());
+  using namespace source_copy;
+  const State& copy = protocol_.state().copy;
+  const Sender& sender = exporter_.sender();
+  if (is<Surveying>(copy)) return {sender.guests_to_survey(), "the survey of the VMs stands still"};
+  if (is<Offering>(copy)) return {1, terms().destination + " has not answered the offer"};
+  auto left = static_cast<int64_t>(sender.frames_left());
+  if (is<SendingMaps>(copy))
+    return {left + sender.maps_left() + std::ssize(group()) - guests_booted_,
+            terms().destination + " has not got the VMs ready"};
+  // Besides its pages, each guest has to pass its audit, and to move.
   for (const GuestIndex guest : group().indexes()) {
     if (!is<source_loan::Gone>(protocol_.loan(guest))) left += lender_.audited(guest) ? 1 : 2;
   }
@@ -222,6 +233,8 @@ void Source::send_handover() {
 // What the protocol orders.
 
 void Source::step(const Event& event) {
+  // It is the destination that has to commit, so etcd counts as away until both can reach it.
+  if (is<Reachable, Recorded>(event) && peer_lacks_registry_) return;
   if (is<Failing, Abort>(event) && protocol_.suspended()) link_up_ = false;  // It said no Resumed.
   if (is<GiveUp>(event)) report_.note_mismatches();
   for (const Effect& effect : advance(protocol_, event)) {

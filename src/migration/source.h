@@ -95,10 +95,12 @@ class Source final : public Participant {
   Lender lender_;
   Report report_;
   std::map<GuestIndex, std::unique_ptr<Vm::Stop>> pausing_;
-  wire::Handover handover_;  // Guests that pause together go in one message.
-  wire::Ready there_;        // The guests' processes on the destination.
-  protocol::Guests silent_;  // Those that show no life there.
-  wire::Pages returned_;     // Those of the last Returned.
+  wire::Handover handover_;           // Guests that pause together go in one message.
+  wire::Ready there_;                 // The guests' processes on the destination.
+  protocol::Guests silent_;           // Those that show no life there.
+  wire::Pages returned_;              // Those of the last Returned.
+  uint32_t guests_booted_ = 0;        // On the destination, while it builds.
+  bool peer_lacks_registry_ = false;  // As it last said.
 };
 
 }  // namespace caravan

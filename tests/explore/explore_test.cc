@@ -114,6 +114,16 @@ TEST(Exploration, TwoGuestsThatCommitEach) {
               IsSupersetOf({"committed", "parted", "taken back"}));
 }
 
+TEST(Exploration, OneGuestWhoseRoundIsAborted) {
+  EXPECT_THAT(explore({.guests = 1,
+                       .commit_each = true,
+                       .start = Start::kReady,
+                       .faults = 2,
+                       .writes = 1,
+                       .parts_stand_still = false}),
+              IsSupersetOf({"committed", "committed at the second try"}));
+}
+
 TEST(Exploration, TheCommitOfOneGuest) {
   EXPECT_THAT(explore({.guests = 1, .start = Start::kAudited, .faults = 4}),
               IsSupersetOf({"committed", "taken back", "aborted in etcd", "quarantined"}));

@@ -150,7 +150,7 @@ std::string World::ending() const {
   const Guests all = terms_->all_guests();
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
-    return "committed";
+    return leave_revoked_ ? "committed at the second try" : "committed";
   if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
   if (any([](const Keys& keys) { return keys.outcome.has_value(); })) return "aborted in etcd";
   return "aborted alone";

@@ -188,6 +188,10 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  [&](Pause) { report(Paused{guest}); },
                  [&](RollBack) {
                    if (copy.running) violation_ = "a guest is rolled back while it executes";
+                   if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort)
+                     violation_ = "a guest is rolled back while its leave may stand";
+                   leave_revoked_ |= std::exchange(copy.round, std::nullopt).has_value();
+                   if (copy.whole()) copy.standing = Standing::kArriving;
                    memory.reply_awaits = 0;
                    std::erase_if(host.local, [&](const Event& event) {
                      return is<Audited, Checkpoint, Paused>(event) && *guest_in(event) == guest;

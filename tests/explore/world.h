@@ -202,6 +202,7 @@ class World {
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
   bool guest_died_before_list_ = false;  // On the destination. The group should go back whole.
+  bool leave_revoked_ = false;           // A guest has been given back after its round was aborted.
   const char* violation_ = nullptr;
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.

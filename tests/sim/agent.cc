@@ -113,7 +113,9 @@ void Agent::live() {
   serving_ = true;
   while (true) {
     sleep(Registry::kAliveInterval);
-    if (expect(registry_.keep_alive(*self))) reconciler.attend();
+    const bool alive = expect(registry_.keep_alive(*self));
+    host_->note_registry(alive);
+    if (alive) reconciler.attend();
   }
 }
 

@@ -34,6 +34,7 @@ constexpr const char* kRarePaths[] = {
     "a guest was inside its gate when that closed",
     "a guest came back with pages that had no receipt",
     "a guest was lent again",
+    "a guest whose round was aborted was given back",
     "a leave was declined",
     "a migration resumed",
     "a migration resumed after leave was given",

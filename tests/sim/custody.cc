@@ -71,6 +71,12 @@ void Custody::follow(Holding& holding) {
   const Standing standing = holding.copy->metadata().standing;
   if (standing == Standing::kGone) return end(holding);
   const Standing before = std::exchange(holding.standing, standing);
+  // A copy that is rolled back is whole no more, so that counts as its end.
+  if (before == Standing::kInDoubt && standing == Standing::kArriving && !holding.until) {
+    world_.chronicle.reach("a guest whose round was aborted was given back");
+    check_end(holding);
+    holding.whole_since.reset();
+  }
   // A resident that was killed between two steps can still be handed over, and is whole again then.
   if (holding.until && standing == Standing::kLent)
     holding.until = holding.whole_since = std::nullopt;

@@ -16,7 +16,7 @@ const Move::Member& Move::member(const std::string& name) const {
 void Move::Member::give_leave(const std::string& in_round) {
   if (std::exchange(round, in_round) == in_round) return;
   fate = Fate::kOpen;  // Its last round was abandoned.
-  leave_heard = false;
+  leave_heard = leave_accepted = false;
 }
 
 bool Move::may_commit(const Member& member) const {

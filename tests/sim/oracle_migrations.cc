@@ -90,6 +90,8 @@ void Oracle::sent(const Crossing& crossing) {
   for (const wire::Handover::Guest& handed : header.handover().guests()) {
     if (!handed.on_loan()) chronicle.reach("a full source handed over without a loan");
     if (handed.loan() > 1) chronicle.reach("a guest was lent again");
+    Move::Member& member = move.members.at(handed.guest());
+    if (member.fate == Move::Fate::kAborted) member.leave_stands = false;
   }
   if (header.has_returned()) move.frames_requested.clear();  // It has forgotten its faults.
   if (!header.returned().written().pages().empty())
@@ -105,7 +107,8 @@ void Oracle::sent(const Crossing& crossing) {
   const std::string round = round_id(move.id, header.leave().round());
   for (const uint32_t guest : header.leave().guests()) {
     Move::Member& member = move.members.at(guest);
-    if (member.round != round && (member.fate > Move::Fate::kAborted || member.leave_accepted))
+    const bool may_win = member.fate == Move::Fate::kOpen && member.leave_accepted;
+    if (member.round != round && (member.fate > Move::Fate::kAborted || may_win))
       chronicle.violation("P3: {} gives a second leave for {}", move.id, member.life->spec.name);
     member.give_leave(round);
     member.leave_stands = true;

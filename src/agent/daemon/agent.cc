@@ -185,6 +185,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
     const Status alive = host.registry.keep_alive(host.self);
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
+    host.note_registry(alive.ok());
     if (setback.exchange(false)) reconciler.alert();
     if (alive.ok()) reconciler.attend();
   }

@@ -85,7 +85,7 @@ void Driver::plug_in(std::shared_ptr<Carrier> link, std::function<void()> on_mes
   Locked locked(host_.lock);
   link_ = link;
   locked.unlock();
-  connect_ports(*link);
+  if (link) connect_ports(*link);
 }
 
 void Driver::relink_with(std::function<std::shared_ptr<Carrier>()> next) {
@@ -98,9 +98,12 @@ void Driver::relink_with(std::function<std::shared_ptr<Carrier>()> next) {
 
 // Once the last link is closed nothing more comes by it, so what has landed by then is final.
 void Driver::relink(const std::shared_ptr<Carrier>& link) {
-  close_link();
   Locked locked(host_.lock);
+  // This comes first, or the closing would be taken for the peer's reset.
   participant_->link_failed(error(Code::kDeadlineExceeded, "it was given up"));
+  locked.unlock();
+  close_link();
+  locked.lock();
   earlier_traffic_ = traffic().value_or(earlier_traffic_);
   link_ = link;
   bandwidth_.reset();
@@ -114,7 +117,10 @@ std::shared_ptr<Carrier> Driver::current_link() {
   return link_;
 }
 
-bool Driver::link_cut_off() { return current_link()->cut_off(); }
+bool Driver::link_cut_off() {
+  const std::shared_ptr<Carrier> link = current_link();
+  return link && link->cut_off();
+}
 
 void Driver::close_link() {
   if (const std::shared_ptr<Carrier> link = current_link()) link->close();
@@ -141,6 +147,12 @@ void Driver::connect_ports(Carrier& link) {
           [this](const Status& why) {
             const Locked locked(host_.lock);
             participant_->link_failed(why);
+          },
+      .produce_brief =
+          [this](Message& message) {
+            const Locked locked(host_.lock);
+            on_message_();
+            return participant_->produce_brief(message);
           },
   });
 }

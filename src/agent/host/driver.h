@@ -23,8 +23,8 @@ class Driver {
   // Starts the clock and the workers. `on_tick` is called with the lock, after the participant's
   // tick.
   void start(std::function<void()> on_tick = [] {});
-  // Connects the participant to its first link. `on_message` is called with the lock, between any
-  // two messages.
+  // Connects the participant to its first link, if it has one. `on_message` is called with the
+  // lock, between any two messages.
   void plug_in(
       std::shared_ptr<Carrier> link, std::function<void()> on_message = [] {});
   // From then on `next` is called now and then, and soon after `hasten_relink`, without the lock.
@@ -58,7 +58,7 @@ class Driver {
   Host& host_;
   const std::string id_;
   Participant* participant_ PT_GUARDED_BY(host_lock) = nullptr;
-  std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);      // Null until it is plugged in.
+  std::shared_ptr<Carrier> link_ GUARDED_BY(host_lock);      // Null until there is one.
   std::optional<uint64_t> bandwidth_ GUARDED_BY(host_lock);  // As last set on that link.
   Carrier::Traffic earlier_traffic_ GUARDED_BY(host_lock){};
   bool shunning_ GUARDED_BY(host_lock) = false;

@@ -27,11 +27,17 @@ struct Host {
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 
+  bool registry_away GUARDED_BY(host_lock) = false;  // It did not take the last sign of life.
+
   FrameStore& frame_store = hypervisor.store();  // It has a lock of its own.
 
   const std::string& name() const { return self.host; }
   FrameStore& store() const { return frame_store; }
 
+  void note_registry(bool answers) EXCLUDES(host_lock) {
+    const Locked locked(lock);
+    registry_away = !answers;
+  }
   // OK if the host takes new VMs.
   Status check_open() const EXCLUDES(host_lock);
 

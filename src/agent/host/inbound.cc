@@ -16,18 +16,17 @@ constexpr Duration kPollInterval = 500ms;
 
 }  // namespace
 
-Inbound::Inbound(Host& host, std::string id, std::string source)
-    : host_(host), id_(std::move(id)), source_(std::move(source)), driver_(host, id_) {}
+Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt)
+    : host_(host),
+      id_(std::move(id)),
+      source_(std::move(source)),
+      driver_(host, id_),
+      attempt_(attempt) {}
 
 void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
                   const std::optional<std::string>& ending) {
-  const bool known = !ending;
-  if (known) {
-    const MutexLock lock(mutex_);
-    attempt_ = 0;
-  }
   Destination::Ticket ticket =
-      known ? fetch_ticket() : Destination::Ticket{id_, source_, host_.name()};
+      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)
@@ -37,8 +36,13 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending) destination_->tell(protocol::GiveUp{*ending});
+    // A source that has never had a link waits to hear what has landed, which is nothing.
+    if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
   }
-  driver_.start([this]() REQUIRES(host_lock) { publish(); });
+  driver_.start([this]() REQUIRES(host_lock) {
+    destination_->note_registry(host_.registry_away);
+    publish();
+  });
   driver_.plug_in(std::move(link));
   driver_.relink_with([this] {
     const MutexLock lock(mutex_);

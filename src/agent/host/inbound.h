@@ -13,7 +13,8 @@ namespace caravan {
 // A migration to this host, from the source's first connection to its record in the registry.
 class Inbound {
  public:
-  Inbound(Host& host, std::string id, std::string source);
+  // With an `attempt`, it takes the links of later ones from the start.
+  Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt = {});
 
   const std::string& id() const { return id_; }
 

@@ -232,16 +232,18 @@ void Migrations::cancel_all(const std::string& reason) {
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {
-  if (hello.attempt() > 0) {
+  {
     const MutexLock lock(mutex_);
     for (const auto& inbound : inbound_) {
       if (inbound->relink(hello, link)) return;
     }
   }
-  const auto inbound = std::make_shared<Inbound>(host_, hello.migration(), hello.source());
-  launch(inbound, [inbound, hello, link = std::move(link), ending = ending_of(hello)] {
-    inbound->run(hello, link, ending);
-  });
+  const std::optional<std::string> ending = ending_of(hello);
+  const auto inbound =
+      std::make_shared<Inbound>(host_, hello.migration(), hello.source(),
+                                ending ? std::nullopt : std::optional(hello.attempt()));
+  launch(inbound,
+         [inbound, hello, link = std::move(link), ending] { inbound->run(hello, link, ending); });
 }
 
 // What to tell a source that dials again for a migration that is not under way here.
@@ -252,6 +254,7 @@ std::optional<std::string> Migrations::ending_of(const wire::Hello& hello) const
         status.state() == api::Migration::ABORTED && !status.reason().empty())
       return status.reason();
   }
+  if (hello.first_link()) return std::nullopt;
   return fmt::format("{} has given the migration up, or its agent has restarted", host_.name());
 }
 

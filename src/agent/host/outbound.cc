@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kPublishInterval = 100ms;
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kRedialMargin = 250ms;
 
 // A small group is over before a second stream could help it.
 size_t bulk_streams_for(const records::Migration& record) {
@@ -64,14 +63,17 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
 
 void Outbound::run(const HostEntry& destination) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
-  if (const auto link = connect(destination); !link.ok()) {
+  const Status opened = open(destination);
+  const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
+  if (!link.ok()) {
     const Locked locked(host_.lock);
-    source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
-    source_->link_failed(link.status());
-  } else {
-    driver_.plug_in(*link, [this]() REQUIRES(host_lock) { pass_fault_point(); });
-    driver_.relink_with([this, destination] { return dial_again(destination); });
+    // A destination that has not answered at all may only be cut off.
+    if (!opened.ok() || !absl::IsDeadlineExceeded(link.status()))
+      source_->tell(protocol::GiveUp{message_of(link.status()), protocol::Verdict::kRefused});
+    source_->first_link_failed(link.status());
   }
+  driver_.plug_in(link.value_or(nullptr), [this]() REQUIRES(host_lock) { pass_fault_point(); });
+  driver_.relink_with([this, destination] { return dial_again(destination); });
   driver_.run_to_end(record_, [this] { attend(); });
   {
     const Locked locked(host_.lock);
@@ -85,12 +87,11 @@ void Outbound::run(const HostEntry& destination) {
   if (!options_.dry_run()) settle();
 }
 
-Result<std::shared_ptr<Carrier>> Outbound::connect(const HostEntry& destination) {
+Status Outbound::open(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  if (!options_.dry_run()) RETURN_IF_ERROR(host_.registry.open_migration(host_.self, record_));
-  return dial(destination);
+  return options_.dry_run() ? ok() : host_.registry.open_migration(host_.self, record_);
 }
 
 // A link that is cut off is kept until there is a new one.
@@ -107,6 +108,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   const std::string& name = destination.record.name();
   ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(destination.record.data_address()));
   wire::Hello hello;
+  hello.set_first_link(attempts_ > 0 && !had_link_);
   hello.set_attempt(attempts_++);
   hello.set_resume_within_ms(resume_within(options_) / 1ms);
   hello.set_source_incarnation(host_.self.number);
@@ -117,13 +119,23 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
     const Locked locked(host_.lock);
     hello.set_bandwidth_bits_per_s(source_->bandwidth_bits_per_s());
   }
-  const Instant began = host_.lock.now();
-  auto link =
-      host_.platform.dial({name, address, connect_within_}, hello, bulk_streams_for(record_));
-  // The migration's end waits for a dial that is under way, so later ones are given less time.
-  if (!connect_within_) connect_within_ = kRedialMargin + (host_.lock.now() - began);
-  if (link.ok()) return link;
-  return error(link.status().code(), "cannot reach host {}: {}", name, message_of(link.status()));
+  // A dial takes as long as the path needs, and the migration's end does not wait for it.
+  const BackgroundCall<Result<std::shared_ptr<Carrier>>> dialling(
+      host_.platform,
+      [&platform = host_.platform, peer = Peer{name, address}, hello,
+       streams = bulk_streams_for(record_)] { return platform.dial(peer, hello, streams); });
+  std::optional<Result<std::shared_ptr<Carrier>>> link;
+  while (!(link = dialling.result(kPollInterval))) {
+    const Locked locked(host_.lock);
+    if (at_end(source_->rules().state().commit))
+      return error(Code::kCancelled, "the migration has ended");
+  }
+  had_link_ |= link->ok();
+  if (link->ok()) return *link;
+  const Locked locked(host_.lock);
+  if (connected_in_vain(link->status()) && source_->rules().suspended())
+    source_->tell(protocol::LinkLost{message_of(link->status())});
+  return error(link->status().code(), "cannot reach host {}: {}", name, message_of(link->status()));
 }
 
 // An open record is how everybody knows that a host may hold the only copy of a guest.

@@ -40,7 +40,7 @@ class Outbound {
   void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 
  private:
-  Result<std::shared_ptr<Carrier>> connect(const HostEntry& destination);
+  Status open(const HostEntry& destination);
   Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
   std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
   bool follow_settlement();
@@ -65,7 +65,7 @@ class Outbound {
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;
   uint32_t attempts_ = 0;  // Only one thread dials at a time.
-  std::optional<Duration> connect_within_;
+  bool had_link_ = false;
   uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
 
   mutable Mutex mutex_;  // Taken after the host's lock.

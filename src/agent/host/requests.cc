@@ -45,7 +45,8 @@ class Answerer {
     if (entry.outcome == Outcome::kAbort) return GiveUp{fmt::format("{} has aborted", peer_)};
     ASSIGN_OR_RETURN(const bool alive, host_.registry.is_alive(peer_));
     if (check.reset && !alive)
-      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_)};
+      return GiveUp{fmt::format("lost the link to {}, which shows no sign of life in etcd", peer_),
+                    check.verdict};
     return Reachable{};
   }
 

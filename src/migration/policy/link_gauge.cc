@@ -20,6 +20,7 @@ void LinkGauge::delivered(uint64_t bytes, Duration round_trip, Instant now) {
   // At first the figures are from before the load, and then TCP has to gather speed.
   if (now - *loaded_since_ < 2 * round_trip) return;
   bytes_delivered_ = std::max(bytes, bytes_delivered_);
+  delivery_.set_window(std::max(kDeliveryWindow, from_seconds(kWindowPages / pages_per_s())));
   delivery_.sample(bytes_delivered_, now);
   if (now - *loaded_since_ > kRampTime + kRampRoundTrips * round_trip)
     bytes_per_s_ = delivery_.per_second();

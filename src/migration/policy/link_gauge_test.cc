@@ -26,5 +26,15 @@ TEST(LinkGauge, AssumesTheLimitUntilTcpHasGatheredSpeed) {
     EXPECT_NEAR(after(time, round_trip), pages_per_s, 1) << to_seconds(time);
 }
 
+TEST(LinkGauge, TakesNoBurstOnASlowLinkForAChange) {
+  LinkGauge gauge(/*bandwidth_bits_per_s=*/0);
+  for (int tick = 0; tick < 20'000; ++tick) {
+    gauge.delivered(kPageBytes * 16 * (tick / 200), 1ms, Instant(1s + tick * 10ms));
+    if (tick > 10'000) {
+      ASSERT_NEAR(gauge.pages_per_s(), 8, 1) << tick;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace caravan::policy

@@ -28,7 +28,7 @@ void ReturnGauge::hear(const Sample& sample, Instant now) {
   const double seconds = to_seconds(time);
   const double pages = pages_in(sample.bytes - last.bytes);
   const Duration window =
-      sample.round_trip + std::clamp(from_seconds(kReturnWindowPages / std::max(1.0, pages_per_s_)),
+      sample.round_trip + std::clamp(from_seconds(kWindowPages / std::max(1.0, pages_per_s_)),
                                      kReturnWindow,
                                      has_been_full_ ? kLongestReturnWindow : kReturnWindow);
   const auto measure = [&](Ratio& rate, bool counts) -> std::optional<double> {

@@ -33,6 +33,9 @@ inline constexpr Duration kProbeTime = 600ms;
 
 // How long each rate remembers. The link's must follow a change, but not a single late heartbeat.
 inline constexpr Duration kDeliveryWindow = 300ms;
+// A message counts when all of it has come, so in either direction a slow link's must remember this
+// many pages.
+inline constexpr double kWindowPages = 200;
 // Guests write in bursts, and a loan lasts, so it is their long-run rate that counts.
 inline constexpr Duration kWritesWindow = 10s;
 // Resends rise as a wave is copied, and the decision to hand it over goes by their present rate.
@@ -46,8 +49,6 @@ inline constexpr Duration kHarvestTime = 2ms;
 // a round trip. It is believed once it covers a few messages' time.
 inline constexpr Duration kReturnWindow = 60ms;
 inline constexpr Duration kLeastReturnSample = 25ms;
-// A message counts when all of it has come, so on a slow way back it must remember this many pages.
-inline constexpr double kReturnWindowPages = 200;
 inline constexpr Duration kLongestReturnWindow = 2s;
 // A probe offers this many times what could be used. It lasts this long, besides the round trips in
 // which TCP gathers speed and those that the window needs, and it disturbs others only so often.

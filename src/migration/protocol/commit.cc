@@ -41,6 +41,15 @@ void enrol(const Round& round, Progress& progress, Turn& turn) {
   }
 }
 
+void unenrol(const Round& round, Turn& turn) {
+  for (const GuestIndex guest : round.guests) turn.raise(Unenrolled{guest});
+}
+
+// A round with a record of its own can be aborted alone, and its guests can join a later one.
+bool outlives_abort_of(const Round& round, const Turn& turn) {
+  return round.number > 0 && !turn.facts.trouble && turn.facts.peer_retries;
+}
+
 void note_commit(const Progress& progress, Turn& turn) {
   for (const GuestIndex guest : progress.kept) turn.order(NoteCommit{guest});
 }
@@ -163,7 +172,7 @@ Next on(const In<InDoubt, Deciding> auto& state, const Reconnected&, Turn& turn)
 }
 
 Next on(const InDoubt& state, Declined, Turn& turn) {
-  for (const GuestIndex guest : state.round.guests) turn.raise(Unenrolled{guest});
+  unenrol(state.round, turn);
   return abandon(state.progress, state.round, turn);
 }
 
@@ -180,13 +189,19 @@ Next on(const InDoubt& state, Tick, Turn& turn) {
 // The destination will never propose `commit`, so unless this end has, there is no more doubt.
 Next on(const Deciding& state, Declined, Turn& turn) {
   if (state.proposal == Outcome::kCommit) return kStay;
-  return Over{abort(turn)};
+  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
+  return on(InDoubt{state.progress, state.round}, Declined{}, turn);
 }
 
-Next on(const In<InDoubt, Deciding> auto& state, const Decided& decided, Turn& turn) {
-  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
-  note_commit(state.progress, turn);
-  return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
+Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
+  if (decided.outcome == Outcome::kCommit) {
+    note_commit(state.progress, turn);
+    return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
+  }
+  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
+  unenrol(state.round, turn);
+  state.progress.kept.clear();
+  return between_rounds(state.progress, turn);
 }
 
 // It never had the leave, or has seen the outcome in etcd.
@@ -343,8 +358,13 @@ Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
   return kStay;
 }
 
-Next on(const Proposing& state, Decided decided, Turn& turn) {
-  if (decided.outcome == Outcome::kAbort) return Over{abort(turn)};
+Next on(Proposing state, Decided decided, Turn& turn) {
+  if (decided.outcome == Outcome::kAbort) {
+    if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
+    unenrol(state.round, turn);
+    state.progress.kept.clear();
+    return Open{state.progress};
+  }
   note_commit(state.progress, turn);
   // A process can take seconds to exit, and the source should not wait for that.
   const Guests& kept = state.progress.kept;

@@ -5,7 +5,8 @@
 //
 // The *outcome* is `commit` or `abort`. Nobody writes `commit` before the source has given leave.
 // So until then either end aborts by itself, and that is final. After that an end does only what
-// etcd or its peer says, however long that takes.
+// etcd or its peer says, however long that takes. An `abort` of the whole group ends the migration.
+// That of a round of `--commit each` only sends its guests home, to go with a later round.
 //
 // After a commit, the *arrivals* list the guests that the destination runs, and the source runs the
 // rest. Whichever host writes the list claims every guest that it holds. The source waits a while
@@ -29,7 +30,7 @@ struct Progress {
   Guests kept;     // Those of this round whose copies here still wait for their fate.
 };
 
-//     ┌───────────────────────┬───────────┬────────────┬─────────────┐  the round has moved
+//     ┌───────────────────────┬───────────┬────────────┬─────────────┐  the round is over
 //     ▼                       │           │            │             │
 //   Open ─▶ Recording ─▶ InDoubt ─▶ Deciding ─▶ Unconfirmed ─▶ Settling
 //     ▲         ▼             │

@@ -145,6 +145,13 @@ TEST(SourceCommit, Rounds) {
       // Words about an earlier round.
       {Recording{b_audited, {2, {kB}}}, Recorded{1}, ""},
       {InDoubt{{2}, {2, {kB}}}, Word{1, {kA}}, ""},
+      {Deciding{{1}, kFirst, Outcome::kAbort}, Declined{1},
+       "Abandoning(Progress(1 0 [] []) Round(1 [0]) 10000ms), !Unenrolled(0)"},
+      {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort},
+       "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
+      {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
+      {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted,
+       {.peer_retries = false}},
       {InDoubt{{2}, {2, {kB}}}, Declined{1}, ""},
       {Deciding{{2}, {2, {kB}}}, Decided{1, Outcome::kAbort}, ""},
   }, {.commit_each = true}));
@@ -209,6 +216,9 @@ TEST(DestinationCommit, Proposing) {
       {proposing, Decided{0, Outcome::kCommit}, listing},
       {proposing, Decided{0, Outcome::kCommit}, listing + ", !Died(1)", {}, {kB}},
       {proposing, Decided{1, Outcome::kCommit}, ""},
+      {Proposing{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort},
+       "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
+      {Proposing{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
       {proposing, Abort{}, kAborted},
       {proposing, Abort{"", 0}, listing},
   }));

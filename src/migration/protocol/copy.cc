@@ -15,14 +15,14 @@ concept Active = In<S, Surveying, Offering, Probing, SendingMaps, Copying>;
 
 Next on(const auto&, const auto&, Turn&) { return kStay; }
 
-Next on(Surveying, Offered, Turn&) { return Offering{}; }
+Next on(const Surveying&, Offered, Turn&) { return Offering{}; }
 
-Next on(Offering, Admitted, Turn& turn) {
+Next on(const Offering&, Admitted, Turn& turn) {
   if (turn.terms.dry_run) return Probing{};
   return SendingMaps{};
 }
 
-Next on(SendingMaps, Built, Turn&) { return Copying{}; }
+Next on(const SendingMaps&, Built, Turn&) { return Copying{}; }
 
 Next on(Copying state, Renew renew, Turn& turn) {
   if (granted(renew) == 0s) return kStay;
@@ -47,12 +47,14 @@ Next on(Copying state, Reachable, Turn& turn) {
   return state;
 }
 
-Next on(Copying state, const Remaining& remaining, Turn& turn) {
-  if (!state.headway || remaining.left < state.headway->least_left) {
-    state.headway = {remaining.left, turn.now + kPatience, turn.now, turn.terms.resume_within};
+Next on(Active auto state, const Remaining& remaining, Turn& turn) {
+  if (!state.headway || remaining.left < state.headway->to_beat()) {
+    state.headway = {remaining.left, remaining.left, turn.now + kPatience, turn.now,
+                     turn.terms.resume_within};
     return state;
   }
   Headway& headway = *state.headway;
+  headway.most_left = std::max(headway.most_left, remaining.left);
   const Duration passed = turn.now - std::exchange(headway.seen_at, turn.now);
   if (!turn.facts.peer_present()) {
     const Duration making_up = std::min(passed, headway.for_making_up);
@@ -70,7 +72,7 @@ Next on(Copying state, const Remaining& remaining, Turn& turn) {
   return state;
 }
 
-Next on(Copying state, Excused, Turn&) {
+Next on(Active auto state, Excused, Turn&) {
   state.headway.reset();
   return state;
 }

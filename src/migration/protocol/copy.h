@@ -21,7 +21,8 @@ inline Duration granted(const Renew& renew) {
 //       └───────────┴──────┴──────┴────────────┴─────▶ Closing ─────┘
 namespace source_copy {
 
-// Progress is a new low-water mark of what is left to do. A new link, loan or plan is none.
+// Progress is a new low-water mark of what is left to do. A new link, loan or plan is none, and
+// neither is a round that ends about where the last one did.
 struct Headway {
   struct Mark {
     int64_t left = 0;
@@ -29,19 +30,24 @@ struct Headway {
   };
 
   int64_t least_left = 0;
+  int64_t most_left = 0;  // Since then.
   Instant give_up_at{};
   Instant seen_at{};
   Duration for_making_up{};  // A cut is allowed its length, and as much again while this lasts.
   // A setback may leave more to do than a minute can undo. So there is one second mark, which is
   // set when the policy has had time to answer. The clock stands while that keeps falling.
   std::optional<Mark> since_setback{};
+
+  // The further it has fallen back, the more it must gain, up to a quarter of what was left.
+  int64_t to_beat() const { return least_left - std::min(most_left - least_left, least_left) / 4; }
 };
 
-struct Surveying {};
-struct Offering {};
-struct Probing {};  // A dry run measures the link.
-struct SendingMaps {};
-struct Copying {    // Handovers, the audit and the rounds included.
+// Each phase has its own, since to reach the next is progress.
+struct Surveying { std::optional<Headway> headway; };
+struct Offering { std::optional<Headway> headway; };
+struct Probing { std::optional<Headway> headway; };  // A dry run measures the link.
+struct SendingMaps { std::optional<Headway> headway; };
+struct Copying {  // Handovers, the audit and the rounds included.
   bool granting = false;         // A lease has been granted over this link.
   bool awaits_registry = false;  // Until that has answered, there is no point in a handover.
   std::optional<Instant> registry_seen_at;

@@ -10,8 +10,8 @@ namespace {
 TEST(SourceCopy, Rules) {
   using namespace source_copy;
   EXPECT_EQ("", failures<State>({
-      {Surveying{}, Offered{}, "Offering"},
-      {Offering{}, Admitted{}, "SendingMaps"},
+      {Surveying{}, Offered{}, "Offering(-)"},
+      {Offering{}, Admitted{}, "SendingMaps(-)"},
       {SendingMaps{}, Built{}, "Copying(no no - -)"},
       {SendingMaps{}, Renew{at(3s), 400ms}, ""},
       {Copying{}, Renew{at(3s), 400ms}, "Copying(yes no - -), Send(Grant(3400ms))"},
@@ -34,7 +34,7 @@ TEST(SourceCopy, Rules) {
       {Closing{at(11s)}, Abort{}, "Closed"},
       {Closing{at(11s)}, LinkLost{}, "Closed"},
   }));
-  EXPECT_EQ("", failures<State>({{Offering{}, Admitted{}, "Probing"}}, {.dry_run = true}));
+  EXPECT_EQ("", failures<State>({{Offering{}, Admitted{}, "Probing(-)"}}, {.dry_run = true}));
   EXPECT_EQ("", failures<State>({{SendingMaps{}, Tick{}, "!GiveUp(aborted)"}}, {.timeout = 9s}));
   EXPECT_EQ("", failures<State>({{SendingMaps{}, Tick{}, ""}}, {.timeout = 11s}));
 }
@@ -64,20 +64,36 @@ TEST(DestinationCopy, Rules) {
   }));
 }
 
+TEST(SourceCopy, WatchesEveryPhase) {
+  using namespace source_copy;
+  const Headway stuck{.least_left = 100, .most_left = 100, .give_up_at = at(9s),
+                      .since_setback = {{100, at(1s)}}};
+  for (const State& state : {State(Surveying{stuck}), State(Offering{stuck}), State(Probing{stuck}),
+                             State(SendingMaps{stuck})}) {
+    EXPECT_TRUE(outcome_of<State>({state, Remaining{100}}, {}).ends_with("!GiveUp(aborted)"));
+    EXPECT_NE(outcome_of<State>({state, Remaining{50}}, {}).find("70000ms"), std::string::npos);
+  }
+  EXPECT_EQ("", failures<State>({{Surveying{stuck}, Offered{}, "Offering(-)"}}));
+}
+
 TEST(SourceCopy, GivesUpWithoutProgress) {
   using namespace source_copy;
   const auto with = [](Headway headway) { return Copying{.headway = headway}; };
-  const Headway stuck{100, at(9s), at(9s), 500ms, {{100, at(1s)}}};
-  const Headway set_back{100, at(50s), at(9s)};
-  const Headway recovering{100, at(50s), at(9s), 0s, {{300, at(9s)}}};
+  const Headway stuck{100, 100, at(9s), at(9s), 500ms, {{100, at(1s)}}};
+  const Headway set_back{100, 100, at(50s), at(9s)};
+  const Headway recovering{100, 300, at(50s), at(9s), 0s, {{300, at(9s)}}};
+  const Headway circling{100, 140, at(9s), at(9s), 0s, {{80, at(1s)}}};
   EXPECT_EQ("", failures<State>({
-      {Copying{}, Remaining{100}, "Copying(no no - Headway(100 70000ms 10000ms 30000ms -))"},
-      {with(stuck), Remaining{99}, "Copying(no no - Headway(99 70000ms 10000ms 30000ms -))"},
-      {with(stuck), Remaining{100}, "Copying(no no - Headway(100 9000ms 10000ms 500ms Mark(100 1000ms))), !GiveUp(aborted)"},
-      {with(stuck), Remaining{200}, "Copying(no no - Headway(100 10500ms 10000ms 0ms Mark(100 1000ms)))", kSuspended},
-      {with(set_back), Remaining{300}, "Copying(no no - Headway(100 50000ms 10000ms 0ms Mark(300 10000ms)))"},
-      {with(recovering), Remaining{400}, "Copying(no no - Headway(100 50000ms 10000ms 0ms Mark(300 9000ms)))"},
-      {with(recovering), Remaining{299}, "Copying(no no - Headway(100 50500ms 10000ms 0ms Mark(299 10000ms)))"},
+      {Copying{}, Remaining{100}, "Copying(no no - Headway(100 100 70000ms 10000ms 30000ms -))"},
+      {with(stuck), Remaining{99}, "Copying(no no - Headway(99 99 70000ms 10000ms 30000ms -))"},
+      {with(stuck), Remaining{100}, "Copying(no no - Headway(100 100 9000ms 10000ms 500ms Mark(100 1000ms))), !GiveUp(aborted)"},
+      {with(stuck), Remaining{200}, "Copying(no no - Headway(100 200 10500ms 10000ms 0ms Mark(100 1000ms)))", kSuspended},
+      {with(set_back), Remaining{300}, "Copying(no no - Headway(100 300 50000ms 10000ms 0ms Mark(300 10000ms)))"},
+      {with(recovering), Remaining{400}, "Copying(no no - Headway(100 400 50000ms 10000ms 0ms Mark(300 9000ms)))"},
+      {with(recovering), Remaining{299}, "Copying(no no - Headway(100 300 50500ms 10000ms 0ms Mark(299 10000ms)))"},
+      {with(recovering), Remaining{74}, "Copying(no no - Headway(74 74 70000ms 10000ms 30000ms -))"},
+      {with(circling), Remaining{90}, "Copying(no no - Headway(100 140 9000ms 10000ms 0ms Mark(80 1000ms))), !GiveUp(aborted)"},
+      {with(circling), Remaining{89}, "Copying(no no - Headway(89 89 70000ms 10000ms 30000ms -))"},
       {with(stuck), Reconnected{}, ""},
       {with(stuck), Excused{}, "Copying(no no - -)"},
   }, {.resume_within = 30s}));

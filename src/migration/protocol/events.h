@@ -64,7 +64,8 @@ using PeerMessage = std::variant<
 
 // Requests to the registry. A request stands until it is answered.
 struct Probe {};                                   // Answered by Reachable.
-struct CheckPeer { bool reset; };                  // By GiveUp if it is known to be gone.
+// By GiveUp if it is known to be gone. The fields are those of the LinkLost.
+struct CheckPeer { bool reset; Verdict verdict = Verdict::kAborted; };
 struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
 struct Decide { Round round; Outcome proposal; };  // By Decided.
@@ -88,17 +89,18 @@ struct Vouched { uint32_t round; };
 struct Tick { Duration lease{}; };         // On the destination, with the lease that the path needs.
 struct GiveUp { std::string reason; Verdict verdict = Verdict::kAborted; };
 struct Cancelled {};                       // An operator will wait no longer for the peer.
-struct LinkLost { std::string reason; bool reset = false; };  // Or else it fell silent.
+// It was reset, or else it fell silent. The verdict is for when no other link comes.
+struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; };
 struct Reconnected {};                     // To the same peer, with what it had.
-struct Proven {};                           // This link has carried pages, or has lasted.
+struct Proven {};                          // This link has carried pages, or lasted, or is paused.
 struct StallLimit { Duration max_stall; };  // The operator's.
-// On every tick: how much is left to do, and what is in the way if that does not fall. It is excused
-// while it waits for an operator or for etcd, and when an operator changes its terms.
+// On every tick: how much is left of this phase, and what is in the way if that does not fall. It is
+// excused while it waits for an operator or for etcd, and when an operator changes its terms.
 struct Remaining { int64_t left; std::string obstacle; };
 struct Excused {};
 struct ProbeWanted {};                     // A guest is due that would have no loan.
 struct Offered {};                         // The offer has been sent, or has come.
-struct Admitted {};
+struct Admitted { bool peer_retries = true; };  // A destination of an earlier version does not.
 struct Built {};                           // The destination has every page table and process.
 struct Freed {};                           // The frames of the guests that have moved.
 struct Booted { GuestIndex guest; };       // An arriving guest has a process.

@@ -1,6 +1,7 @@
 #include "migration/protocol/link.h"
 
 #include "base/units.h"
+#include "migration/protocol/timing.h"
 
 namespace caravan::protocol::link {
 namespace {
@@ -9,22 +10,33 @@ using Next = std::optional<State>;
 
 Next on(const auto&, const auto&, Turn&) { return kStay; }
 
+// Even if the migration will not wait, a round that is in doubt has use for a new link.
 Next on(Up state, const LinkLost& lost, Turn& turn) {
-  if (turn.terms.resume_within > 0s)
-    return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost};
-  turn.raise(GiveUp{lost.reason});
-  return Over{};
+  if (turn.terms.resume_within == 0s) turn.raise(GiveUp{lost.reason, lost.verdict});
+  return Suspended{state.give_up_at.value_or(turn.now + turn.terms.resume_within), lost,
+                   state.give_up_at.has_value(),
+                   lost.reset ? std::optional(turn.now + kSilenceLimit) : std::nullopt};
 }
 
-// It stays suspended, since a round that is in doubt still has use for a link.
-Next on(const Suspended& state, Tick, Turn& turn) {
+// A new connection has come up, and has not carried so much as its greeting.
+Next on(Suspended state, const LinkLost&, Turn&) {
+  state.unproven = true;
+  return state;
+}
+
+Next on(Suspended state, Tick, Turn& turn) {
   if (turn.now >= state.give_up_at && !turn.facts.trouble) {
-    turn.give_up(
-        "{}, and it did not come back within {}; if it connects but carries nothing, check the "
-        "path's MTU",
-        state.cause.reason, format_duration(turn.terms.resume_within));
+    turn.raise(
+        GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
+                           format_duration(turn.terms.resume_within),
+                           state.unproven ? "; it connects but carries nothing, so check the "
+                                            "path's MTU, and that neither agent is frozen"
+                                          : ""),
+               state.cause.verdict});
   }
-  return kStay;
+  if (turn.now < state.reset_excused_until.value_or(kNever)) return kStay;
+  state.reset_excused_until.reset();
+  return state;
 }
 
 Next on(const Suspended& state, Reconnected, Turn& turn) {
@@ -70,7 +82,8 @@ Next react(const State& state, const Event& event, Turn& turn) {
 
 std::optional<Request> request(const State& state) {
   if (const auto* suspended = std::get_if<Suspended>(&state))
-    return CheckPeer{suspended->cause.reset};
+    return CheckPeer{suspended->cause.reset && !suspended->reset_excused_until,
+                     suspended->cause.verdict};
   return std::nullopt;
 }
 

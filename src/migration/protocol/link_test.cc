@@ -9,11 +9,14 @@ namespace {
 
 TEST(LinkState, Rules) {
   EXPECT_EQ("", failures<State>({
-      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no))"},
-      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes))"},
-      {Suspended{at(11s)}, LinkLost{}, ""},
+      {Up{}, LinkLost{}, "Suspended(40000ms LinkLost(no aborted) no -)"},
+      {Up{}, LinkLost{.reset = true}, "Suspended(40000ms LinkLost(yes aborted) no 13000ms)"},
+      {Suspended{at(20s), {.reset = true}, false, at(11s)}, Tick{}, ""},
+      {Suspended{at(20s), {.reset = true}, false, at(10s)}, Tick{},
+       "Suspended(20000ms LinkLost(yes aborted) no -)"},
+      {Suspended{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes -)"},
       {Suspended{at(11s)}, Reconnected{}, "Up(11000ms)"},
-      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no))"},
+      {Up{at(11s)}, LinkLost{}, "Suspended(11000ms LinkLost(no aborted) yes -)"},
       {Up{at(11s)}, Proven{}, "Up(-)"},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms), !GiveUp(aborted)"},
       {Over{}, Reconnected{}, ""},
@@ -22,6 +25,7 @@ TEST(LinkState, Rules) {
 
       {Suspended{at(11s)}, Tick{}, ""},
       {Suspended{at(10s)}, Tick{}, "!GiveUp(aborted)"},
+      {Suspended{at(10s), {.verdict = Verdict::kRefused}}, Tick{}, "!GiveUp(refused)"},
       {Suspended{at(10s)}, Tick{}, "", kTroubled},
       {Suspended{at(9s)}, Reconnected{}, "Up(9000ms)", kTroubled},
 
@@ -31,8 +35,9 @@ TEST(LinkState, Rules) {
       {Up{}, Ended{}, ""},
       {Suspended{at(11s)}, Ended{}, "Over(no)"},
   }, {.resume_within = 30s}));
-  EXPECT_EQ("", failures<State>({{Up{}, LinkLost{}, "Over(no), !GiveUp(aborted)"}},
-                                {.resume_within = 0s}));
+  EXPECT_EQ("", failures<State>({
+      {Up{}, LinkLost{}, "Suspended(10000ms LinkLost(no aborted) no -), !GiveUp(aborted)"},
+  }, {.resume_within = 0s}));
 }
 
 TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
@@ -50,8 +55,10 @@ TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
 
 TEST(LinkState, AsksAfterThePeerOnlyWhileItIsSuspended) {
   EXPECT_EQ(describe(request(Up{})), "-");
-  EXPECT_EQ(describe(request(Suspended{})), "CheckPeer(no)");
-  EXPECT_EQ(describe(request(Suspended{.cause = {.reset = true}})), "CheckPeer(yes)");
+  EXPECT_EQ(describe(request(Suspended{})), "CheckPeer(no aborted)");
+  EXPECT_EQ(describe(request(Suspended{.cause = {.reset = true}})), "CheckPeer(yes aborted)");
+  EXPECT_EQ(describe(request(Suspended{at(20s), {.reset = true}, false, at(11s)})),
+            "CheckPeer(no aborted)");
   EXPECT_EQ(describe(request(Over{})), "-");
 }
 

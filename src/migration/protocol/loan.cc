@@ -276,6 +276,7 @@ Next on(const In<Borrowed, Returning, Revoking, Resident> auto&, const HandedOve
 // While it is here.
 
 Next on(const Borrowed& state, Grant, GuestIndex guest, Turn& turn) {
+  if (state.recalled) return kStay;
   return with_lease(state, guest, turn);
 }
 
@@ -363,9 +364,17 @@ Next on(Revoking state, Tick, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next on(const Borrowed& state, Recall recall, GuestIndex guest, Turn& turn) {
+Next on(const Borrowed& state, Unenrolled, GuestIndex guest, Turn& turn) {
+  put_off_expiry(guest, turn);
+  return revoke(state.loan, guest, turn);
+}
+
+Next on(Borrowed state, Recall recall, GuestIndex guest, Turn& turn) {
   turn.order(SendHome{guest});
-  if (state.has_leave) return kStay;
+  if (state.has_leave) {
+    state.recalled = true;
+    return state;
+  }
   if (!recall.gently || !state.on_loan) return revoke(state.loan, guest, turn);
   turn.order(TakeLastCheckpoint{guest});
   turn.raise(LoanEnded{guest});

@@ -67,6 +67,9 @@ struct Borrowed {
   bool has_leave = false;
   Instant revoke_at;  // Unless it has leave.
   Checkpoints checkpoints;
+  // In spite of its leave. The source may run it, so later leases are only for the others. It is
+  // kept until etcd has spoken, since a recall may follow a take-back as well as an `abort`.
+  bool recalled = false;
 };
 // It has been recalled gently, and waits for its last checkpoint's receipt.
 struct Returning { uint32_t loan; Instant revoke_at; Checkpoints checkpoints; bool last_taken; };

@@ -137,13 +137,13 @@ TEST(DestinationLoan, TheWayIn) {
       {Awaited{}, Admitted{}, "Arriving(0), SetExpiry(0 43500ms)"},
       {Arriving{}, Tick{}, "SetExpiry(0 43500ms)"},
       {Arriving{1}, HandedOver{kA, 2},
-       "Borrowed(2 yes no 10600ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
+       "Borrowed(2 yes no 10600ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
        "SetLease(0 10400ms 10600ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2, false},
-       "Borrowed(2 no no 10600ms Checkpoints(0 0)), Borrow(0 2 no), Send(Running(0)), "
+       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), Borrow(0 2 no), Send(Running(0)), "
        "SetLease(0 0ms 10600ms)", kLeased},
       {Arriving{1}, HandedOver{kA, 2},
-       "Borrowed(2 yes no 10200ms Checkpoints(0 0)), Borrow(0 2 yes), Send(Running(0)), "
+       "Borrowed(2 yes no 10200ms Checkpoints(0 0) no), Borrow(0 2 yes), Send(Running(0)), "
        "SetLease(0 0ms 10200ms)"},
       {Borrowed{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
       {Returning{2}, HandedOver{kA, 3}, "!GiveUp(aborted)"},
@@ -158,16 +158,16 @@ TEST(DestinationLoan, WhileItIsHere) {
   const Borrowed with_leave{2, true, true, at(9s), {5, 3}};
   EXPECT_EQ("", failures<State>({
       {running, Grant{},
-       "Borrowed(2 yes no 10600ms Checkpoints(5 3)), SetLease(0 10400ms 10600ms)", kLeased},
+       "Borrowed(2 yes no 10600ms Checkpoints(5 3) no), SetLease(0 10400ms 10600ms)", kLeased},
       {Borrowed{2}, Grant{},
-       "Borrowed(2 no no 10600ms Checkpoints(0 0)), SetLease(0 0ms 10600ms)", kLeased},
+       "Borrowed(2 no no 10600ms Checkpoints(0 0) no), SetLease(0 0ms 10600ms)", kLeased},
       {Returning{2}, Grant{}, "", kLeased},
       {Revoking{2}, Grant{}, "", kLeased},
       {Arriving{2}, Grant{}, "", kLeased},
 
-      {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3))"},
-      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4)), ReleaseOutput(0 4)"},
-      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5)), ReleaseOutput(0 5)"},
+      {running, Checkpoint{kA, 2, 6}, "Borrowed(2 yes no 10100ms Checkpoints(6 3) no)"},
+      {running, Applied{kA, 4}, "Borrowed(2 yes no 10100ms Checkpoints(5 4) no), ReleaseOutput(0 4)"},
+      {running, Applied{kA, 5}, "Borrowed(2 yes no 10100ms Checkpoints(5 5) no), ReleaseOutput(0 5)"},
       {running, Applied{kA, 3}, "!GiveUp(aborted)"},
       {running, Applied{kA, 6}, "!GiveUp(aborted)"},
       {Revoking{2}, Applied{kA, 4}, ""},
@@ -175,7 +175,7 @@ TEST(DestinationLoan, WhileItIsHere) {
       {Resident{}, Applied{kA, 4}, ""},
 
       {running, Tick{}, "SetExpiry(0 13500ms)"},
-      {running, Enrolled{kA}, "Borrowed(2 yes yes 10100ms Checkpoints(5 3)), SetExpiry(0 never)"},
+      {running, Enrolled{kA}, "Borrowed(2 yes yes 10100ms Checkpoints(5 3) no), SetExpiry(0 never)"},
       {with_leave, Reconnected{}, "RepeatCheckpoints(0)"},
       {Borrowed{2, false, true}, Reconnected{}, ""},
       {Arriving{}, Died{kA}, "!GiveUp(aborted)"},
@@ -203,7 +203,10 @@ TEST(DestinationLoan, TheWayBack) {
       {with_leave, Overdue{kA}, "!GiveUp(aborted)"},
       {with_leave, Overdue{kA}, "", kTroubled},
       {with_leave, LinkLost{}, ""},
-      {with_leave, Recall{kA, 2}, "SendHome(0)"},
+      {with_leave, Recall{kA, 2}, "Borrowed(2 yes yes 9000ms Checkpoints(5 3) yes), SendHome(0)"},
+      {Borrowed{2, true, true, at(9s), {}, true}, Grant{}, "", kLeased},
+      {with_leave, Unenrolled{kA},
+       "Revoking(2 20000ms), SetExpiry(0 13500ms), Pause(0), !LoanEnded(0)"},
       {with_leave, Tick{}, ""},
 
       {running, Recall{kA, 2, true},

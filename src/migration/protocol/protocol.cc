@@ -21,6 +21,8 @@ void note(const Event& event, Facts& facts, Instant now) {
     facts.lease_end = std::min(grant->until, now + kLongestLease);
   facts.peer_failing |= is<Failing>(event);
   if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;
+  if (const auto* admitted = std::get_if<Admitted>(&event))
+    facts.peer_retries = admitted->peer_retries;
   if (facts.trouble) return;
   if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
   if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};

@@ -40,7 +40,13 @@ namespace link {
 
 // clang-format off
 struct Up { std::optional<Instant> give_up_at; };  // Until it is proven, the last wait goes on.
-struct Suspended { Instant give_up_at; LinkLost cause; };
+struct Suspended {
+  Instant give_up_at;
+  LinkLost cause;
+  bool unproven = false;  // During this wait a new link has come up, and has carried nothing.
+  // A peer that lives resets a link too, as it makes another. It has this long to show that.
+  std::optional<Instant> reset_excused_until;
+};
 // The peer has said its last word, or there is to be no new link. The link that brought a last word
 // lingers until it is lost.
 struct Over { bool lingers = false; };
@@ -59,6 +65,7 @@ struct Facts {
   bool peer_failing = false;  // It has said so.
 
   Duration max_stall{};
+  bool peer_retries = true;  // It knows what to do when a round is aborted and the rest goes on.
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };

@@ -59,6 +59,8 @@ class Sender {
   // another thread is at it.
   bool survey_some();
   bool surveyed() const { return surveyed_ == group_.size(); }
+  int64_t guests_to_survey() const { return std::ssize(group_) - surveyed_; }
+  int64_t maps_left() const { return std::ssize(maps_); }
   void describe(wire::Offer& offer) const;
   Status accept(const wire::Accept& accept);  // It releases the lock.
   bool pack_map(Message& message);

@@ -19,6 +19,8 @@ class Carrier {
     std::function<bool(Lane, Message&)> produce;
     std::function<void(Lane, const Message&)> consume;
     std::function<void(const Status&)> failed;  // DEADLINE_EXCEEDED is silence, and not a reset.
+    // For the control lane, while the link is over its rate: only a message that is brief.
+    std::function<bool(Message&)> produce_brief = [](Message&) { return false; };
   };
 
   virtual ~Carrier() = default;

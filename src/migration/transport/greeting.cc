@@ -11,6 +11,8 @@
 namespace caravan {
 namespace {
 
+constexpr const char* kConnectedInVain = "caravan/connected-in-vain";
+
 bool is_forward(wire::Hello::Stream kind) {
   return kind == wire::Hello::CONTROL_FORWARD || kind == wire::Hello::BULK_FORWARD;
 }
@@ -70,14 +72,8 @@ Status vet(const Caller& caller) {
   return ok();
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
-                                      Duration patience) {
-  hello.set_version(kWireVersion);
-  const ConnectOptions options{.repeat_every = 50ms, .congestion_control = kShortPathControl};
-  ASSIGN_OR_RETURN(Fd socket,
-                   connect_to(peer.address, peer.connect_within.value_or(patience), options));
+Result<std::unique_ptr<Stream>> introduce(Fd socket, const Peer& peer, const wire::Hello& hello,
+                                          const TlsContext& tls, Duration patience) {
   ASSIGN_OR_RETURN(std::unique_ptr<Stream> stream,
                    Stream::open(std::move(socket), Stream::Role::kDialled, tls, patience));
   if (stream->peer_host().value_or(peer.host) != peer.host) {
@@ -90,6 +86,24 @@ Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const
   RETURN_IF_ERROR(stream->read(welcome));
   if (!welcome.refusal().empty()) return error(Code::kPermissionDenied, "{}", welcome.refusal());
   return stream;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
+                                      Duration patience) {
+  hello.set_version(kWireVersion);
+  const ConnectOptions options{.repeat_every = 50ms, .congestion_control = kShortPathControl};
+  ASSIGN_OR_RETURN(Fd socket, connect_to(peer.address, patience, options));
+  Result<std::unique_ptr<Stream>> stream = introduce(std::move(socket), peer, hello, tls, patience);
+  if (!absl::IsDeadlineExceeded(stream.status())) return stream;
+  Status failure = stream.status();
+  failure.SetPayload(kConnectedInVain, {});
+  return failure;
+}
+
+bool connected_in_vain(const Status& failure) {
+  return failure.GetPayload(kConnectedInVain).has_value();
 }
 
 Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_streams,

@@ -17,12 +17,14 @@ inline constexpr uint32_t kWireVersion = 5;
 struct Peer {
   std::string host;
   Endpoint address;
-  std::optional<Duration> connect_within;  // If a peer that is there is known to answer sooner.
 };
 
 // Opens one stream, and returns it once the peer has welcomed it.
 Result<std::unique_ptr<Stream>> greet(const Peer& peer, wire::Hello hello, const TlsContext& tls,
                                       Duration patience);
+
+// Whether a greeting failed because its connection came up, and then carried nothing.
+bool connected_in_vain(const Status& failure);
 
 // Opens every stream at once, and adds them to `link`. `hello` says which migration they are for.
 Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_streams,

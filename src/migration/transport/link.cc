@@ -17,6 +17,8 @@ constexpr Duration kKeepAliveInterval = 500ms;
 // Checkpoints are small and many. Waiting this long gathers them, and saves most of their cost.
 constexpr Duration kLinger = 1ms;
 
+constexpr Duration kRecheck = 10ms;
+
 }  // namespace
 
 Status Link::add(std::unique_ptr<Stream> stream, Lane lane, Direction direction, size_t most) {
@@ -125,10 +127,13 @@ Status Link::send(const Pump& pump) {
     outflow.tend(Clock::now(), lossy_path_);
     if (bulk) tend_bulk(pump, outflow);
     const Turn turn = wait_for_turn(pump);
-    const bool produced = turn != Turn::kNotYet && ports_.produce(pump.lane, message);
+    const bool produced = turn == Turn::kOnlyBrief
+                              ? ports_.produce_brief(message)
+                              : turn != Turn::kNotYet && ports_.produce(pump.lane, message);
     if (bulk && turn != Turn::kNotYet) pacer_.note_backlog(produced);
     if (!produced) {
-      if (turn != Turn::kNotYet) wanted.wait(kKeepAliveInterval);
+      if (turn != Turn::kNotYet)
+        wanted.wait(turn == Turn::kOnlyBrief ? kRecheck : kKeepAliveInterval);
       if (Clock::now() - last_sent < kKeepAliveInterval) continue;
       message.clear();
     }
@@ -183,7 +188,6 @@ Status Link::transmit(const Pump& pump, const Message& message, Compressor* comp
 Link::Turn Link::wait_for_turn(const Pump& pump) {
   // What is urgent may run up a debt, which bulk then waits out.
   constexpr Duration kUrgentCredit = 20ms;
-  constexpr Duration kRecheck = 10ms;
   const bool bulk = pump.lane == Lane::kBulk;
   if (bulk && pump.rank == 0) choose_width(pump);
   if (pump.rank >= width_) {
@@ -192,6 +196,8 @@ Link::Turn Link::wait_for_turn(const Pump& pump) {
   }
 
   const Duration debt = pacer_.debt(Clock::now()) - (bulk ? 0ms : kUrgentCredit);
+  // One large message can run up seconds of it, which heartbeats and leases cannot wait for.
+  if (debt > kRecheck && !bulk) return Turn::kOnlyBrief;
   if (debt > kRecheck) {
     std::this_thread::sleep_for(kRecheck);
     return Turn::kNotYet;

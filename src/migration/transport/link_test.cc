@@ -88,6 +88,34 @@ TEST_F(Links, DeliverEverythingOnceAndInOrderOnAllButTheForwardBulkLane) {
   EXPECT_THAT(destination_.received, testing::Each(expected));
 }
 
+TEST_F(Links, LetOnlyBriefMessagesPassWhileALargeOneIsPaidFor) {
+  must(connect(kTestPatience));
+  source_.link.set_bandwidth(8);
+  std::atomic<int> large = 0;
+  std::atomic<bool> brief_came = false;
+  const auto produce = [&](Lane lane, Message& message) {
+    if (lane == Lane::kBulk) return false;
+    message.fill_with_padding(1);  // It takes over an hour.
+    ++large;
+    return true;
+  };
+  const auto produce_brief = [&](Message& message) {
+    message.clear();
+    message.header.mutable_heartbeat();
+    return !brief_came;
+  };
+  const auto ignore = [](const auto&...) {};
+  source_.link.start({produce, ignore, ignore, produce_brief});
+  destination_.link.start({[](Lane, Message&) { return false; },
+                           [&](Lane, const Message& message) {
+                             if (message.header.has_heartbeat()) brief_came = true;
+                           },
+                           ignore});
+  EXPECT_TRUE(eventually(brief_came));
+  for (End* end : {&source_, &destination_}) end->link.close();
+  EXPECT_LE(large, 1);
+}
+
 TEST_F(Links, FailWhenThePeerHangsUp) {
   must(connect(kTestPatience));
   source_.start();

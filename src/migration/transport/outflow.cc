@@ -24,6 +24,14 @@ void limit_rate(int socket, uint64_t bytes_per_s) {
   ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
 }
 
+// A new BBR takes the shortest round trip of the last five minutes for the path's, and keeps only
+// twice that in flight. On a path that has become longer its rate then falls with every round trip.
+// One that is left alone measures the path afresh.
+bool path_has_lengthened(const tcp_info& info) {
+  constexpr Duration kUsualQueue = 20ms;
+  return info.tcpi_rtt * 1us > 2 * info.tcpi_min_rtt * 1us + kUsualQueue;
+}
+
 }  // namespace
 
 bool LossCounter::look(const tcp_info& info) {
@@ -88,10 +96,11 @@ void Outflow::catch_up(double link_bytes_per_s, Instant now) {
 }
 
 void Outflow::restart_bbr(uint64_t most_bytes_per_s, Instant now) {
+  restart_at_ = now + kRestartInterval;
+  if (path_has_lengthened(info_of(socket_))) return;
   limit_rate(socket_, most_bytes_per_s);
   use_congestion_control(socket_, "reno");
   use_congestion_control(socket_, "bbr");
-  restart_at_ = now + kRestartInterval;
   release_at_ = now + 8 * round_trip_;
 }
 

@@ -1,9 +1,15 @@
 """A private network: a namespace for each node, routed through one hub that can drop packets."""
 
+import collections
 import contextlib
 import ctypes
+import fcntl
 import os
+import select
+import struct
 import subprocess
+import threading
+import time
 
 from harness import output_of
 
@@ -60,6 +66,35 @@ class Namespace:
         subprocess.run([*self.prefix, *command.split()], input=script, text=True, check=True)
 
     def close(self):
+        os.close(self._fd)
+
+
+class DelayLine:
+    """A device that gives every packet back late. It goes when it is closed."""
+
+    DEVICE = "late"
+
+    def __init__(self, namespace, seconds):
+        tunsetiff, tun_without_header = 0x400454CA, 0x1001
+        with namespace.entered():
+            self._fd = os.open("/dev/net/tun", os.O_RDWR)
+            request = struct.pack("16sH22x", self.DEVICE.encode(), tun_without_header)
+            fcntl.ioctl(self._fd, tunsetiff, request)
+        self._closed = False
+        self._thread = threading.Thread(target=self._carry, args=(seconds,), daemon=True)
+        self._thread.start()
+
+    def _carry(self, seconds):
+        packets = collections.deque()
+        while not self._closed:
+            if select.select([self._fd], [], [], 0.002)[0]:
+                packets.append((time.monotonic() + seconds, os.read(self._fd, 65536)))
+            while packets and packets[0][0] <= time.monotonic():
+                os.write(self._fd, packets.popleft()[1])
+
+    def close(self):
+        self._closed = True
+        self._thread.join()
         os.close(self._fd)
 
 
@@ -121,6 +156,20 @@ class Network:
         ]
         self.hub.run("tc -batch -", lines)
         self._shaped.append(device)
+
+    @contextlib.contextmanager
+    def delayed(self, sender, receiver, seconds):
+        """Makes all that one node sends to another arrive so much later."""
+        rule = f"iif to-{sender} to {self.ip[receiver]} lookup 7"
+        with contextlib.closing(DelayLine(self.hub, seconds)) as line:
+            for device in ("all", line.DEVICE):
+                self.hub.configure(f"conf/{device}/rp_filter", 0)
+            route = f"route add default dev {line.DEVICE} table 7"
+            self.hub.run("ip -batch -", [f"link set {line.DEVICE} up", route, f"rule add {rule}"])
+            try:
+                yield
+            finally:
+                self.hub.run(f"ip rule delete {rule}")
 
     def _filter_connections(self, caller, ports, verdict):
         ports = ", ".join(ports)

@@ -19,11 +19,16 @@ ControlBlock& control_of(const Vm& vm) { return SimulatedGuest::of(vm).region().
 
 class Puppet final : public GuestProcess {
  public:
-  void ring() override {}
+  explicit Puppet(ControlBlock& control) : control_(control) {}
+
+  void ring() override { control_.life_query = ControlBlock::Query::kNone; }
   void kill() override {}
   bool dying() const override { return false; }
   int pid() const override { return 1; }
   Endpoint address() const override { return Endpoint::unpack(1); }
+
+ private:
+  ControlBlock& control_;
 };
 
 }  // namespace
@@ -52,7 +57,7 @@ Victim::Victim(World& world, uint32_t capacity)
 Result<std::unique_ptr<GuestProcess>> Victim::start_process(const std::shared_ptr<Vm>& vm) {
   world_.yield();
   control_of(*vm).booted = true;
-  return std::make_unique<Puppet>();
+  return std::make_unique<Puppet>(control_of(*vm));
 }
 
 std::shared_ptr<Vm> Victim::add_guest(const std::string& name) {

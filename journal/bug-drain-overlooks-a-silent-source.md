@@ -6,6 +6,6 @@
 
 **Fix.** Every open migration to the host that has no outcome counts. If etcd cannot be read, the host's agent is asked for those that have reached it.
 
-**Test.** `test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it`. No test covers the question to the agent.
+**Test.** `test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it`.
 
 **Cost.** A drain exits with code 1 for as long as a dead source's migration to that host is open. `host check` has a new field, which an agent of 411e67d leaves empty.

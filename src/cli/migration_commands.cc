@@ -224,9 +224,11 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
 Result<Remains> look_under_cordon(const Client& client, const std::string& host,
                                   const AgentClient& agent, const std::vector<std::string>& moved,
                                   Cordon before) {
-  const Status taken = take_cordon(client, host);
+  const Result<Cordon> found = read_cordon(client.store(), host);
+  const Status taken =
+      found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
   if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
-  ASSIGN_OR_RETURN(const Remains remains, look_for_remains(client, host, agent, moved));
+  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, host, agent, moved));
   if (taken.ok() &&
       read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
     return error(Code::kFailedPrecondition, "somebody has lifted its cordon");

@@ -7,10 +7,12 @@ import subprocess
 
 import pytest
 from harness import FAILED, apply_herd, wait_until
+from harness.gate import Gate
 from harness.intruder import etcdctl
 
 
-def test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it(cluster):
+@pytest.mark.parametrize("loses_etcd", [False, True])
+def test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it(cluster, loses_etcd):
     a = cluster.add_host("a", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     cluster.add_host("b")
     herd = apply_herd(cluster)
@@ -19,7 +21,10 @@ def test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it(cluster):
     with cluster.cli.daemon(cluster.directory / "move", "migrate", *herd, "--to", "b"):
         wait_until(lambda: not point.exists(), "the source to stand still")
         wait_until(lambda: b"alive" not in keys_of(cluster, "a"), "its lease to end")
-        report = cluster.cli("drain", "b", "--to", "a", expect=FAILED)
+        with Gate(cluster) as gate:
+            if loses_etcd:
+                gate.close_at(rb"/caravan/open/b/")
+            report = cluster.cli("drain", "b", "--to", "a", "--etcd", gate.url, expect=FAILED)
     assert not report["source_empty"] and len(report["inbound_migrations"]) == 1
 
 

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it`.
 
-**Cost.** A drain exits with code 1 for as long as a dead source's migration to that host is open. `host check` has a new field, which an agent of 411e67d leaves empty.
+**Cost.** A drain exits with code 1 for as long as a dead source's migration to that host is open. The agent's `CheckHost` has a new field, which an agent of 411e67d leaves empty.

@@ -4,7 +4,7 @@
 
 **Cause.** `fleet roll` compared a stored roll's hook in one read, and sealed and ran whatever the next read gave. The seal covered neither the roll's progress nor its age.
 
-**Fix.** Every write of a roll is signed with the operator's certificate, over the whole roll (`control/fleet/voucher.h`). The signature names a key that must not have been written since a revision, and the next write rewrites that key, so an earlier state is void for good. A roll without a sound signature can only be cancelled, and stays unsigned when it is. `fleet roll` runs the hook of its own command line, and asks each host's agent for its labels before it drains it.
+**Fix.** Every write of a roll is signed with the operator's certificate, over the whole roll (`control/fleet/voucher.h`). The signature names a key that must not have been written since a revision, and the next write rewrites that key, so an earlier state is void for good. A roll without a sound signature can only be cancelled, and stays unsigned when it is. `certs revoke` signs the open rolls afresh, so that they outlive their operator. `fleet roll` runs the hook of its own command line, and asks each host's agent for its labels before it drains it.
 
 **Test.** `tests/cluster/test_forged_rolls.py`. In `test_forged_records.py`, a runner that finds a host's step forged now stops, where it failed only that host, so that test looks for another message.
 

@@ -7,6 +7,7 @@
 #include "cli/flags.h"
 #include "cli/table.h"
 #include "control/client/certificates.h"
+#include "control/fleet/launch.h"
 
 namespace caravan {
 namespace {
@@ -240,6 +241,7 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
         describe(client->security()->holder()));
   }
   client = after_catching_up(std::move(client), directory);
+  const Revocations before = client.ok() ? client->security()->revocations() : Revocations();
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);
@@ -250,6 +252,8 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
       client.ok() ? deliver_revocations(*client, settings->etcd_urls, directory) : client.status();
   if (delivery.ok())
     record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
+  if (delivery.ok() && !countersign_rolls(*client, before).ok())
+    warn("a roll that a revoked operator was the last to write can now only be cancelled");
   add_delivery(report, delivery, "copy that file to each host's folder of certificates");
   return report;
 }

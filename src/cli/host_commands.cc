@@ -34,7 +34,11 @@ Result<Report> check(const Client& client, const std::string& name) {
       found.problems().empty() && found.frames_leaked() == 0 && found.wrong_counts() == 0;
   const std::string verdict =
       sound ? "every reference count matches the page tables" : "the reference counts are wrong";
-  return Report{as_json(found), fmt::format("{}: {}.\n{}", name, verdict, format_details(found)),
+  Json json = as_json(found);
+  // These are for rolls and drains, and no part of the check.
+  for (const char* field : {"agent_age_ms", "machine_age_ms", "inbound_migrations"})
+    json.erase(field);
+  return Report{std::move(json), fmt::format("{}: {}.\n{}", name, verdict, format_details(found)),
                 sound ? Exit::kDone : Exit::kFailed};
 }
 

@@ -70,4 +70,17 @@ Result<api::Roll> amend_roll(const Client& client, const std::string& id,
   });
 }
 
+Status countersign_rolls(const Client& client, const Revocations& before) {
+  const auto keyring = std::make_shared<Keyring>(*client.security()->credentials());
+  keyring->offer_revocations(before.pem);
+  const Client earlier(std::shared_ptr<Store>(&client.store(), [](Store*) {}), keyring);
+  ASSIGN_OR_RETURN(const Rolls heads, read_roll_heads(client.store()));
+  for (const api::Roll& head : heads) {
+    if (head.state() >= api::Roll::CANCELLED) continue;
+    const Status done = change_roll(earlier, head.id(), [](api::Roll&) { return ok(); }).status();
+    if (!absl::IsPermissionDenied(done)) RETURN_IF_ERROR(done);
+  }
+  return ok();
+}
+
 }  // namespace caravan

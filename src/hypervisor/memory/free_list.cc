@@ -10,7 +10,10 @@
 namespace caravan {
 
 FreeList::FreeList(const Arena& arena)
-    : arena_(arena), warm_(arena.capacity() + 1), cold_(Bitmap::full(arena.capacity() + 1)) {
+    : arena_(arena),
+      warm_(arena.capacity() + 1),
+      cold_(Bitmap::full(arena.capacity() + 1)),
+      whole_blocks_(Bitmap::full(arena.capacity() / kBlockFrames + 1)) {
   cold_.erase(raw(kZeroFrame));
   if (DiskSpace::needed_by(arena)) disk_.emplace(arena);
 }
@@ -24,7 +27,7 @@ uint32_t FreeList::obtainable() const {
 std::optional<FreeList::Frame> FreeList::take() {
   const bool cold = warm_.empty();
   uint32_t& cursor = cold ? cold_cursor_ : warm_cursor_;
-  const std::optional<uint32_t> frame = (cold ? cold_ : warm_).take(cursor);
+  const std::optional<uint32_t> frame = cold ? take_cold() : warm_.take(cursor);
   CHECK(frame.has_value());
   if (disk_ && !disk_->allocate(*frame / kBlockFrames)) {
     give_back_to_disk(*frame, *frame + 1);  // The block may have got part of its space.
@@ -33,6 +36,29 @@ std::optional<FreeList::Frame> FreeList::take() {
   cursor = *frame;
   least_warm_ = std::min(least_warm_, warm_.count());
   return Frame{FrameId{*frame}, cold && !disk_};
+}
+
+std::optional<uint32_t> FreeList::take_cold() {
+  while (!disk_) {
+    if (const auto next = cold_.next(block_cursor_); next && *next < block_end_) {
+      block_cursor_ = *next + 1;
+      return cold_.take(*next);
+    }
+    const std::optional<uint32_t> block = whole_blocks_.take(0);
+    if (!block) break;
+    if (!all_cold(*block)) continue;
+    block_cursor_ = *block * kBlockFrames;
+    block_end_ = block_cursor_ + kBlockFrames;
+  }
+  return cold_.take(cold_cursor_);
+}
+
+bool FreeList::all_cold(uint32_t block) const {
+  const uint32_t end = std::min((block + 1) * kBlockFrames, cold_.size());
+  for (uint32_t frame = std::max(block * kBlockFrames, 1U); frame < end; ++frame) {
+    if (!cold_.contains(frame)) return false;
+  }
+  return true;
 }
 
 void FreeList::remove(FrameId frame) { CHECK(warm_.erase(raw(frame)) || cold_.erase(raw(frame))); }
@@ -84,18 +110,14 @@ void FreeList::give_back(uint32_t first, uint32_t end) {
   const bool kept = data >= 0 && data < to;
   for (uint32_t frame = first; frame < end; ++frame) (kept ? warm_ : cold_).insert(frame);
   cold_cursor_ = std::min(cold_cursor_, first);
+  if (all_cold(first / kBlockFrames)) whole_blocks_.insert(first / kBlockFrames);
 }
 
 // They keep their bytes until their whole block is cold.
 void FreeList::give_back_to_disk(uint32_t first, uint32_t end) {
   for (uint32_t frame = first; frame < end; ++frame) cold_.insert(frame);
   cold_cursor_ = std::min(cold_cursor_, first);
-  const uint32_t block = first / kBlockFrames;
-  const uint32_t block_end = std::min((block + 1) * kBlockFrames, cold_.size());
-  for (uint32_t frame = std::max(block * kBlockFrames, 1U); frame < block_end; ++frame) {
-    if (!cold_.contains(frame)) return;
-  }
-  disk_->release(block);
+  if (all_cold(first / kBlockFrames)) disk_->release(first / kBlockFrames);
 }
 
 }  // namespace caravan

@@ -14,7 +14,9 @@ namespace caravan {
 //
 // A free frame is *warm* while it still has memory behind it, and *cold* once that has been given
 // back. Warm frames go out first: they are cheaper to write, and it means that the arena grows
-// only when every frame that it has is in use.
+// only when every frame that it has is in use. Of the cold ones, whole blocks go out first: memory
+// goes back a run at a time, so a group that filled the gaps between others would give it back
+// slowly.
 class FreeList {
  public:
   struct Frame {
@@ -50,6 +52,8 @@ class FreeList {
   bool trim_some();
 
  private:
+  std::optional<uint32_t> take_cold();
+  bool all_cold(uint32_t block) const;
   void give_back(uint32_t first, uint32_t end);
   void give_back_to_disk(uint32_t first, uint32_t end);
 
@@ -57,6 +61,9 @@ class FreeList {
   std::optional<DiskSpace> disk_;
   Bitmap warm_;
   Bitmap cold_;
+  Bitmap whole_blocks_;        // Those that were all cold when last seen. A disk does not use it.
+  uint32_t block_cursor_ = 0;  // What is left of the one that is being given out.
+  uint32_t block_end_ = 0;
   // Searches go on from where they stopped, so that neighbours in time are neighbours in
   // memory, and a guest's frames can be given back in long runs.
   uint32_t warm_cursor_ = 0;

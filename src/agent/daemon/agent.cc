@@ -18,6 +18,7 @@
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
+#include "base/threads.h"
 #include "base/units.h"
 #include "hypervisor/simulated/orphans.h"
 #include "registry/etcd_store.h"
@@ -25,6 +26,8 @@
 
 namespace caravan {
 namespace {
+
+constexpr int kThreadsOfAMigration = 36;  // At either end, with all of its streams.
 
 Status check(const AgentOptions& options) {
   constexpr uint64_t kMostBytes = 4096 * kGiB;
@@ -232,6 +235,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   }).detach();
   Cached<api::Census> census = census_of(host);
   ports.open(host, templates, migrations, census);
+  keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().capacity()));
   live(host, migrations, reconciler, ports.monitor(), events, setback, endings);

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <semaphore>
-#include <thread>
 
+#include "base/threads.h"
 #include "migration/transport/greeting.h"
 
 namespace caravan {
@@ -17,12 +17,12 @@ void DataPort::serve(const Fd& listener) {
   while (true) {
     wait_for(listener.get(), POLLIN, 1h);
     greeters.acquire();
-    std::thread([this, &greeters, socket = accept_from(listener)]() mutable {
-      const Status admitted = socket ? admit_caller(std::move(socket)) : ok();
+    start_thread([this, &greeters, socket = std::make_shared<Fd>(accept_from(listener))] {
+      const Status admitted = *socket ? admit_caller(std::move(*socket)) : ok();
       if (!admitted.ok())
         spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
       greeters.release();
-    }).detach();
+    });
   }
 }
 

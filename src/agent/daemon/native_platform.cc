@@ -4,6 +4,7 @@
 
 #include "base/notifier.h"
 #include "base/random.h"
+#include "base/threads.h"
 #include "migration/protocol/timing.h"
 
 namespace caravan {
@@ -81,10 +82,10 @@ void NativeLock::nap(Duration duration) {
 }
 
 void NativePlatform::spawn(const char* name, std::function<void()> body) {
-  std::thread([name, body = std::move(body)] {
+  start_thread([name, body = std::move(body)] {
     ::pthread_setname_np(::pthread_self(), name);
     body();
-  }).detach();
+  });
 }
 
 std::unique_ptr<Platform::Wakeup> NativePlatform::make_wakeup() {

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
-#include <future>
 #include <vector>
 
+#include "base/threads.h"
 #include "migration/transport/path.h"
 
 namespace caravan {
@@ -38,7 +38,7 @@ Status dial_one(Link& link, const Peer& peer, const wire::Hello& hello, const Tl
 class Deadline {
  public:
   Deadline(const Fd& socket, Duration limit)
-      : socket_(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), thread_([this, limit] {
+      : socket_(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)), watch_([this, limit] {
           if (met_.wait(limit)) ::shutdown(socket_.get(), SHUT_RDWR);
         }) {}
   ~Deadline() { met_.close(); }
@@ -46,7 +46,7 @@ class Deadline {
  private:
   Fd socket_;
   Notifier met_;
-  std::jthread thread_;
+  Task watch_;
 };
 
 Status vet(const Caller& caller) {
@@ -112,16 +112,18 @@ Status dial(Link& link, const Peer& peer, const wire::Hello& hello, size_t bulk_
                        wire::Hello::BULK_BACK};
   kinds.insert(kinds.end(), bulk_streams, wire::Hello::BULK_FORWARD);
 
-  std::vector<std::future<Status>> calls;
-  for (const wire::Hello::Stream kind : kinds) {
-    calls.push_back(std::async(std::launch::async, [&, kind] {
+  std::vector<Status> endings(kinds.size());
+  std::vector<Task> calls;
+  for (size_t i = 0; i < kinds.size(); ++i) {
+    calls.emplace_back([&, i] {
       wire::Hello mine = hello;
-      mine.set_stream(kind);
-      return dial_one(link, peer, mine, tls, patience);
-    }));
+      mine.set_stream(kinds[i]);
+      endings[i] = dial_one(link, peer, mine, tls, patience);
+    });
   }
+  calls.clear();
   Status first_failure;
-  for (std::future<Status>& call : calls) first_failure.Update(call.get());
+  for (const Status& ending : endings) first_failure.Update(ending);
   return first_failure;
 }
 

@@ -47,7 +47,7 @@ void Link::start(Ports ports) {
 }
 
 void Link::run(Pump& pump) {
-  pump.thread = std::thread([this, &pump] {
+  pump.task.emplace([this, &pump] {
     ::pthread_setname_np(::pthread_self(),
                          fmt::format("{}-{}", pump.lane == Lane::kBulk ? "bulk" : "control",
                                      pump.direction == Direction::kSend ? "out" : "in")
@@ -82,9 +82,7 @@ void Link::close() {
   for (Notifier* event : {&control_wanted_, &bulk_wanted_, &closing_}) event->close();
   for (Notifier& event : called_up_) event.close();
   for (const Pump& pump : pumps_) pump.stream->shut_down();
-  for (Pump& pump : pumps_) {
-    if (pump.thread.joinable()) pump.thread.join();
-  }
+  for (Pump& pump : pumps_) pump.task.reset();
   pumps_.clear();
 }
 

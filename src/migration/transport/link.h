@@ -4,12 +4,13 @@
 #include <atomic>
 #include <list>
 #include <memory>
-#include <thread>
+#include <optional>
 #include <vector>
 
 #include "base/meters.h"
 #include "base/mutex.h"
 #include "base/notifier.h"
+#include "base/threads.h"
 #include "migration/transfer/message.h"
 #include "migration/transport/carrier.h"
 #include "migration/transport/outflow.h"
@@ -52,7 +53,7 @@ class Link final : public Carrier {
     Lane lane;
     Direction direction;
     size_t rank;  // Among those of its lane and direction.
-    std::thread thread;
+    std::optional<Task> task;
   };
 
   void run(Pump& pump);

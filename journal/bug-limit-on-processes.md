@@ -1,0 +1,12 @@
+# An agent aborted at the limit on processes
+
+**How it showed.** `restarts:agent_aborts_at_the_limit_on_processes`. A drain killed the agent at either end.
+
+**The cause.** A thread that could not be started threw an exception that nobody caught.
+
+**The fix.** `base/threads.h`. An agent keeps enough spare threads for one migration, and work that can get no thread of its own goes to those, or waits for one of them. So a source at its limit can be drained, and
+a destination gets as far as saying `cannot start`. gRPC still turns a call away when it has no thread for it, and an agent still cannot start at the limit.
+
+**Tests.** `tests/cluster/test_process_limit.py`.
+
+**What it cost.** An agent has 36 more threads, which sleep, and which count towards its limit.

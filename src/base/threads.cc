@@ -1,0 +1,112 @@
+#include "base/threads.h"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <system_error>
+#include <thread>
+
+#include "base/notifier.h"
+
+namespace caravan {
+namespace {
+
+using Body = std::function<void()>;
+
+bool try_thread(Body body) {
+  try {
+    std::thread(std::move(body)).detach();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+class Spares {
+ public:
+  // Never destroyed, since its threads never end.
+  static Spares& get() {
+    static Spares* const spares = new Spares;
+    return *spares;
+  }
+
+  void add_one() {
+    if (try_thread([this] { serve(); })) any_ = true;
+  }
+
+  bool take(const Body& body) {
+    if (!any_) return false;
+    const MutexLock lock(mutex_);
+    waiting_.push_back(body);
+    changed_.notify_one();
+    return true;
+  }
+
+ private:
+  [[noreturn]] void serve() {
+    while (true) {
+      ::pthread_setname_np(::pthread_self(), "spare");
+      next()();
+    }
+  }
+
+  Body next() {
+    MutexLock lock(mutex_);
+    changed_.wait(lock, [&]() REQUIRES(mutex_) { return !waiting_.empty(); });
+    Body body = std::move(waiting_.front());
+    waiting_.pop_front();
+    return body;
+  }
+
+  std::atomic<bool> any_ = false;
+  Mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Body> waiting_ GUARDED_BY(mutex_);
+};
+
+}  // namespace
+
+void keep_spare_threads(int count) {
+  for (int i = 0; i < count; ++i) Spares::get().add_one();
+}
+
+// Whatever `body` owns ends in the thread that ran it, and not in the caller, which may hold locks.
+void start_thread(Body body) {
+  const Body once = [held = std::make_shared<Body>(std::move(body))] {
+    std::exchange(*held, nullptr)();
+  };
+  while (!try_thread(once) && !Spares::get().take(once)) std::this_thread::sleep_for(50ms);
+}
+
+struct Task::State {
+  void run_unless_begun() {
+    if (begun.exchange(true)) return;
+    std::exchange(body, nullptr)();
+    ended.close();
+  }
+
+  Body body;
+  std::atomic<bool> begun = false;
+  Notifier ended;
+};
+
+Task::Task(Body body) {
+  try {
+    thread_ = std::thread(body);
+  } catch (const std::system_error&) {
+    on_spare_ = std::make_shared<State>();
+    on_spare_->body = std::move(body);
+    start_thread([state = on_spare_] { state->run_unless_begun(); });
+  }
+}
+
+Task::~Task() {
+  if (thread_.joinable()) thread_.join();
+  if (!on_spare_) return;
+  on_spare_->run_unless_begun();
+  while (on_spare_->ended.wait(1h)) continue;
+}
+
+}  // namespace caravan

@@ -1,0 +1,54 @@
+"""A host that may start no more processes or threads takes no VM, but lives and can be drained."""
+
+import os
+
+import pytest
+from harness import Writers, apply_herd, output_of, wait_until
+
+# The limit does not bind root. This user may still read and write the test's files.
+AS_USER = (
+    ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
+    + ("--inh-caps=+dac_override", "--ambient-caps=+dac_override")
+    if os.geteuid() == 0
+    else ()
+)
+
+
+@pytest.fixture
+def limit(cluster):
+    """Hosts a and b, and a function that takes away one's right to start anything."""
+    for name in "ab":
+        cluster.add_host(name, prefix=AS_USER)
+    return lambda name: output_of(
+        *AS_USER, "prlimit", f"--pid={cluster.hosts[name].pid}", "--nproc=1:"
+    )
+
+
+# gRPC turns a call away if it has no thread for it, so these ask until they have an answer.
+
+
+def test_a_source_at_the_limit_is_drained(cluster, limit):
+    herd = apply_herd(cluster, count=2)
+
+    def drained():
+        cluster.cli("drain", "a", "--to", "b", expect=None)
+        assert cluster.hosts["a"].running()
+        return cluster.placement() == {("b", "running")}
+
+    with Writers(cluster, herd) as writers:
+        limit("a")
+        wait_until(drained, "the drain")
+    writers.assert_nothing_lost()
+
+
+def test_a_destination_at_the_limit_says_so(cluster, limit):
+    apply_herd(cluster, count=2)
+    limit("b")
+
+    def says_so():
+        status = cluster.cli("drain", "a", "--to", "b", expect=None)
+        assert cluster.hosts["b"].running()
+        return "cannot start" in status.get("reason", "")
+
+    wait_until(says_so, "the drain to fail for that reason")
+    assert cluster.placement() == {("a", "running")}

@@ -1,6 +1,7 @@
 #include "hypervisor/hypervisor.h"
 
 #include <algorithm>
+#include <set>
 
 namespace caravan {
 namespace {
@@ -34,10 +35,34 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
   return adopt(std::move(instance));
 }
 
+// All the guests of a round bear its name before any is put in doubt, and one leave is for them
+// all.
+void Hypervisor::finish_noting_leave() {
+  std::set<std::string> rounds;
+  for (const auto& [name, vm] : vms_) {
+    const Metadata& metadata = vm->metadata();
+    if (metadata.standing == Standing::kInDoubt && !metadata.quarantined)
+      rounds.insert(metadata.migration.str());
+  }
+  for (const auto& [name, vm] : vms_) {
+    Metadata& metadata = vm->metadata();
+    if (metadata.standing != Standing::kArriving || !rounds.contains(metadata.migration.str()))
+      continue;
+    metadata.standing = Standing::kInDoubt;
+    const FramesLocked locked(*store_);
+    for (uint32_t page = 0; page < vm->frames().pages_held(); ++page)
+      store_->templates().accept_claim(vm->frames().frame_held(PageNumber{page}));
+  }
+}
+
 void Hypervisor::finish_adoption() {
+  finish_noting_leave();
   store_->finish_recovery();
   for (const auto& vm : copies()) {
-    if (vm->metadata().standing == Standing::kResident) vm->take_residence();
+    if (vm->metadata().standing == Standing::kResident) {
+      vm->execution().enter_service();  // The last agent may have died just as it made the VM.
+      vm->take_residence();
+    }
     if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }

@@ -52,7 +52,8 @@ class Hypervisor {
   // For a backend: takes over a guest that an earlier agent left, whose name must be free.
   std::shared_ptr<Vm> adopt(std::unique_ptr<GuestInstance> instance);
   // Call it after the last `adopt`. Residents run on at once: no other host can have a claim to
-  // them. Arriving guests end: without leave, no commit can have been written.
+  // them. Arriving guests end: without leave, no commit can have been written. Those of a round
+  // whose leave was being noted have leave.
   void finish_adoption();
 
   // Ends a copy. Its frames are freed by `tidy_some`, once its process can no longer touch them.
@@ -84,6 +85,7 @@ class Hypervisor {
   bool reclaim_idle_frames();
 
  private:
+  void finish_noting_leave();
   void serve_faults(Vm& vm);
   void serve_starved();
   bool make_room();

@@ -338,7 +338,15 @@ uint64_t Destination::idle_frames() const {
 
 void Destination::step(const Event& event) {
   const size_t awaited = stopping_.size();
-  for (const Effect& effect : advance(protocol_, event))
+  const std::vector<Effect> effects = advance(protocol_, event);
+  // Should this agent die between two guests of a round, the next must find all of them.
+  for (const Effect& effect : effects) {
+    if (const auto* noted = std::get_if<NoteRound>(&effect)) {
+      group()[noted->guest]->metadata().migration = round_id(id_, noted->round);
+      group()[noted->guest]->execution().set_expiry(kNever);
+    }
+  }
+  for (const Effect& effect : effects)
     std::visit([this](const auto& each) { carry_out(each); }, effect);
   if (importer_ && at_end(protocol_.state().copy)) importer_->close();
   if (stopping_.size() > awaited) watch_guests();
@@ -427,10 +435,9 @@ void Destination::carry_out(SetExpiry expiry) {
   group()[expiry.guest]->execution().set_expiry(expiry.at);
 }
 
-void Destination::carry_out(NoteRound noted) {
-  Metadata& metadata = group()[noted.guest]->metadata();
-  metadata.migration = round_id(id_, noted.round);
-  metadata.standing = Standing::kInDoubt;
+// Out of line, so that a debugger can stop an agent between two guests of a round.
+[[gnu::noinline]] void Destination::carry_out(NoteRound noted) {
+  group()[noted.guest]->metadata().standing = Standing::kInDoubt;
   leased_since_ = now();
 }
 

@@ -95,6 +95,30 @@ TEST_F(Adoption, CopiesWithLeaveWaitForTheNextAgentHoweverLong) {
   source.restart();
 }
 
+// The simulator cannot kill an agent between two stores, so these two undo the later one.
+
+TEST_F(Adoption, ALeaveThatWasHalfNotedIsForTheWholeRound) {
+  ASSERT_NO_FATAL_FAILURE(start_and_hold_leave());
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[1], destination).is(Standing::kInDoubt));
+  destination.kill_agent();
+  AgentArea::of(copy(vms[1], destination).region()).metadata.standing = Standing::kArriving;
+  etcd_cuts(destination) = 0;
+  destination.restart();
+  EXPECT_TRUE(live_on(destination, vms, 5s));
+  cut_etcd(0);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(Adoption, AVmThatHadYetToEnterServiceDoesSo) {
+  source.kill_agent();
+  copy(vms[0], source).control().started = false;
+  source.restart();
+  AWAIT(source.healthy());
+  EXPECT_TRUE(write(vms[0], 0));
+}
+
 TEST_F(Adoption, CopiesWaitForAnAgentThatOnlyStandsStill) {
   held = every(Kind::kDigests);
   start(vms, Options::POSTCOPY);

@@ -29,8 +29,8 @@ class VmBatch {
     RETURN_IF_ERROR(prepare());
     RETURN_IF_ERROR(record_owners());
     for (const auto& vm : vms_) {
-      vm->metadata().standing = Standing::kResident;
       vm->set_paused(request_.paused());
+      vm->metadata().standing = Standing::kResident;  // From here on the next agent would run it.
       vm->execution().enter_service();
       vm->activity = Activity::kNone;
     }

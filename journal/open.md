@@ -23,7 +23,7 @@
 ## What the exploration shows of the commit
 
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
-- Two single faults part a group: a guest's death while the list is on its way, and the death of the destination's agent while it notes the leave beside its guests.
+- One single fault parts a group: a guest's death while the list is on its way.
 - A source that has lost every guest of a round that has no outcome waits for the destination for ever, and a cancel does not end that. It holds no copy of them.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
@@ -99,7 +99,6 @@ These are all that failed of a million at b284c63.
 - Seeds 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 report too short a stall, and in 400091605 a guest that is paused as its host freezes is not as the operator was told. They were run just before ebef43e, and have not been looked into.
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
-- A slowed guest takes no step while its agent is frozen.
 - `Lent::standing_until` serves for three different waits, and would read better as two fields.
 - The planner is not much smaller than it was ([endings.md](endings.md)).
 

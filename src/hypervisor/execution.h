@@ -50,6 +50,8 @@ class Execution {
   virtual RunState run_state() const = 0;
   virtual void pause() = 0;
   virtual void resume() = 0;
+  // A guest that is paused resumes by itself at this instant, unless `pause` is called again first.
+  virtual void end_pause_at(Instant at) = 0;
 
   // All of a paused guest that changes, apart from its memory, as a blob of any size. Loading
   // fails, and changes nothing, if the blob is not one that this kind of guest saves.
@@ -67,7 +69,7 @@ class Execution {
   // exits within seconds, unless the instant is kNever or it has retired.
   virtual void set_expiry(Instant at) = 0;
   // The throttle: it waits while GuestMemory::pages_dirtied has reached the limit, and signals when
-  // it starts to.
+  // it starts to. The limit of a guest that needs no lease lapses, unless it is set again in time.
   virtual void set_dirty_limit(uint64_t limit) = 0;
   virtual uint64_t dirty_limit() const = 0;
 };

@@ -77,6 +77,7 @@ class HeapGuest final : public GuestInstance,
   uint64_t steps() const override { return steps_; }
   void set_lease(Instant until, Instant) override { lease_end_ = until; }
   void set_expiry(Instant at) override { exit_at_ = at; }
+  void end_pause_at(Instant) override {}
   void set_dirty_limit(uint64_t limit) override { dirty_limit_ = limit; }
   uint64_t dirty_limit() const override { return dirty_limit_; }
   bool dying() const override { return false; }

@@ -84,7 +84,19 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
   };
-  for (const std::string& name : names.names()) add(name);
+  for (const std::string& name : names.names()) {
+    add(name);
+    // etcd has its record a moment before it is a VM, and whoever finds that must not call it lost.
+    if (const auto vm = host.hypervisor.find(name);
+        vm && vm->metadata().standing == Standing::kCreating) {
+      api::Vm& unborn = *list.add_vms();
+      unborn.set_name(name);
+      unborn.set_host(host.name());
+      unborn.set_pages(vm->memory().pages());
+      unborn.set_state(api::Vm::UNKNOWN);
+      unborn.set_note("it is being created");
+    }
+  }
   if (names.names().empty()) {
     for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
   }

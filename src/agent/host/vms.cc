@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "base/threads.h"
 #include "base/units.h"
 
 namespace caravan {
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for a reader that takes nothing, such as a pager.
 constexpr Duration kReaderPatience = 3s;
+// And for the whole of a dump.
+constexpr Duration kLongestDump = 5s;
 
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
@@ -119,18 +122,35 @@ Status delete_vms(Host& host, const api::Names& names) {
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   // A write cannot be timed out. One that is given up is waited for here, after the guest has gone
   // on.
-  std::future<bool> writing;
+  std::optional<Task> writing;
   const Locked locked(host.lock);
 
   return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) REQUIRES(host_lock) {
-    const auto send = [&](api::Chunk chunk) {
-      writing = std::async(std::launch::async, write, std::move(chunk));
-      if (vm.paused() || writing.wait_for(kReaderPatience) == std::future_status::ready)
-        return check_written(writing.get());
+    const Instant deadline = vm.paused() ? kNever : host.lock.now() + kLongestDump;
+    if (deadline != kNever) vm.execution().end_pause_at(deadline);
+    const auto incomplete = [&](const std::string& why) {
       return error(Code::kAborted,
-                   "the dump is incomplete: its reader took nothing for {0}, so VM {1} runs again; "
-                   "dump it to a file, or run `caravan vm pause {1}` first",
-                   format_duration(kReaderPatience), name);
+                   "the dump is incomplete: {0}, so VM {1} runs again; dump it to a file, or run "
+                   "`caravan vm pause {1}` first",
+                   why, name);
+    };
+    const auto too_long = [&] {
+      return incomplete(fmt::format("it took more than {}", format_duration(kLongestDump)));
+    };
+    const auto send = [&](api::Chunk chunk) {
+      // The guest goes on by itself, so this is what shows that the chunk is of one moment.
+      const Duration left = deadline - host.lock.now();
+      if (left <= 0s || !vm.stopped()) return too_long();
+      const auto call = std::make_shared<std::packaged_task<bool()>>(
+          [&write, chunk = std::move(chunk)] { return write(chunk); });
+      std::future<bool> written = call->get_future();
+      writing.emplace([call] { (*call)(); });
+      if (deadline == kNever ||
+          written.wait_for(std::min(left, kReaderPatience)) == std::future_status::ready)
+        return check_written(written.get());
+      if (left < kReaderPatience) return too_long();
+      return incomplete(
+          fmt::format("its reader took nothing for {}", format_duration(kReaderPatience)));
     };
     return stream_pages(host, vm.memory(), send);
   });
@@ -140,9 +160,12 @@ Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& wri
   // The guest runs on, so each entry is only as of the moment when it was read.
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, host.owned(name));
-  if (vm->observer != nullptr) return host.idle(name).status();
   bool written = true;
   for (uint32_t next = 0; next < vm->memory().pages() && written;) {
+    if (vm->metadata().standing == Standing::kGone)
+      return error(Code::kAborted, "the page map is incomplete: VM {} has left {}", name,
+                   host.name());
+    if (vm->observer != nullptr) return host.idle(name).status();
     std::vector<uint64_t> numbers(std::min(kSliceEntries, vm->memory().pages() - next));
     for (uint64_t& number : numbers)
       number = htole64(raw(vm->frames().frame_held(PageNumber{next++})));

@@ -381,7 +381,7 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
           "it is gone for good",
           other, name);
     }
-    // An agent says UNKNOWN only of a copy that it has quarantined.
+    // An agent says UNKNOWN only of a copy that it has quarantined, or is still creating.
     if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::UNKNOWN) {
       return error(Code::kFailedPrecondition,
                    "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,

@@ -42,6 +42,12 @@ void SimulatedExecution::resume() {
   if (control_.gate.open_and_ring()) ring();
 }
 
+void SimulatedExecution::end_pause_at(Instant at) {
+  control_.pause_lapses_at = at;
+  control_.gate.allow_lapse();
+  ring();
+}
+
 std::string SimulatedExecution::save_state() const {
   return {reinterpret_cast<const char*>(&control_.cpu), sizeof(CpuState)};
 }
@@ -72,6 +78,9 @@ void SimulatedExecution::set_lease(Instant until, Instant turn_away_at) {
 }
 
 void SimulatedExecution::set_dirty_limit(uint64_t limit) {
+  // With the longest stand that a Brake allows, this is within the 5 s of P10.
+  constexpr Duration kLimitLasts = 2s;
+  control_.limit_lapses_at = environment_.now() + kLimitLasts;
   const uint64_t before = control_.dirty_limit.exchange(limit);
   const uint64_t dirtied = control_.pages_dirtied;
   if (dirtied >= before && dirtied < limit) ring();

@@ -39,6 +39,7 @@ class SimulatedExecution final : public Execution {
   RunState run_state() const override;
   void pause() override { control_.gate.close(); }
   void resume() override;
+  void end_pause_at(Instant at) override;
   std::string save_state() const override;
   Status load_state(std::string_view state) override;
   uint64_t steps() const override { return control_.steps; }

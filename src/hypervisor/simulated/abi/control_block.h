@@ -106,6 +106,13 @@ struct ControlBlock {
   // The guest clears it whenever it runs, and rings if it was woken for that.
   enum class Query : uint8_t { kNone, kAsked, kWoken };
   std::atomic<Query> life_query = Query::kNone;
+
+  // Limits that end by themselves, since the agent may be frozen or dead. Zero is never.
+
+  // From this instant `dirty_limit` does not count, unless the guest runs under a lease.
+  std::atomic<Instant> limit_lapses_at = Instant{};
+  // At this instant the guest opens the gate itself, if that may lapse.
+  std::atomic<Instant> pause_lapses_at = Instant{};
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

@@ -24,9 +24,20 @@ class Gate {
   }
   bool closing() const { return (state_.load(std::memory_order_relaxed) & kClosed) != 0; }
   [[nodiscard]] bool leave_and_ring() { return (state_.fetch_and(~kInside) & kClosed) != 0; }
+  bool may_lapse() const { return (state_.load() & kMayLapse) != 0; }
+  // Opens it, if the agent still allows that.
+  void lapse() {
+    uint32_t state = state_.load();
+    while ((state & kMayLapse) != 0 && !state_.compare_exchange_weak(state, state & kInside)) {
+    }
+  }
 
   // The agent's side. If the guest is inside when the gate closes, it rings once it has left.
-  void close() { state_.fetch_or(kClosed); }
+  void close() {
+    state_.fetch_and(~kMayLapse);
+    state_.fetch_or(kClosed);
+  }
+  void allow_lapse() { state_.fetch_or(kMayLapse); }  // Until it is next closed or opened.
   bool stopped() const { return (state_.load() & (kClosed | kInside)) == kClosed; }
   [[nodiscard]] bool open_and_ring() { return (state_.fetch_and(kInside) & kWaiting) != 0; }
 
@@ -34,6 +45,7 @@ class Gate {
   static constexpr uint32_t kInside = 1;
   static constexpr uint32_t kClosed = 2;
   static constexpr uint32_t kWaiting = 4;
+  static constexpr uint32_t kMayLapse = 8;
 
   std::atomic<uint32_t> state_ = kClosed;
 };

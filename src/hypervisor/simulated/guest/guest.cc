@@ -58,6 +58,7 @@ Guest::Effects Guest::run(Instant now) {
       return true;
     });
   }
+  if (control_.gate.may_lapse() && has_come(control_.pause_lapses_at)) control_.gate.lapse();
   // It tries the gate even with nothing to do, so that it is rung whenever its state was replaced.
   if (!effects_.retired && control_.gate.try_enter()) {
     discard_if_told();
@@ -93,11 +94,13 @@ void Guest::discard_if_told() {
 }
 
 void Guest::turn_away_if_due() {
-  if (const Instant due = control_.turn_away_at; now_ < due) {
-    effects_.wake_at = std::min(effects_.wake_at, due);
-  } else {
-    for (auto& [id, client] : connections_) client.abandon();
-  }
+  if (!has_come(control_.turn_away_at)) return;
+  for (auto& [id, client] : connections_) client.abandon();
+}
+
+bool Guest::has_come(Instant instant) {
+  if (now_ < instant) effects_.wake_at = std::min(effects_.wake_at, instant);
+  return now_ >= instant;
 }
 
 void Guest::execute_batch(bool serve) {
@@ -153,7 +156,10 @@ void Guest::take_steps() {
 
 bool Guest::throttled() {
   const uint64_t limit = control_.dirty_limit;
-  if (control_.pages_dirtied < limit) {
+  // On loan the limit keeps a checkpoint within its size, and the lease ends the wait.
+  const Instant lapses_at = control_.limit_lapses_at;
+  const bool can_lapse = lapses_at != Instant{} && control_.lease_end.load() == kNever;
+  if (control_.pages_dirtied < limit || (can_lapse && has_come(lapses_at))) {
     waiting_at_limit_.reset();
     return false;
   }

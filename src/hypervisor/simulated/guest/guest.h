@@ -51,6 +51,8 @@ class Guest {
 
   void discard_if_told();
   void turn_away_if_due();
+  // Whether the instant has come. If not, the guest will wake for it.
+  bool has_come(Instant instant);
 
   // These run inside the gate.
   void execute_batch(bool serve);

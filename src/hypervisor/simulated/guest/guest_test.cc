@@ -211,6 +211,35 @@ TEST(Guest, IsNoLongerSlowedOnceItsAgentHasDied) {
   EXPECT_GT(rig.control.pages_dirtied, 410);
 }
 
+TEST(Guest, IsSlowedOnlyWhileItsAgentRenewsTheLimitUnlessItIsOnLoan) {
+  for (const bool on_loan : {false, true}) {
+    Rig rig("cow_fraction=0 zipf=0");
+    rig.start();
+    if (on_loan) rig.control.lease_end = rig.now + 1h;
+    rig.control.dirty_limit = 410;
+    rig.control.limit_lapses_at = rig.now + 2s;
+    rig.run_for(1900ms);
+    EXPECT_EQ(rig.control.pages_dirtied, 410);
+    rig.run_for(200ms);
+    EXPECT_EQ(rig.control.pages_dirtied > 410, !on_loan);
+  }
+}
+
+TEST(Guest, EndsAPauseItselfUnlessItWasPausedAgain) {
+  for (const bool again : {false, true}) {
+    Rig rig(kIdle);
+    rig.start();
+    rig.control.gate.close();
+    rig.control.pause_lapses_at = rig.now + 5s;
+    rig.control.gate.allow_lapse();
+    EXPECT_EQ(rig.ask("PING"), "");
+    EXPECT_EQ(rig.run().wake_at, rig.now + 5s);
+    if (again) rig.control.gate.close();
+    rig.run_for(6s);
+    EXPECT_EQ(rig.take_output(), again ? "" : kPong);
+  }
+}
+
 TEST(Guest, HoldsEachReplyUntilItsOwnCheckpointIsAcknowledged) {
   Rig rig(kIdle);
   rig.start();

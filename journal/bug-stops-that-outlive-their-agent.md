@@ -1,0 +1,13 @@
+# A brake and a dump's stop lasted for as long as the agent was away
+
+**How it showed.** In `endings:slowed_vm_stands_while_its_agent_is_frozen` and `restarts:adopted_vm_stays_slowed_when_its_agent_dies` a slowed VM took no step. In
+`restarts:stopped_agent_leaves_a_dumped_vm_stopped` a VM never ran again, and in `restarts:slow_dump_stops_a_vm_without_limit` it stood for as long as a slow reader took.
+
+**The cause.** Only the agent could lift either. A guest notices the death of its first agent alone, and the limit on a dump was for each chunk.
+
+**The fix.** Both now end by themselves, as a lease does. A dirty limit lapses 2 s after it was last set, unless the guest is on loan, where the lease ends the wait. A dump's stop lapses after 5 s: the guest opens its own
+gate, which any later pause forbids atomically. The agent checks after copying each chunk that the guest is still stopped, and otherwise fails the dump. The short stop of a VM that is being cloned does not lapse.
+
+**Tests.** `test_lapses.py`, `Guest.IsSlowedOnlyWhileItsAgentRenewsTheLimitUnlessItIsOnLoan` and `Guest.EndsAPauseItselfUnlessItWasPausedAgain`.
+
+**What it cost.** A running VM that cannot be dumped in 5 s must be paused first. The control block has two new fields, where zero means never. A guest that 411e67d started ignores them until it is moved.

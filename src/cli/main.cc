@@ -1,16 +1,21 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/lsan_interface.h>
 #endif
 
 #include "cli/command.h"
+#include "hypervisor/simulated/sweeper.h"
 
 namespace {
 
 int run(int argc, char** argv) {
+  // Not a command: a guest starts it.
+  if (argc == 4 && std::string_view(argv[1]) == "--agent" && std::string_view(argv[3]) == "--sweep")
+    return caravan::sweep_host(argv[2]).ok() ? 0 : 1;
   caravan::Program program;
   add_cluster_commands(program);
   add_certs_commands(program);

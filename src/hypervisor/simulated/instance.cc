@@ -21,9 +21,14 @@ SimulatedGuest::SimulatedGuest(Hypervisor& host, GuestRegion region)
 std::shared_ptr<Vm> SimulatedGuest::adopt(Hypervisor& host, GuestRegion region) {
   const Metadata& metadata = AgentArea::of(region).metadata;
   if (metadata.standing == Standing::kGone || host.find(metadata.name.str())) return nullptr;
-  SimulatedLending::redo_checkpoint(region);
-  recover_frames(host.store(), region.page_table(), metadata.standing != Standing::kArriving);
+  recover(host.store(), region);
   return host.adopt(std::make_unique<SimulatedGuest>(host, std::move(region)));
+}
+
+void SimulatedGuest::recover(FrameStore& store, const GuestRegion& region) {
+  SimulatedLending::redo_checkpoint(region);
+  recover_frames(store, region.page_table(),
+                 AgentArea::of(region).metadata.standing != Standing::kArriving);
 }
 
 void SimulatedGuest::attach(std::unique_ptr<GuestProcess> process) {

@@ -17,6 +17,8 @@ class SimulatedGuest final : public GuestInstance {
 
   // Takes over a guest that an earlier agent left in this host's arena. Null if it is gone.
   static std::shared_ptr<Vm> adopt(Hypervisor& host, GuestRegion region);
+  // The part of that which counts its references to frames.
+  static void recover(FrameStore& store, const GuestRegion& region);
   // The VM must be a SimulatedBackend's.
   static SimulatedGuest& of(const Vm& vm) { return dynamic_cast<SimulatedGuest&>(vm.instance()); }
 

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/number.h"
+#include "base/process.h"
 #include "base/random.h"
 #include "hypervisor/simulated/agent_area.h"
 
@@ -241,8 +242,22 @@ Status persist(const Search& search, const std::function<Status()>& attempt) {
   }
 }
 
+void kill_sweepers(const std::string& token) {
+  for (const pid_t pid : all_processes()) {
+    const auto is_one = [&] {
+      return pid != ::getpid() && role_of(pid, token).value_or("") == "--sweep" &&
+             user_of(pid).value_or(std::nullopt) == ::geteuid();
+    };
+    if (!is_one()) continue;
+    // Asked again, since the number may have gone to another process before the handle was had.
+    if (const auto process = ProcessHandle::open(pid); process.ok() && is_one()) process->kill();
+  }
+}
+
 Result<Orphans> look_once(const std::string& token, const Search& search) {
-  ASSIGN_OR_RETURN(HostClaim claim, HostClaim::take(token));
+  Result<HostClaim> taken = HostClaim::take(token);
+  if (!taken.ok()) kill_sweepers(token);
+  ASSIGN_OR_RETURN(HostClaim claim, std::move(taken));
   // An agent of an earlier version can make guests until its arena is locked. So a look counts only
   // if the arena that it finds was locked before it began.
   Fd arena_lock;

@@ -81,7 +81,8 @@ Status replay(const ReplayOptions& options) {
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
-  app.add_option("--agent", "The token of its host");
+  std::string token;
+  app.add_option("--agent", token, "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
   int forwarded = 0;
   app.add_option("--forward-signals", forwarded,
@@ -97,7 +98,7 @@ int run(int argc, char** argv) {
 
   const Status status = *replaying      ? replay(options)
                         : forwarded > 0 ? run_signal_forwarder(forwarded)
-                                        : run_guest_process();
+                                        : run_guest_process(token);
   if (status.ok()) return 0;
   std::cerr << "caravan-guest: " << status.message() << '\n';
   return status.code() == Code::kInvalidArgument ? 2 : 1;

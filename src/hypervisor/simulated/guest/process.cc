@@ -1,7 +1,10 @@
 #include "hypervisor/simulated/guest/process.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -164,9 +167,24 @@ class EventLoop {
   std::map<int, Client> clients_;  // By socket.
 };
 
+// See hypervisor/simulated/sweeper.h. A whole group ends at once, so the sweeper inherits a lock
+// that keeps the others from starting more.
+Status start_sweeper(const std::string& token) {
+  ASSIGN_OR_RETURN(const Fd ledger,
+                   open_file(fmt::format("/proc/self/fd/{}", int{kLedgerFd}), O_RDWR));
+  struct flock first_byte {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1
+  };
+  if (::fcntl(ledger.get(), F_OFD_SETLK, &first_byte) != 0) return ok();
+  const SpawnOptions options{
+      {SpawnOptions::kDevNull, SpawnOptions::kDevNull, STDERR_FILENO, ledger.get()}};
+  return spawn({own_program().replace_filename("caravan"), "--agent", token, "--sweep"}, options)
+      .status();
+}
+
 }  // namespace
 
-Status run_guest_process() {
+Status run_guest_process(const std::string& token) {
   std::signal(SIGPIPE, SIG_IGN);
   // A terminal sends these to the agent's whole group, and they are meant for the agent.
   for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU})
@@ -177,7 +195,9 @@ Status run_guest_process() {
   const Fd listener(kListenerFd);
   ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest,
                    Guest::boot(region, *arena, Endpoint::of_socket(listener)));
-  return EventLoop(*guest, arena, listener).run();
+  RETURN_IF_ERROR(EventLoop(*guest, arena, listener).run());
+  const bool orphaned = !region.control().retired && wait_for(kAgentProcessFd, POLLIN, 0s);
+  return orphaned ? start_sweeper(token) : ok();
 }
 
 }  // namespace caravan

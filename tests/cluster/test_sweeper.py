@@ -1,0 +1,37 @@
+"""A destination gives back a migration's memory even if its agent stays down."""
+
+import os
+
+import pytest
+from harness import MIB, GuestClient, apply_herd, wait_until
+
+
+@pytest.fixture
+def resident(cluster):
+    """A VM on b, whose agent is then killed while several MiB have arrived from a."""
+    _, b = cluster.add_hosts("a", "b")
+    apply_herd(cluster, size="32MiB", count=2)
+    cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
+    flags = ("--host", "b", "--template", "small", "--writes-per-s", 0)
+    vm = cluster.cli("vm", "create", "resident", *flags)
+    client = GuestClient(vm["address"])
+    assert client("SET", 0, "saved")
+    memory = [client("GET", page) for page in range(vm["pages"])]
+    vm["is_intact"] = lambda: memory == [client("GET", page) for page in range(vm["pages"])]
+    vm["arena_bytes"] = lambda: os.stat(f"/proc/{vm['pid']}/fd/3").st_blocks * 512
+
+    vm["before"] = vm["arena_bytes"]()
+    cluster.begin_slow_drain("--mode", "precopy", bandwidth="8mbit")
+    wait_until(lambda: len(b.followers()) == 3, "every copy to have a process")
+    wait_until(lambda: vm["arena_bytes"]() > vm["before"] + 2 * MIB, "frames to arrive")
+    b.kill_agent()
+    return vm
+
+
+def test_the_frames_go_and_a_resident_keeps_its_own(cluster, resident):
+    wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=30)
+    assert resident["is_intact"]()
+    cluster.hosts["b"].start()
+    assert resident["is_intact"]()
+    cluster.cli("host", "check", "b")
+    assert cluster.cli("vm", "create", "new", "--host", "b", "--template", "small")

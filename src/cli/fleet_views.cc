@@ -199,6 +199,8 @@ std::string format_remains(const std::string& source, const Remains& remains) {
   };
   add("These were lost before they could move", remains.lost_vms);
   add(source + " still has", remains.vms);
+  add("The last copies of these templates are in its memory, and not on its disk",
+      remains.templates);
   add("These migrations may yet bring it VMs", remains.migrations);
   return text + source +
          (remains.empty() ? " is empty, and may be switched off.\n"

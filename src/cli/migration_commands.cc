@@ -211,11 +211,13 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
                        {"remaining_vms", remains->vms},
                        {"inbound_migrations", remains->migrations},
                        {"lost_vms", remains->lost_vms}});
+  if (!remains->templates.empty()) (*report.json)["unsaved_templates"] = remains->templates;
   report.text += format_remains(flags.source, *remains);
   const auto excepted = [&](const std::string& vm) {
     return std::ranges::count(flags.vms, vm) > 0;
   };
-  if (!remains->migrations.empty() || !std::ranges::all_of(remains->vms, excepted))
+  if (!remains->migrations.empty() || !remains->templates.empty() ||
+      !std::ranges::all_of(remains->vms, excepted))
     report.exit = Exit::kFailed;
 }
 

@@ -127,7 +127,8 @@ void add_prune(Program& program, CLI::App& group) {
   add_name(command, "--host", "host", order.host, "Only on this host");
   add_labels(command, "--selector", order.selector, "Only on hosts with this label");
   command.add_flag("--dry-run", order.dry_run, "Say which would go, and delete nothing");
-  command.add_flag("--force", order.force, "Delete the fleet's last copies too");
+  command.add_flag("--force", order.force,
+                   "Delete last copies too, if no VM in the fleet maps them");
 }
 
 }  // namespace

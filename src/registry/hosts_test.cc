@@ -188,14 +188,25 @@ TEST_P(TemplatesTest, ARaceForANameHasOneWinner) {
 TEST_P(TemplatesTest, OfTwoLastHoldersThatLetGoAtOnceOneIsRefused) {
   must(registry_.hold_template(a_, web("11")));
   must(registry_.hold_template(b_, web("11")));
-  EXPECT_THAT(registry_.drop_template_unless_last(c_, web("22")),
+  EXPECT_THAT(registry_.drop_template_unless_last(c_, web("22"), always_vouches),
               FailsWith(Code::kFailedPrecondition, "last copy"));
 
-  unruly_->before_next_write([&] { must(registry_.drop_template_unless_last(b_, web("11"))); });
-  EXPECT_THAT(registry_.drop_template_unless_last(a_, web("11")),
+  unruly_->before_next_write(
+      [&] { must(registry_.drop_template_unless_last(b_, web("11"), always_vouches)); });
+  EXPECT_THAT(registry_.drop_template_unless_last(a_, web("11"), always_vouches),
               FailsWith(Code::kFailedPrecondition, "last copy"));
   EXPECT_THAT(must(registry_.templates_held_by("a")), ElementsAre("web"));
   EXPECT_THAT(must(registry_.templates_held_by("b")), IsEmpty());
+}
+
+TEST_P(TemplatesTest, ACopyCountsOnlyIfItsHostVouchesAndStillHoldsIt) {
+  for (const Incarnation& holder : {a_, b_, c_}) must(registry_.hold_template(holder, web("11")));
+  const auto b_vouches_and_lets_go = [&](const std::string& host, const records::Template&) {
+    return host == "b" && registry_.drop_template(b_, "web").ok();
+  };
+  EXPECT_THAT(registry_.drop_template_unless_last(a_, web("11"), b_vouches_and_lets_go),
+              FailsWith(Code::kFailedPrecondition, "last copy"));
+  must(registry_.drop_template_unless_last(a_, web("11"), always_vouches));
 }
 
 TEST_P(TemplatesTest, LateWritesDoNotUndoLaterOnes) {

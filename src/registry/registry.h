@@ -110,8 +110,11 @@ class Registry {
   Status hold_template(const Incarnation& self, const records::Template& record);
   Status drop_template(const Incarnation& self, const std::string& name);
   // FAILED_PRECONDITION unless another host has the same bytes, and is alive, at the moment of the
-  // write. So of two last holders that ask at once, one is refused.
-  Status drop_template_unless_last(const Incarnation& self, const records::Template& record);
+  // write. So of two last holders that ask at once, one is refused. A record proves no copy, so
+  // that host must also have just said that its file is sound, which `vouches` asks it.
+  using Vouches = std::function<bool(const std::string& host, const records::Template&)>;
+  Status drop_template_unless_last(const Incarnation& self, const records::Template& record,
+                                   const Vouches& vouches);
   Result<records::Template> find_template(const std::string& name);
   Result<std::vector<std::string>> template_names();
   // Those that are alive.

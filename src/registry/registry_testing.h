@@ -123,4 +123,6 @@ class RegistryFixture : public StoreFixture {
   Incarnation c_ = start("c");
 };
 
+inline bool always_vouches(const std::string&, const records::Template&) { return true; }
+
 }  // namespace caravan

@@ -44,7 +44,8 @@ Result<Condition> claim_on_name(Store& store, const records::Template& record) {
 // What must stay true for a live host other than `host` to have the template. One that is down may
 // never return.
 Result<std::vector<Condition>> copy_elsewhere(Store& store, const records::Template& record,
-                                              const std::string& host) {
+                                              const std::string& host,
+                                              const Registry::Vouches& vouches) {
   const std::string holders = keys::template_holder(record.name());
   ASSIGN_OR_RETURN(const Snapshot found, read_holders(store, record.name(), 0));
   for (const auto& [key, entry] : found.entries) {
@@ -52,15 +53,16 @@ Result<std::vector<Condition>> copy_elsewhere(Store& store, const records::Templ
     const std::string other = key.substr(holders.size());
     if (other == host || held.digest() != record.digest()) continue;
     ASSIGN_OR_RETURN(const Snapshot life, store.read({KeyRange::only(keys::alive(other))}));
-    if (life.has(keys::alive(other)))
+    if (life.has(keys::alive(other)) && vouches(other, record))
       return std::vector{Condition::equals(key, entry.value),
                          Condition::equals(keys::alive(other), "")};
   }
-  return error(Code::kFailedPrecondition,
-               "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
-               "down; run `caravan template copy {1} --to HOST` first, or delete it for good with "
-               "--force",
-               host, record.name());
+  return error(
+      Code::kFailedPrecondition,
+      "host {0} has the fleet's last copy of template '{1}', not counting hosts that are "
+      "down or have no sound file of it; run `caravan template copy {1} --to HOST` first, or "
+      "delete it for good with --force",
+      host, record.name());
 }
 
 Transaction dropping(const Incarnation& self, const std::string& name, Revision seen) {
@@ -92,12 +94,12 @@ Status Registry::drop_template(const Incarnation& self, const std::string& name)
   });
 }
 
-Status Registry::drop_template_unless_last(const Incarnation& self,
-                                           const records::Template& record) {
+Status Registry::drop_template_unless_last(const Incarnation& self, const records::Template& record,
+                                           const Vouches& vouches) {
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot snapshot, read_as(*store_, self, {}));
     Transaction drop = dropping(self, record.name(), snapshot.revision);
-    ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, record, self.host));
+    ASSIGN_OR_RETURN(const auto other, copy_elsewhere(*store_, record, self.host, vouches));
     drop.conditions.insert(drop.conditions.end(), other.begin(), other.end());
     return try_write(*store_, drop);
   });

@@ -108,7 +108,7 @@ TEST_F(PlantedRecords, ADamagedHolderDoesNotTakeATemplatesName) {
   web.set_digest("11");
   must(registry_.hold_template(a_, web));
   EXPECT_EQ(must(registry_.find_template("web")).digest(), "11");
-  EXPECT_THAT(registry_.drop_template_unless_last(a_, web),
+  EXPECT_THAT(registry_.drop_template_unless_last(a_, web, always_vouches),
               FailsWith(Code::kFailedPrecondition, "last copy"));
 }
 

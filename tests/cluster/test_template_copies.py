@@ -201,6 +201,16 @@ def test_pruning_spares_what_is_used_and_the_last_copy(cluster, image):
     cluster.assert_no_leaks()
 
 
+def test_not_even_force_prunes_the_last_copy_of_what_vms_map_elsewhere(cluster, image):
+    cluster.cli(*copy("b"))
+    cluster.add_host("c")
+    cluster.cli(*create("user", "a"))
+    cluster.cli("drain", "a", "--to", "c")
+    pruning = cluster.cli("template", "prune", "--force")
+    assert [each["host"] for each in pruning["last_copies"]] == holders(cluster) == ["b"]
+    assert_gives(cluster, "c", image)
+
+
 def test_prunes_at_once_leave_a_copy(cluster, image):
     def prune(host):
         cluster.cli("template", "prune", "--host", host, expect=None)

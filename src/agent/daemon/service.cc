@@ -195,6 +195,13 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplate
   return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
 
+grpc::Status Service::CheckTemplates(Context* context, const api::Names* request,
+                                     api::TemplateList* reply) {
+  return serve(context, reply, [&] {
+    return templates_->check({request->names().begin(), request->names().end()});
+  });
+}
+
 grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* request,
                                 api::VmList* reply) {
   api::Names names;

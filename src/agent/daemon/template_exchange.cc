@@ -27,11 +27,33 @@ Result<api::Template> TemplateExchange::fetch(const api::FetchTemplateRequest& r
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, fetching_, request.name());
   Result<api::Template> fetched;
-  host_.lock.unlocked([&] {
-    const std::optional<api::Template> own = templates_.find(request.name());
-    fetched = own && own->held() ? *own : fetch_from_any(request, called_off);
-  });
+  host_.lock.unlocked([&] { fetched = fetch_unless_held(request, called_off); });
   return fetched;
+}
+
+Result<api::Template> TemplateExchange::fetch_unless_held(const api::FetchTemplateRequest& request,
+                                                          const CalledOff& called_off) {
+  RETURN_IF_ERROR(templates_.confirm_name(request.name()));
+  const api::TemplateList checked = templates_.check({request.name()});
+  for (const api::Template& own : checked.templates()) {
+    if (!own.held()) continue;
+    if (own.on_disk()) return own;
+    return error(Code::kFailedPrecondition, "host {} has template {} in memory, but {}",
+                 host_.name(), own.name(), own.problem());
+  }
+  return fetch_from_any(request, called_off);
+}
+
+bool TemplateExchange::vouches(const std::string& host, const records::Template& record) {
+  const Result<HostEntry> holder = host_.registry.host(host);
+  if (!holder.ok()) return false;
+  const Result<Endpoint> address = Endpoint::parse(holder->record.data_address());
+  if (!address.ok()) return false;
+  const Status sound = ask_to_vouch(host_.name(), {host, *address}, record, tls_);
+  if (!sound.ok())
+    spdlog::info("template {}: the copy on {} does not count: {}", record.name(), host,
+                 tidy_text(message_of(sound)));
+  return sound.ok();
 }
 
 // Others who need the template wait until it is known to stay.
@@ -44,9 +66,10 @@ Status TemplateExchange::with_template(const std::string& name, const CalledOff&
     request.set_name(name);
     RETURN_IF_ERROR(fetch_from_any(request, called_off).status());
     Status done = work();
-    if (!done.ok() && is_new) templates_.remove(name, /*force=*/false).IgnoreError();
+    if (!done.ok() && is_new) templates_.undo_import(name);
     return done;
   };
+  RETURN_IF_ERROR(templates_.confirm_name(name));
   {
     const Locked locked(host_.lock);
     const NameClaim claim(host_.lock, fetching_, name);

@@ -17,9 +17,11 @@ class TemplateExchange {
   using CalledOff = std::function<bool()>;
 
   TemplateExchange(Host& host, Templates& templates, TlsContext tls)
-      : host_(host), templates_(templates), tls_(std::move(tls)) {}
+      : host_(host), templates_(templates), tls_(std::move(tls)) {
+    templates.ask_holders_with(std::bind_front(&TemplateExchange::vouches, this));
+  }
 
-  // Does nothing if the host holds the template.
+  // If the host holds the template, it only sees to it that the file is sound.
   Result<api::Template> fetch(const api::FetchTemplateRequest& request,
                               const CalledOff& called_off);
   // Runs `work` once the host holds the template. If it was fetched for work that fails, it goes.
@@ -33,6 +35,9 @@ class TemplateExchange {
   // Those who are turned away try a host that has just got its copy, so copies spread as a tree.
   static constexpr int kMostSentAtOnce = 4;
 
+  bool vouches(const std::string& host, const records::Template& record);
+  Result<api::Template> fetch_unless_held(const api::FetchTemplateRequest& request,
+                                          const CalledOff& called_off);
   Result<api::Template> fetch_from_any(const api::FetchTemplateRequest& request,
                                        const CalledOff& called_off);
   Result<std::vector<HostEntry>> nearest_holders(const api::FetchTemplateRequest& request);

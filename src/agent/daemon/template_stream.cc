@@ -103,7 +103,52 @@ Status holders_fault(const Status& status) {
   return status.ok() ? status : error(Code::kNotFound, "{}", tidy_text(message_of(status)));
 }
 
+Status send_verdict(Templates& templates, Stream& stream, const std::string& name) {
+  wire::TemplateReply reply;
+  reply.set_reading(true);
+  Instant said_at = Clock::now();
+  const Result<std::string> digest = templates.vouch(name, [&] {
+    if (Clock::now() - said_at < kSilenceLimit / 10) return ok();
+    said_at = Clock::now();
+    return say(stream, reply);
+  });
+  if (digest.ok()) {
+    reply.set_sound_digest(*digest);
+  } else {
+    reply.set_refusal(message_of(digest.status()));
+  }
+  return say(stream, reply);
+}
+
 }  // namespace
+
+Status ask_to_vouch(const std::string& self, const Peer& holder, const records::Template& record,
+                    const TlsContext& tls) {
+  constexpr Duration kSlowestPage = 400us;  // 10 MB/s.
+  const Instant deadline = Clock::now() + 30s + kSlowestPage * static_cast<int64_t>(record.pages());
+  wire::Hello hello;
+  hello.set_source(self);
+  hello.set_stream(wire::Hello::TEMPLATE);
+  wire::TemplateRequest request;
+  request.set_name(record.name());
+  request.set_only_check(true);
+  wire::TemplateReply reply;
+  do {
+    if (reply.busy()) std::this_thread::sleep_for(100ms);
+    ASSIGN_OR_RETURN(const auto stream, greet(holder, hello, tls, kSilenceLimit));
+    RETURN_IF_ERROR(say(*stream, request));
+    do {
+      if (Clock::now() > deadline)
+        return error(Code::kDeadlineExceeded, "it takes too long to answer");
+      RETURN_IF_ERROR(stream->read(reply));
+    } while (reply.reading());
+  } while (reply.busy());
+  if (reply.has_refusal()) return invalid("{}", reply.refusal());
+  if (reply.has_label()) return invalid("its agent is of a release that cannot check its files");
+  return reply.has_sound_digest() && reply.sound_digest() == record.digest()
+             ? ok()
+             : invalid("it has other bytes");
+}
 
 Result<Fetched> receive_template(Host& host, Templates& templates, const TemplateOrder& order,
                                  const Peer& holder, const TlsContext& tls) {
@@ -157,6 +202,7 @@ Status send_template(Templates& templates, Stream& stream, bool busy) {
     reply.set_busy(true);
     return say(stream, reply);
   }
+  if (request.only_check()) return send_verdict(templates, stream, request.name());
   Status sent = templates.export_copy(
       request.name(), [&](const api::TemplateFile& label, TemplateImage& image) {
         *reply.mutable_label() = label;

@@ -29,4 +29,8 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
 // The holder's end.
 Status send_template(Templates& templates, Stream& stream, bool busy);
 
+// OK only if `holder` has just read its file, and found those bytes.
+Status ask_to_vouch(const std::string& self, const Peer& holder, const records::Template& record,
+                    const TlsContext& tls);
+
 }  // namespace caravan

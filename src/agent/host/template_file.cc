@@ -66,4 +66,25 @@ Status check_digest(TemplateImage& image, const std::string& digest) {
   return found == digest ? ok() : error(Code::kDataLoss, "its bytes do not match its digest");
 }
 
+Status glance_at_template_file(Folder& folder, const api::TemplateFile& label) {
+  const std::string& file = label.header().name();
+  ASSIGN_OR_RETURN(const api::TemplateFile found, read_template_label(folder, file));
+  if (found.SerializeAsString() != label.SerializeAsString())
+    return error(Code::kDataLoss, "its first page has changed");
+  if (label.header().has_generated()) return ok();
+  std::array<std::byte, kPageBytes> last{};
+  return folder.read(file, offset_of(label.header().pages() - 1), last);
+}
+
+Status check_template_file(Folder& folder, const api::TemplateFile& label,
+                           const std::function<Status()>& progress) {
+  RETURN_IF_ERROR(glance_at_template_file(folder, label));
+  TemplateImage image = template_image_in(folder, label);
+  for (uint64_t page = 0; page < label.header().pages(); page += TemplateImage::kSlicePages) {
+    RETURN_IF_ERROR(image.next().status());
+    RETURN_IF_ERROR(progress());
+  }
+  return check_digest(image, label.digest());
+}
+
 }  // namespace caravan

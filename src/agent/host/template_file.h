@@ -24,4 +24,10 @@ TemplateImage template_image_in(Folder& folder, const api::TemplateFile& label);
 // Reads what is left of `image`. DATA_LOSS unless it had that digest.
 Status check_digest(TemplateImage& image, const std::string& digest);
 
+// Whether the file still has that label and its last page. It reads nothing else.
+Status glance_at_template_file(Folder& folder, const api::TemplateFile& label);
+// Whether it has that label and those bytes. `progress` is called for each slice, and may end it.
+Status check_template_file(Folder& folder, const api::TemplateFile& label,
+                           const std::function<Status()>& progress);
+
 }  // namespace caravan

@@ -1,5 +1,6 @@
 #include "agent/host/templates.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
@@ -78,14 +79,14 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
   ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
   if (known.ok() && known->digest() != label.digest()) return name_taken(header.name());
-  return keep(label, frames);
+  return keep(label, frames, Origin::kCreated);
 }
 
 Result<api::Template> Templates::import_copy(const api::TemplateFile& label, TemplateImage& image) {
   const Locked locked(host_.lock);
   Pins frames(host_.store());
   RETURN_IF_ERROR(read_in(label, image, frames));
-  return keep(label, frames);
+  return keep(label, frames, Origin::kFetched);
 }
 
 Status Templates::export_copy(const std::string& name, const Exporter& send) {
@@ -104,25 +105,35 @@ Status Templates::export_copy(const std::string& name, const Exporter& send) {
   });
 }
 
-Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames) {
+Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins& frames,
+                                      Origin origin) {
   const TemplateIdentity identity = identity_of(label);
   const NameClaim claim(host_.lock, claimed_, identity.name);
   const std::optional<TemplateIdentity> own = copy_named(identity.name);
   if (own && own != identity) return name_taken(identity.name);
+  if (!own) provisional_.insert(identity.name);
+  const absl::Cleanup decided = [&]() REQUIRES(host_lock) { provisional_.erase(identity.name); };
   if (const Status written = write_file(label, frames.frames()); !written.ok()) {
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));
   }
   Status kept = record(host_, identity);
   if (kept.ok()) kept = install_template(host_, identity, frames);
-  if (!kept.ok() && !own) undo_keep(identity, kept);
+  if (!kept.ok() && !own) undo_keep(identity, origin, kept);
   RETURN_IF_ERROR(kept);
+  only_fetched_.erase(identity.name);
+  if (!own && origin == Origin::kFetched) only_fetched_.insert(identity.name);
   return describe(identity);
 }
 
 // A write to etcd that failed may have been made, so the file stays unless the record is gone.
-void Templates::undo_keep(const TemplateIdentity& identity, const Status& why) {
-  if (unrecord(host_, identity.name).ok() && remove_file(identity.name).ok()) return;
+// Whoever creates a template still has its bytes, but the holder of a fetched one may have died.
+void Templates::undo_keep(const TemplateIdentity& identity, Origin origin, const Status& why) {
+  const bool dispensable = origin == Origin::kCreated || absl::IsAlreadyExists(why);
+  const Status dropped =
+      dispensable ? unrecord(host_, identity.name) : unrecord_unless_last(identity);
+  if (dropped.ok() && remove_file(identity.name).ok()) return;
+  unsettled_.insert(identity.name);
   note_problem(
       identity.name, File::State::kSound,
       fmt::format("it is on disk only, so create it again or delete it: {}", message_of(why)));
@@ -147,6 +158,22 @@ Status Templates::remove_file(const std::string& file) {
 Status Templates::remove(const std::string& name, bool force) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
+  return remove_claimed(name, force);
+}
+
+void Templates::undo_import(const std::string& name) {
+  const Locked locked(host_.lock);
+  const NameClaim claim(host_.lock, claimed_, name);
+  if (only_fetched_.contains(name)) remove_claimed(name, /*force=*/false).IgnoreError();
+}
+
+Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {
+  return unlocked(host_, [&] {
+    return host_.registry.drop_template_unless_last(host_.self, record_of(identity), vouches_);
+  });
+}
+
+Status Templates::remove_claimed(const std::string& name, bool force) {
   const std::optional<TemplateIdentity> own = copy_named(name);
   const std::string file = own || files_.contains(name) ? name : name + kRefused;
   if (!check_name("template", name).ok() || (!own && !files_.contains(file))) {
@@ -155,19 +182,93 @@ Status Templates::remove(const std::string& name, bool force) {
                  "migration go when nothing maps them",
                  host_.name(), name);
   }
-  if (force || (!own && files_.at(file).state == File::State::kDamaged)) {
-    RETURN_IF_ERROR(unrecord(host_, name));
-  } else {
-    const records::Template copy = record_of(own ? *own : identity_of(files_.at(file).label));
-    RETURN_IF_ERROR(unlocked(
-        host_, [&] { return host_.registry.drop_template_unless_last(host_.self, copy); }));
-  }
+  const bool dispensable = force || (!own && files_.at(file).state == File::State::kDamaged);
+  const Status dropped =
+      dispensable ? unrecord(host_, name)
+                  : unrecord_unless_last(own ? *own : identity_of(files_.at(file).label));
+  if (absl::IsUnavailable(dropped)) unsettled_.insert(name);
+  RETURN_IF_ERROR(dropped);
   if (const Status removed = remove_file(file); !removed.ok()) {
-    if (own) record(host_, *own).IgnoreError();
+    if (own && !record(host_, *own).ok()) unsettled_.insert(name);
     return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
                  host_.name(), name, message_of(removed));
   }
+  only_fetched_.erase(name);
   if (const auto slot = host_.store().templates().held_as(name)) release_template(host_, *slot);
+  return ok();
+}
+
+api::TemplateList Templates::check(const std::set<std::string>& names) {
+  const auto unwanted = [&](const api::Template& each) {
+    return !names.empty() && !names.contains(each.name());
+  };
+  const api::TemplateList before = list();
+  for (const api::Template& each : before.templates()) {
+    if (unwanted(each) || !(each.held() || each.on_disk())) continue;
+    const Locked locked(host_.lock);
+    if (const Status repaired = repair_file(each.name()); !repaired.ok())
+      warn(host_, each.name(), "a reboot would lose it: " + message_of(repaired));
+  }
+  api::TemplateList after = list();
+  auto& all = *after.mutable_templates();
+  all.erase(std::remove_if(all.begin(), all.end(), unwanted), all.end());
+  return after;
+}
+
+Result<std::string> Templates::vouch(const std::string& name,
+                                     const std::function<Status()>& progress) {
+  const Locked locked(host_.lock);
+  const std::optional<TemplateIdentity> own = copy_named(name);
+  const auto counts = [&]() REQUIRES(host_lock) {
+    return own && on_disk(*own) && !provisional_.contains(name);
+  };
+  const Status none = error(Code::kNotFound, "it has no file of template {}", name);
+  if (!counts()) return none;
+  const Status read = read_through(name, progress);
+  if (!counts()) return none;
+  if (!read.ok()) files_.at(name).state = File::State::kUnchecked;  // For `repair_files`.
+  RETURN_IF_ERROR(read);
+  return own->digest;
+}
+
+// A recipe that has given the right bytes once will again, and the label has all of it.
+Status Templates::read_through(const std::string& name, const std::function<Status()>& progress) {
+  const File file = files_.at(name);
+  return unlocked(host_, [&] {
+    return file.state == File::State::kSound && file.label.header().has_generated()
+               ? glance_at_template_file(folder_, file.label)
+               : check_template_file(folder_, file.label, progress);
+  });
+}
+
+// Only the host itself can write its list of templates, so no other's forgery sets a copy aside
+// while the name is on it.
+Status Templates::confirm_name(const std::string& name) {
+  if (!find(name)) return ok();
+  ASSIGN_OR_RETURN(const auto recorded, host_.registry.templates_held_by(host_.name()));
+  if (std::ranges::count(recorded, name) > 0) return ok();
+  const Locked locked(host_.lock);
+  return settle_record(name);
+}
+
+// Makes the registry say what the host has. That write also keeps an earlier one from landing late.
+Status Templates::settle_record(const std::string& name) {
+  const NameClaim claim(host_.lock, claimed_, name);
+  const std::optional<TemplateIdentity> own = copy_named(name);
+  Status settled = own ? record(host_, *own) : unrecord(host_, name);
+  if (absl::IsAlreadyExists(settled)) settled = set_aside(name);
+  if (!absl::IsUnavailable(settled)) unsettled_.erase(name);
+  return settled;
+}
+
+// The VMs that were made from it keep their frames. It stays in memory if that is the only copy.
+Status Templates::set_aside(const std::string& name) {
+  if (const TemplateIndex::Entry* const entry = held(name)) {
+    const bool sound = on_disk(entry->identity) && read_through(name, ok).ok();
+    if (!sound && !write_from_memory(*entry).ok()) return name_taken(name);
+    release_template(host_, *host_.store().templates().held_as(name));
+  }
+  refuse(name);
   return ok();
 }
 
@@ -225,10 +326,11 @@ Status Templates::record_held(const TemplateIdentity& identity, bool name_record
     recorded = record(host_, identity);
   }
   if (recorded.code() == Code::kAlreadyExists) {
+    const std::string name = identity.name;  // Its entry may go.
+    const char* const place = set_aside(name).ok() ? "on disk" : "in memory";
     host_.lock.unlocked([&] {
-      spdlog::warn(
-          "template {} is kept, but etcd gives its name to other bytes; delete one or the other",
-          identity.name);
+      spdlog::warn("template {} is kept {}, but not used: etcd gives its name to other bytes", name,
+                   place);
     });
     return ok();
   }
@@ -300,12 +402,15 @@ Duration Templates::repair_files() {
   constexpr Duration kInterval = 2s;
   constexpr Duration kAfterFailure = 1min;  // Each attempt may fill the disk.
   const Locked locked(host_.lock);
-  const auto listed = unlocked(host_, [&] { return folder_.list(); });
   std::set<std::string> suspect;
-  for (const auto& [name, file] : files_) {
-    const bool missing = listed.ok() && std::ranges::count(*listed, name) == 0;
-    if (file.state == File::State::kUnchecked || (file.usable() && missing)) suspect.insert(name);
-  }
+  const std::map<std::string, File> files = files_;
+  host_.lock.unlocked([&] {
+    for (const auto& [name, file] : files) {
+      if (file.state == File::State::kUnchecked ||
+          (file.usable() && !glance_at_template_file(folder_, file.label).ok()))
+        suspect.insert(name);
+    }
+  });
   const TemplateIndex& index = host_.store().templates();
   for (const auto& [slot, entry] : index.entries()) {
     if (index.held(slot) && !on_disk(entry.identity)) suspect.insert(entry.identity.name);
@@ -318,6 +423,7 @@ Duration Templates::repair_files() {
       pause = kAfterFailure;
     }
   }
+  for (const std::string& name : std::set(unsettled_)) settle_record(name).IgnoreError();
   return pause;
 }
 
@@ -325,16 +431,12 @@ Status Templates::repair_file(const std::string& name) {
   const NameClaim claim(host_.lock, claimed_, name);
   const TemplateIndex::Entry* const entry = held(name);
   if (const auto own = copy_named(name); own && on_disk(*own)) {
-    const api::TemplateFile label = files_.at(name).label;
-    const Status checked = unlocked(host_, [&] {
-      TemplateImage image = template_image_in(folder_, label);
-      return check_digest(image, label.digest());
-    });
+    const Status checked = read_through(name, ok);
     if (checked.ok()) {
       files_.at(name).state = File::State::kSound;
       return ok();
     }
-    if (entry == nullptr) RETURN_IF_ERROR(unrecord(host_, name));
+    if (entry == nullptr && !unrecord(host_, name).ok()) unsettled_.insert(name);
     note_problem(name, File::State::kDamaged, message_of(checked));
   }
   return entry != nullptr ? write_from_memory(*entry) : ok();

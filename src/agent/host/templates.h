@@ -15,10 +15,16 @@ namespace caravan {
 // A host's templates, each of which is in its memory, in a file, and in the registry.
 //
 // The file is written before the registry is told, and removed after. So wherever a crash falls,
-// the registry counts no copy that a reboot would take. Thread-safe; call it without the lock.
+// the registry counts no copy that a reboot would take. But disks fail, so a copy counts as
+// another's stand-in only if its host has just read the file. Thread-safe; call it without the
+// lock.
 class Templates {
  public:
   Templates(Host& host, Folder& folder) : host_(host), folder_(folder) {}
+
+  // How to ask another host about its copy. Without that, every copy is taken for the last. Call it
+  // before any command.
+  void ask_holders_with(Registry::Vouches vouches) { vouches_ = std::move(vouches); }
 
   // `read` gives the request's next piece, or false at its end.
   Result<api::Template> create(const std::function<bool(api::TemplatePiece&)>& read);
@@ -33,12 +39,25 @@ class Templates {
   api::TemplateList list() const;
   // FAILED_PRECONDITION for the fleet's last copy, unless `force`.
   Status remove(const std::string& name, bool force);
+  // Takes back a fetch, unless somebody else has given the host that template too, or it is the
+  // last.
+  void undo_import(const std::string& name);
+
+  // Reads the files of these, or of all if there are none, and mends what it can.
+  api::TemplateList check(const std::set<std::string>& names);
+  // Reads the file, for a host that wants to delete its own, and gives its digest. That host holds
+  // its claim on the name meanwhile, so this one waits for none.
+  Result<std::string> vouch(const std::string& name, const std::function<Status()>& progress);
+  // Before a template is used by name. If the name has come to stand for other bytes, the host's
+  // copy is set aside. It fails if that cannot be done.
+  Status confirm_name(const std::string& name);
 
   // Before any of the others: loads the templates that are only on disk, and makes the registry
   // agree. It fails only if the registry does, and may then be called again.
   Status restore();
   // Checks the files that have not been read yet, and writes again those of held templates that are
-  // missing or wrong. It returns how long to wait before the next call.
+  // missing or wrong. It also settles writes to the registry that failed. It returns how long to
+  // wait before the next call.
   Duration repair_files();
 
  private:
@@ -59,9 +78,17 @@ class Templates {
 
   // Most of these release the lock meanwhile.
 
-  Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames)
+  enum class Origin { kCreated, kFetched };
+  Result<api::Template> keep(const api::TemplateFile& label, const Pins& frames, Origin origin)
       REQUIRES(host_lock);
-  void undo_keep(const TemplateIdentity& identity, const Status& why) REQUIRES(host_lock);
+  void undo_keep(const TemplateIdentity& identity, Origin origin, const Status& why)
+      REQUIRES(host_lock);
+  Status remove_claimed(const std::string& name, bool force) REQUIRES(host_lock);
+  Status unrecord_unless_last(const TemplateIdentity& identity) REQUIRES(host_lock);
+  Status settle_record(const std::string& name) REQUIRES(host_lock);
+  Status set_aside(const std::string& name) REQUIRES(host_lock);
+  Status read_through(const std::string& name, const std::function<Status()>& progress)
+      REQUIRES(host_lock);
   Status write_file(const api::TemplateFile& label, std::span<const FrameId> frames)
       REQUIRES(host_lock);
   Status remove_file(const std::string& file) REQUIRES(host_lock);
@@ -86,7 +113,13 @@ class Templates {
 
   Host& host_;
   Folder& folder_;
+  Registry::Vouches vouches_ = [](const std::string&, const records::Template&) { return false; };
   std::map<std::string, File> files_ GUARDED_BY(host_lock);
+  // These are sets of names.
+  std::set<std::string> provisional_ GUARDED_BY(host_lock);  // Being made, and may yet be undone.
+  std::set<std::string> only_fetched_
+      GUARDED_BY(host_lock);                               // One fetch made it, and nothing else.
+  std::set<std::string> unsettled_ GUARDED_BY(host_lock);  // The registry may not agree.
   std::set<std::string> claimed_
       GUARDED_BY(host_lock);  // Only a name's claimant changes its file, record or hold.
 };

@@ -1,5 +1,6 @@
 #include "control/client/agent_client.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/client/unsettled.h"
@@ -171,6 +172,20 @@ Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateReques
     return stub_->FetchTemplate(&context, request, &reply);
   }));
   return sanitized(std::move(reply));
+}
+
+Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names) const {
+  // An agent that is starting keeps work waiting, for as long as it takes to load its templates.
+  ASSIGN_OR_RETURN(const api::Host host, get_host());
+  std::vector<api::Template> believed(host.templates().begin(), host.templates().end());
+  std::erase_if(believed, [&](const api::Template& each) {
+    return !names.empty() && std::ranges::count(names, each.name()) == 0;
+  });
+  if (believed.empty()) return believed;
+  const Result<api::TemplateList> checked = work(&Stub::CheckTemplates, to_request(names));
+  if (absl::IsUnimplemented(checked.status())) return believed;
+  RETURN_IF_ERROR(checked.status());
+  return std::vector(checked->templates().begin(), checked->templates().end());
 }
 
 Status AgentClient::delete_template(const std::string& name, bool force) const {

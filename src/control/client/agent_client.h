@@ -54,6 +54,9 @@ class AgentClient {
                                         const PageSource& pages = {}) const;
   Result<api::Template> fetch_template(const api::FetchTemplateRequest& request,
                                        const std::stop_token& stop = {}) const;
+  // Has the host read its files of these, or of all. An agent of an earlier release cannot, and
+  // says what it believes.
+  Result<std::vector<api::Template>> check_templates(const Names& names = {}) const;
   // The fleet's last copy needs `force`.
   Status delete_template(const std::string& name, bool force) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;

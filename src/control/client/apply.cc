@@ -49,8 +49,11 @@ AgentClient::Names guest_names(const Scenario& scenario) {
 // some of it failed, and gives the first failure.
 class Builder {
  public:
-  Builder(const Scenario& scenario, Side source, Side destination)
-      : scenario_(scenario), sides_{std::move(source), std::move(destination)} {}
+  // `new_names` are those of the scenario's templates that the fleet does not have.
+  Builder(const Scenario& scenario, std::set<std::string> new_names, Side source, Side destination)
+      : scenario_(scenario),
+        new_names_(std::move(new_names)),
+        sides_{std::move(source), std::move(destination)} {}
 
   Status make_templates(const PageFile* content);
   Status make_guests();
@@ -65,6 +68,7 @@ class Builder {
   Status make_sets(const std::vector<const GuestSet*>& sets);
 
   const Scenario& scenario_;
+  const std::set<std::string> new_names_;
   std::vector<Side> sides_;
   std::map<std::string, api::Vm> vms_;
 };
@@ -138,7 +142,8 @@ Status Builder::undo(const Status& failure) {
   for (const Side& side : sides_) {
     if (!side.new_vms.empty()) removed.Update(side.agent.delete_vms(side.new_vms));
     for (const std::string& name : side.new_templates) {
-      removed.Update(side.agent.delete_template(name, /*force=*/true));
+      // Of one that the fleet had before, this copy may have become the last.
+      removed.Update(side.agent.delete_template(name, /*force=*/new_names_.contains(name)));
     }
   }
   if (removed.ok()) return failure;
@@ -212,7 +217,12 @@ Result<Vms> apply_scenario(const Client& client, const Scenario& scenario,
   const AgentClient::Names names = guest_names(scenario);
   RETURN_IF_ERROR(check_names_are_free(client, names));
 
-  Builder builder(scenario, std::move(source), std::move(destination));
+  std::set<std::string> new_names;
+  for (const TemplateSpec& spec : scenario.templates) {
+    if (absl::IsNotFound(client.registry().find_template(spec.name).status()))
+      new_names.insert(spec.name);
+  }
+  Builder builder(scenario, std::move(new_names), std::move(source), std::move(destination));
   Status built = builder.make_templates(content ? &*content : nullptr);
   if (built.ok()) built = builder.make_guests();
   if (built.ok() && !options.paused) built = builder.resume_guests();

@@ -8,6 +8,7 @@
 
 #include "control/client/hosts.h"
 #include "control/client/labels.h"
+#include "control/client/templates.h"
 #include "registry/access.h"
 #include "registry/ownership.h"
 
@@ -107,8 +108,8 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
 
   ASSIGN_OR_RETURN(estate.templates, registry.templates_held_by(name));
   for (const std::string& held : estate.templates) {
-    ASSIGN_OR_RETURN(const std::vector<HostEntry> others, registry.holders_of(held));
-    if (others.empty()) estate.losses.templates.push_back(held);
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, held, name));
+    if (!kept) estate.losses.templates.push_back(held);
   }
   return estate;
 }
@@ -149,11 +150,15 @@ Status bequeath(Store& store, const records::Vm& vm, const std::string& heir) {
   return try_write(store, plan_replacement(vm, inherited)).status();
 }
 
-Status drop_template(Registry& registry, const Incarnation& seized, const std::string& name,
+Status drop_template(const Client& client, const Incarnation& seized, const std::string& name,
                      bool force) {
+  Registry& registry = client.registry();
   if (force) return registry.drop_template(seized, name);
   ASSIGN_OR_RETURN(const records::Template record, registry.find_template(name));
-  return registry.drop_template_unless_last(seized, record);
+  return registry.drop_template_unless_last(
+      seized, record, [&](const std::string& host, const records::Template&) {
+        return has_sound_copy(client, host, name, record.digest());
+      });
 }
 
 }  // namespace
@@ -190,7 +195,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
   for (const MigrationEntry& entry : estate.to_close) RETURN_IF_ERROR(close(registry, entry, name));
   for (const std::string& held : estate.templates)
-    RETURN_IF_ERROR(drop_template(registry, seized, held, force));
+    RETURN_IF_ERROR(drop_template(client, seized, held, force));
   RETURN_IF_ERROR(registry.remove_host(seized));
   return estate.losses;
 }

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "control/client/parallel.h"
 
 namespace caravan {
 namespace {
 
+using Names = std::set<std::string>;
 using Templates = std::vector<api::Template>;
 
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
@@ -37,18 +39,36 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   const auto keeps = [&](const HostEntry& holder) {
     return std::ranges::count(unused, holder.record.name(), &api::Template::host) == 0;
   };
-  if (std::ranges::any_of(holders, keeps)) return std::nullopt;
-  if (holders.empty()) return unused.front().host();
-  return std::ranges::min(holders, {}, &HostEntry::cordoned).record.name();
+  std::ranges::stable_sort(holders, {}, [&](const HostEntry& holder) {
+    return std::pair(!keeps(holder), holder.cordoned);
+  });
+  for (const HostEntry& holder : holders) {
+    const std::string& host = holder.record.name();
+    if (!has_sound_copy(client, host, unused.front().name(), unused.front().digest())) continue;
+    return keeps(holder) ? std::nullopt : std::optional(host);
+  }
+  return unused.front().host();
+}
+
+// The templates whose last copy may go. A drain takes VMs to a host that maps their template
+// without holding it, and the template is no less in use for that.
+Result<Names> dispensable_templates(const Client& client) {
+  ASSIGN_OR_RETURN(const Templates all, list_templates(client));
+  Names names;
+  for (const api::Template& each : all) names.insert(each.name());
+  for (const api::Template& each : all) {
+    if (!each.held() && each.frames() > 0) names.erase(each.name());
+  }
+  return names;
 }
 
 // The agents guard the last copy themselves, should the fleet have changed since it was surveyed.
 void delete_copies(const Client& client, const Templates& copies, const PruneOrder& order,
-                   Pruning& pruning) {
+                   const Names& dispensable, Pruning& pruning) {
   const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
     if (order.dry_run) return ok();
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
-    return agent.delete_template(copy.name(), order.force);
+    return agent.delete_template(copy.name(), dispensable.contains(copy.name()));
   });
   for (size_t i = 0; i < copies.size(); ++i) {
     if (outcomes[i].ok()) {
@@ -105,6 +125,34 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
                absl::StrJoin(failures, "; and "));
 }
 
+bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
+                    const std::string& digest) {
+  const Result<AgentClient> agent = client.agent(host);
+  const Templates copies =
+      agent.ok() ? agent->check_templates({name}).value_or(Templates()) : Templates();
+  return std::ranges::any_of(copies, [&](const api::Template& copy) {
+    return copy.on_disk() && (digest.empty() || copy.digest() == digest);
+  });
+}
+
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except) {
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
+  return std::ranges::any_of(holders, [&](const HostEntry& holder) {
+    return holder.record.name() != except && has_sound_copy(client, holder.record.name(), name);
+  });
+}
+
+Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent) {
+  ASSIGN_OR_RETURN(const Templates copies, agent.check_templates());
+  std::vector<std::string> lost;
+  for (const api::Template& copy : copies) {
+    if (copy.held() && !copy.on_disk() &&
+        !is_kept(client, copy.name(), agent.host()).value_or(false))
+      lost.push_back(copy.name());
+  }
+  return lost;
+}
+
 Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   if (!order.host.empty()) RETURN_IF_ERROR(client.registry().host(order.host).status());
   ASSIGN_OR_RETURN(std::vector<api::Host> hosts, published_hosts(client));
@@ -120,13 +168,16 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
     for (const api::Template& copy : unused.value_or(Templates()))
       by_name[copy.name()].push_back(copy);
   }
+  ASSIGN_OR_RETURN(const Names dispensable, order.force ? dispensable_templates(client) : Names());
   Templates doomed;
   for (const auto& [name, unused] : by_name) {
     ASSIGN_OR_RETURN(const std::optional<std::string> keeper, keeper_of(client, unused));
-    for (const api::Template& copy : unused)
-      (copy.host() == keeper && !order.force ? pruning.last_copies : doomed).push_back(copy);
+    for (const api::Template& copy : unused) {
+      const bool stays = copy.host() == keeper && !dispensable.contains(name);
+      (stays ? pruning.last_copies : doomed).push_back(copy);
+    }
   }
-  delete_copies(client, doomed, order, pruning);
+  delete_copies(client, doomed, order, dispensable, pruning);
   return pruning;
 }
 

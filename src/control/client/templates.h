@@ -18,11 +18,21 @@ Result<std::vector<api::Template>> copy_template(const Client& client, const std
                                                  const std::vector<std::string>& hosts,
                                                  uint64_t bandwidth_bits_per_s);
 
+// The one rule for what counts as a copy: its host has just said that the file is on its disk, and
+// sound. An empty `digest` is any.
+bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
+                    const std::string& digest = "");
+// Whether any host but `except` has one.
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "");
+// The templates that the fleet would lose if that host rebooted. Without etcd, all that it has only
+// in memory.
+Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent);
+
 struct PruneOrder {
   std::string host;  // Empty is any.
   Selector selector;
   bool dry_run = false;
-  bool force = false;  // Last copies go too.
+  bool force = false;  // Last copies go too, of templates that no VM maps anywhere.
 };
 
 struct Pruning {

@@ -10,6 +10,7 @@
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
 #include "control/client/parallel.h"
+#include "control/client/templates.h"
 #include "control/client/unsettled.h"
 #include "control/client/vms.h"
 #include "control/fleet/cordon.h"
@@ -254,6 +255,14 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
     remains.vms.emplace_back("a VM being created");
   for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
     if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
+  }
+  // An agent that has died just now is taken at its last word.
+  if (const auto lost = lost_in_a_reboot(client, agent); lost.ok()) {
+    remains.templates = *lost;
+  } else {
+    for (const api::Template& copy : host->templates()) {
+      if (copy.held() && !copy.on_disk()) remains.templates.push_back(copy.name());
+    }
   }
   return remains;
 }

@@ -45,8 +45,9 @@ struct Remains {
   std::vector<std::string> vms;         // That it runs, or has copies of.
   std::vector<std::string> migrations;  // That may yet bring it others.
   std::vector<std::string> lost_vms;    // That were its own, and gone before they could move.
+  std::vector<std::string> templates;   // Whose last copy is only in its memory.
 
-  bool empty() const { return vms.empty() && migrations.empty(); }
+  bool empty() const { return vms.empty() && migrations.empty() && templates.empty(); }
 };
 
 // From the agent, from the registry, or from both. It fails if neither answers. An agent that has

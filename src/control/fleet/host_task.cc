@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "control/client/hosts.h"
 #include "control/client/migrations.h"
+#include "control/client/templates.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
 #include "control/fleet/roll.h"
@@ -31,16 +32,37 @@ class Poll {
 
 Status called_off() { return error(Code::kCancelled, "it was called off"); }
 
-// An agent corrects the registry before it answers, so the last holder to return sees the loss.
-Status check_templates_survive(const Client& client, const api::RollHost& host) {
+// A holder that is away for its own maintenance will be held to the template when it returns. An
+// agent corrects the registry before it answers, so the last holder to return sees the loss.
+Result<bool> is_with_one_in_service(const Client& client, const api::Roll& roll,
+                                    const std::string& name) {
+  for (const api::RollHost& other : roll.hosts()) {
+    const bool away =
+        other.step() == api::RollHost::SERVICING || other.step() == api::RollHost::RETURNING;
+    if (!away || std::ranges::count(other.templates(), name) == 0) continue;
+    const Result<AgentClient> agent = client.agent(other.name());
+    if (!agent.ok() || agent->get_host().ok()) continue;
+    ASSIGN_OR_RETURN(const auto recorded, client.registry().templates_held_by(other.name()));
+    if (std::ranges::count(recorded, name) > 0) return true;
+  }
+  return false;
+}
+
+Status check_templates_survive(const Client& client, const std::string& roll,
+                               const api::RollHost& host) {
   std::vector<std::string> lost;
   for (const std::string& name : host.templates()) {
-    const Status found = client.registry().find_template(name).status();
-    if (!absl::IsNotFound(found)) RETURN_IF_ERROR(found);
-    if (!found.ok()) lost.push_back(name);
+    if (has_sound_copy(client, host.name(), name)) continue;
+    // In this order, so that a holder which returns meanwhile is not missed.
+    ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client.store(), roll));
+    if (api::RollHost* const own = find_host(stored.roll, host.name())) own->clear_templates();
+    ASSIGN_OR_RETURN(const bool away, is_with_one_in_service(client, stored.roll, name));
+    if (away) continue;
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, name));
+    if (!kept) lost.push_back(name);
   }
   if (lost.empty()) return ok();
-  return error(Code::kDataLoss, "it is back, but has lost the fleet's last copy of template {}",
+  return error(Code::kDataLoss, "{} {}, not counting hosts that are down", kLostLastCopy,
                fmt::join(lost, ", "));
 }
 
@@ -223,7 +245,7 @@ Status HostTask::await_return() const {
       const bool back =
           check.ok() && (!options.expect_restart() || has_restarted(host, *check, asked_ms));
       if (back && check->problems().empty()) {
-        Status kept = check_templates_survive(client, host);
+        Status kept = check_templates_survive(client, roll, host);
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {
         return error(Code::kDataLoss, "it is back, but {}", check->problems(0));

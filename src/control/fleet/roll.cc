@@ -52,6 +52,15 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
   }
 }
 
+// Those of earlier attempts stay, since the hook of one may have lost them.
+void note_templates(RollHost& member, const api::Host& host) {
+  for (const api::Template& image : host.templates()) {
+    if ((image.held() || image.on_disk()) &&
+        std::ranges::count(member.templates(), image.name()) == 0)
+      member.add_templates(image.name());
+  }
+}
+
 // Other hosts have them, or this one would have failed. But no VM can be made from them here.
 std::string templates_missing(const RollHost& before, const api::Host& now) {
   if (now.state() == api::Host::UNREACHABLE) return "";
@@ -256,11 +265,8 @@ void end_step(Roll& roll, const api::Host& host, const Status& result, int64_t n
   if (member == nullptr || !is_under_way(*member)) return;
   if (member->step() == RollHost::DRAINING) {
     member->set_incarnation(host.incarnation());
-    member->clear_templates();
-    for (const api::Template& image : host.templates()) {
-      if (image.held() || image.on_disk()) member->add_templates(image.name());
-    }
     end_drain(roll, *member, result, now_ms);
+    if (is_under_way(*member)) note_templates(*member, host);
   } else if (member->step() == RollHost::REFILLING) {
     end_refill(roll, *member, result);
   } else if (!result.ok()) {
@@ -351,10 +357,11 @@ Status accept_hosts(Roll& roll, const std::vector<std::string>& names) {
   RETURN_IF_ERROR(check_not_ended(roll));
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(RollHost* const host, find_stuck(roll, name));
+    // Nobody accepts a loss that they have not been told of.
+    if (host->reason().starts_with(kLostLastCopy)) host->clear_templates();
     finish(*host, RollHost::RETURNING, "", 0);
     host->clear_incarnation();  // The operator has vouched for it, restarted or not.
     host->clear_hook_ended_unix_ms();
-    host->clear_templates();
   }
   reopen(roll);
   return ok();

@@ -20,6 +20,10 @@
 
 namespace caravan {
 
+// How the reason of a host begins, if that is why it has failed.
+inline constexpr const char* kLostLastCopy =
+    "it is back, but has lost the fleet's last copy of template";
+
 // Every host by name, whether or not it is in the roll.
 using Fleet = std::map<std::string, api::Host>;
 

@@ -186,6 +186,30 @@ TEST_F(RollTest, CountsAHostWhoseHookMayStillRunAsUnavailable) {
   EXPECT_THAT(under_way(), ElementsAre("a1"));
 }
 
+TEST_F(RollTest, RemembersAHostsTemplatesUntilTheirLossIsAccepted) {
+  add_site("a", 0, 1);
+  api::Template& gold = *fleet_["a0"].add_templates();
+  gold.set_name("gold");
+  gold.set_held(true);
+  start();
+  end("a0");
+  fleet_["a0"].clear_templates();
+  end("a0", failure_);  // Its hook has wiped it, and then failed.
+
+  must(retry_hosts(roll_, {"a0"}));
+  must(resume_roll(roll_));
+  tick();
+  end("a0");
+  EXPECT_THAT(member("a0").templates(), ElementsAre("gold"));
+  end("a0", failure_);
+  must(accept_hosts(roll_, {"a0"}));
+  EXPECT_THAT(member("a0").templates(), ElementsAre("gold"));
+
+  end("a0", error(Code::kDataLoss, "{} gold", kLostLastCopy));
+  must(accept_hosts(roll_, {"a0"}));
+  EXPECT_THAT(member("a0").templates(), ElementsAre());
+}
+
 TEST_F(RollTest, APauseBeginsNothingAndACancelStartsNoHook) {
   add_site("a", 0, 4);
   set_limits(3, 3);

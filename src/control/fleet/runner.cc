@@ -343,6 +343,9 @@ class Runner {
                                : host.step() == RollHost::REFILLING ? task.refill(lodgers)
                                                                     : task.await_return()};
     if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
+    // What is seen of the host next then shows what its files hold now.
+    if (draining && ending.result.ok() && !task.options.exec().empty())
+      ending.result = agent.ok() ? agent->check_templates().status() : agent.status();
     for (const std::string& name : {host.name(), draining ? destination_of(host) : ""}) {
       if (name.empty()) continue;
       if (Result<api::Host> seen = show_host(client_, name); seen.ok())

@@ -1,0 +1,15 @@
+# A host was switched off with the last copy of a template
+
+Cases: `fleet:drain_says_empty_with_a_template_only_in_memory`, `fleet:hook_reboots_a_host_whose_template_file_is_gone`, `fleet:retry_forgets_that_the_last_copy_was_lost` and `fleet:roll_counts_a_dead_hosts_copy`.
+
+**How it showed.** A drain said that a host could be switched off, and a roll rebooted one, while a template's only file was gone or damaged. A roll that had wiped the last copy ended as done.
+
+**Cause.** Nobody read the files. An agent noticed only a name that was missing from a folder that it could list. A retry replaced the roll's list of the host's templates with what was left, and any record in etcd counted as a copy.
+
+**Fix.** A drain, and a roll before its hook, have the host read its files and mend them. A drain exits with 1 if a last copy is still only in memory. An agent looks at each file's first and last page every two seconds.
+A roll keeps the list across retries, and across a `fleet accept` of any other failure than that loss. When a host returns without a template, another must vouch for it, or be away for this same roll and so be checked later.
+
+**Tests.** The tests about a file that is cut short, a drained host and rolls in `tests/cluster/test_last_copy.py`, and `RollTest.RemembersAHostsTemplatesUntilTheirLossIsAccepted`.
+
+**Cost.** After its commit, `caravan drain` waits while the source reads the files of its imported templates, and a roll does so before and after each hook. No VM waits for that, and generated templates cost one page each.
+If the source's agent does not answer after the commit, the drain cannot look at its files, and says nothing of them.

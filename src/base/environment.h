@@ -30,6 +30,8 @@ class Environment {
 
   // Lets others in, between two slices of a long walk.
   virtual void yield() = 0;
+  // Sleeps without the lock, so that other threads can finish what they are doing.
+  virtual void nap(Duration) { yield(); }
 };
 
 // How many table entries a walk may visit before it yields: about 100 microseconds' worth.

@@ -42,10 +42,7 @@ class HostLock : public Environment {
     }
     return true;
   }
-
- private:
-  // Sleeps without the lock.
-  virtual void nap(Duration duration) = 0;
+  void nap(Duration duration) override = 0;
 };
 
 class ABSL_SCOPED_LOCKABLE Locked {

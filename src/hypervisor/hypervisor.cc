@@ -155,6 +155,7 @@ void Hypervisor::tick() {
     store_->free_list().age();
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
+  merger_.take_on(select(TemplateMerger::is_due));
   // A lent copy in quarantine is whole even if it can get no process, so that is left to an
   // operator.
   const auto is_lost = [](const Vm& vm) {
@@ -188,8 +189,9 @@ std::vector<std::shared_ptr<Vm>> Hypervisor::copies() const {
 bool Hypervisor::tidy_some() {
   const auto next = std::ranges::find_if(gone_, &Vm::inert);
   if (next == gone_.end()) {
+    const bool merged = merger_.merge_some();
     const FramesLocked locked(*store_);
-    return store_->free_list().trim_some();
+    return store_->free_list().trim_some() || merged;
   }
 
   const bool was_full = store_->available() == 0;

@@ -9,6 +9,7 @@
 
 #include "base/environment.h"
 #include "hypervisor/memory/frame_store.h"
+#include "hypervisor/template_merger.h"
 #include "hypervisor/vm.h"
 
 namespace caravan {
@@ -96,6 +97,7 @@ class Hypervisor {
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
   std::list<Reclaimable*> reclaimables_;
+  TemplateMerger merger_{*store_};
 };
 
 }  // namespace caravan

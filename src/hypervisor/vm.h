@@ -115,6 +115,7 @@ class Vm {
   void leave_migration();
   uint32_t failed_boots = 0;    // In a row.
   bool awaits_process = false;  // It came home while its last one was dying.
+  uint32_t pages_merged = 0;    // None below this has a frame that is only claimed for a template.
   // Called when nothing stops it any longer, since its faults may have been waiting.
   std::function<void(Vm&)> on_resume;
 

@@ -175,8 +175,10 @@ wire::Ready Importer::ready() const {
 
 Status Importer::land(const wire::Frames& frames, const Payload& payload) {
   Result<std::vector<FrameId>> filled;
-  host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
-  RETURN_IF_ERROR(explain(filled.status()));
+  RETURN_IF_ERROR(despite_pins([&] {
+    host_.environment().concurrently([&] { filled = receiver_->land(frames, payload); });
+    return filled.status();
+  }));
   destination_.prove_link();
   if (huge_pages_.follow(*filled, receive_rate_.per_second())) destination_.wake(Duty::kWork);
   for (const GuestIndex guest : fetcher_.landed(destination_.now())) serve_faults(guest);
@@ -184,8 +186,17 @@ Status Importer::land(const wire::Frames& frames, const Payload& payload) {
 }
 
 Status Importer::forget(const wire::Stale& stale) {
-  RETURN_IF_ERROR(explain(receiver_->forget(stale)));
+  RETURN_IF_ERROR(despite_pins([&] { return receiver_->forget(stale); }));
   return note_landed(stale.stamp());
+}
+
+Status Importer::despite_pins(absl::FunctionRef<Status()> attempt) {
+  constexpr Duration kNap = 200us;
+  for (Duration waited{}; waited < kSilenceLimit; waited += kNap) {
+    if (const Status done = attempt(); !absl::IsUnavailable(done)) return explain(done);
+    host_.environment().nap(kNap);
+  }
+  return explain(out_of_frames());
 }
 
 Status Importer::note_landed(uint32_t stamp) {
@@ -231,6 +242,7 @@ void Importer::guest_signalled(GuestIndex guest) {
 void Importer::serve_faults(GuestIndex guest) {
   if (!borrowed(guest)) return;
   Vm& vm = *group_[guest];
+  bool outgrown = false;
   vm.serve_faults([&](PageNumber page, Access access) {
     if (!vm.memory().present(page)) {
       fetcher_.wait(guest, page, destination_.now());
@@ -238,13 +250,14 @@ void Importer::serve_faults(GuestIndex guest) {
     }
     if (access == Access::kRead) return true;
     audit_->capture(guest, {&page, 1});
-    return vm.allow_write(page, Access::kWrite, reservation_);
+    if (vm.allow_write(page, Access::kWrite, reservation_)) return true;
+    outgrown |= !receiver_->has_own_frame(guest, page);  // Or else it waits for a pin to go.
+    return false;
   });
   if (fetcher_.has_requests()) destination_.wake(Duty::kSendControl);
   report_if_audited(guest);
   // During a round, the guest waits for a frame like any resident: the group is about to be one.
-  if (vm.waiting_for_memory() &&
-      protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
+  if (outgrown && protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
     destination_.give_up_unless(explain(out_of_frames()));
 }
 
@@ -283,6 +296,7 @@ bool Importer::audit_some() {
   const std::optional<GuestIndex> guest =
       audit_->sweep_some(std::bind_front(&Receiver::unprotect, receiver_.get()));
   if (!guest) return false;
+  if (group_[*guest]->waiting_for_memory()) serve_faults(*guest);
   report_if_audited(*guest);
   if (audit_->wants_more_threads()) destination_.wake(Duty::kWork);
   return true;

@@ -30,7 +30,7 @@ class Importer {
   Result<bool> admit(wire::Capacity& capacity);
   Status place_shares();
 
-  // These two release the lock.
+  // These three release the lock.
   Status install(const wire::Map& map);
   Status land(const wire::Frames& frames, const Payload& payload);
   Status forget(const wire::Stale& stale);
@@ -80,6 +80,8 @@ class Importer {
   }
   bool any_moved() const;
   void describe_room(wire::Capacity& capacity) const;
+  // Makes the attempt again for as long as only pins stand in its way. It releases the lock then.
+  Status despite_pins(absl::FunctionRef<Status()> attempt);
   Status note_landed(uint32_t stamp);
   bool build_some();
   void launch_next();

@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kInterval = 50ms;
 
+bool has_claims(FrameStore& store) {
+  const FramesLocked locked(store);
+  return store.templates().has_claims();
+}
+
 // Empty if nothing is.
 std::string find_unsettled(World& world) {
   for (Machine& machine : world.machines) {
@@ -20,6 +25,8 @@ std::string find_unsettled(World& world) {
         return fmt::format("{} is {} on {}", name, vm->describe_activity(), machine.name());
       if (vm->metadata().standing != Standing::kResident) return name + " is not a resident";
     }
+    if (FrameStore& store = machine.agent().hypervisor().store(); has_claims(store))
+      return machine.name() + " has a template's frames that are neither indexed nor merged";
     if (const std::string left = Deadlines::find_leftovers(machine); !left.empty()) {
       return fmt::format("{} has {}", machine.name(), left);
     }

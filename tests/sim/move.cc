@@ -52,7 +52,21 @@ bool Move::leave_sent() const {
   return std::ranges::any_of(members, [](const Member& member) { return !member.round.empty(); });
 }
 
+TemplatePages template_pages_in(const Arena& arena) {
+  const TemplateIndex index(arena.ledger_file().at(Arena::flags_bytes(arena.capacity())),
+                            arena.capacity());
+  TemplatePages pages;
+  for (uint32_t frame = 0; const TemplateIndex::Mark& mark : index.marks()) {
+    if (mark.slot != TemplateSlot{}) pages[FrameId{frame}] = {mark.slot, mark.page};
+    ++frame;
+  }
+  return pages;
+}
+
 std::string Move::find_change_of_structure(const Machine& machine) const {
+  const auto twins = [](const TemplatePages& pages, FrameId one, FrameId other) {
+    return pages.contains(one) && pages.contains(other) && pages.at(one) == pages.at(other);
+  };
   std::unordered_map<FrameId, FrameId> came_from;
   std::unordered_map<FrameId, FrameId> went_to{{kZeroFrame, kZeroFrame}};
   for (const Member& member : members) {
@@ -65,11 +79,13 @@ std::string Move::find_change_of_structure(const Machine& machine) const {
     for (uint32_t page = 0; page < member.frames.size(); ++page) {
       const FrameId before = member.frames[page];
       const FrameId after = copy->frame(page);
-      if (came_from.try_emplace(after, before).first->second != before) {
+      const FrameId others_before = came_from.try_emplace(after, before).first->second;
+      if (others_before != before && !twins(template_pages, others_before, before)) {
         return fmt::format("page {} of {} shares a frame that it did not", page, copy->name());
       }
-      if (keeps_sharing && life->write_faults[page] < started &&
-          went_to.try_emplace(before, after).first->second != after) {
+      if (!keeps_sharing || life->write_faults[page] >= started) continue;
+      const FrameId others_after = went_to.try_emplace(before, after).first->second;
+      if (others_after != after && !twins(template_pages_in(copy->arena()), others_after, after)) {
         return fmt::format("page {} of {} has left its share unwritten", page, copy->name());
       }
     }

@@ -17,6 +17,10 @@ class Machine;
 // As many guests as the customer's hosts have.
 inline constexpr uint32_t kCrowd = 40;
 
+// Which page of which template each frame of a host is, or is claimed to be.
+using TemplatePages = std::map<FrameId, std::pair<TemplateSlot, PageNumber>>;
+TemplatePages template_pages_in(const Arena& arena);
+
 // All that the oracle knows of one migration.
 struct Move {
   // How far one guest has come. From kUnlisted on, its commit has won.
@@ -64,7 +68,7 @@ struct Move {
   // The destination has heard its leave, or the source gave it and then lost a guest of its round.
   bool may_commit(const Member& member) const;
   // How the sharing among the members that live on `machine` has changed other than by their own
-  // writes. Empty if it has not.
+  // writes, or by the merging of two frames of one page of a template. Empty if it has not.
   std::string find_change_of_structure(const Machine& machine) const;
   // What drives it on the source. A new agent takes up a round as a migration of its own.
   std::vector<std::shared_ptr<Outbound>> outbounds() const;
@@ -78,6 +82,7 @@ struct Move {
   Time started;
   Agent* started_by;
   std::vector<Member> members;
+  TemplatePages template_pages;          // Of the source, at the start.
   std::map<std::string, size_t> places;  // In `members`, by name.
 
   // From the destination's copies.

@@ -63,6 +63,7 @@ Move& Oracle::move_started(const api::Migration& status, const api::MigrationOpt
     life.move = &move;
     const Copy& copy = life.latest_on(source);
     note_write_faults(life, copy);
+    if (move.members.empty()) move.template_pages = template_pages_in(copy.arena());
     move.places[life.spec.name] = move.members.size();
     std::vector<FrameId>& frames = move.members.emplace_back(Move::Member{&life}).frames;
     for (uint32_t page = 0; page < copy.region().pages(); ++page)

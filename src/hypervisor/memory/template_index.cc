@@ -58,6 +58,19 @@ std::optional<TemplateIndex::Origin> TemplateIndex::origin(FrameId frame) const 
   return Origin{mark.slot, mark.page};
 }
 
+std::optional<TemplateIndex::Origin> TemplateIndex::origin_or_claim(FrameId frame) const {
+  const Mark mark = marks_[raw(frame)];
+  if (mark.slot == kNoSlot) return std::nullopt;
+  return Origin{mark.slot, mark.page};
+}
+
+bool TemplateIndex::has_claims() const {
+  for (const auto& [slot, entry] : entries_) {
+    if (entry.claims > 0) return true;
+  }
+  return false;
+}
+
 std::optional<TemplateSlot> TemplateIndex::open(const TemplateIdentity& identity) {
   if (const std::optional<TemplateSlot> known = slot_of(identity)) return known;
 
@@ -90,7 +103,8 @@ void TemplateIndex::accept_claim(FrameId frame) {
   Mark& mark = marks_[raw(frame)];
   if (mark.slot == kNoSlot || !mark.only_claimed) return;
   Entry& entry = entries_.at(mark.slot);
-  if (entry.frames[mark.page] != kZeroFrame || held(mark.slot)) return erase(frame);
+  if (entry.frames[mark.page] != kZeroFrame) return;
+  if (held(mark.slot)) return erase(frame);
   entry.frames[mark.page] = frame;
   --entry.claims;
   ++entry.present;

@@ -37,7 +37,8 @@ enum class TemplateSlot : uint16_t {};
 //
 // Of a frame that comes from another host, there is at first only that host's *claim* that it is a
 // template's page. Nothing is looked up by a claim until it is accepted, once the frame has been
-// audited. Claims are in the ledger too, so that is open to any later agent.
+// audited. Claims are in the ledger too, so that is open to any later agent. If the page has come
+// to have another frame meanwhile, the claim stays until its VMs have been merged onto that one.
 //
 // The set of templates changes only with both the host's lock and frames_lock, so either serves for
 // reading it. Which are held needs the host's lock.
@@ -73,6 +74,8 @@ class TemplateIndex {
   const Entry* find(const TemplateIdentity& identity) const;
   std::optional<TemplateSlot> slot_of(const TemplateIdentity& identity) const;
   std::optional<Origin> origin(FrameId frame) const REQUIRES(frames_lock);
+  std::optional<Origin> origin_or_claim(FrameId frame) const REQUIRES(frames_lock);
+  bool has_claims() const REQUIRES(frames_lock);
   std::span<Mark> marks() const { return marks_; }
 
   // Finds or adds a template. Empty if the index is full. An entry that is not held and has no
@@ -80,8 +83,8 @@ class TemplateIndex {
   std::optional<TemplateSlot> open(const TemplateIdentity& identity) REQUIRES(frames_lock);
   // Does nothing if the frame is indexed or claimed already.
   void claim(Origin origin, FrameId frame) REQUIRES(frames_lock);
-  // Indexes a claimed frame, unless its page has one here already, or the template is held: then
-  // what it lacks are its pages of zeros.
+  // Indexes a claimed frame, unless its page has one here already. A held template lacks only its
+  // pages of zeros, so a claim to be one of those is erased.
   void accept_claim(FrameId frame) REQUIRES(frames_lock);
   // Both at once, for a frame whose bytes are known to be the template's.
   void insert(Origin origin, FrameId frame) REQUIRES(frames_lock);

@@ -168,6 +168,34 @@ bool Receiver::Guest::supersedes(PageNumber page, uint32_t stamp) {
   return true;
 }
 
+std::vector<uint32_t> Receiver::Guest::stamps_of(std::span<const PageNumber> pages) const {
+  std::vector<uint32_t> found;
+  found.reserve(pages.size());
+  for (const PageNumber page : pages) found.push_back(stamps[page]);
+  return found;
+}
+
+Status Receiver::Guest::put_back(std::span<const PageNumber> pages,
+                                 std::span<const uint32_t> earlier) {
+  for (size_t i = 0; i < pages.size(); ++i) stamps[pages[i]] = earlier[i];
+  return error(Code::kUnavailable, "a frame is pinned");
+}
+
+bool Receiver::has_own_frame(GuestIndex guest, PageNumber page) const {
+  const FramesLocked locked(store_);
+  const FrameId frame = group_[guest]->memory().identify(page);
+  return frame != kPrivatePage && store_.references(frame) == 1 &&
+         !store_.templates().origin(frame);
+}
+
+// Of pages that have found no frames. Growth is to blame if any of them is still shared.
+bool Receiver::only_pinned(GuestIndex guest, std::span<const PageNumber> pages) const {
+  const auto own = [&](PageNumber page) { return has_own_frame(guest, page); };
+  return std::ranges::any_of(pages, own) && std::ranges::all_of(pages, [&](PageNumber page) {
+           return own(page) || group_[guest]->memory().identify(page) == kPrivatePage;
+         });
+}
+
 Status Receiver::forget(const wire::Stale& stale) {
   for (const wire::Pages& list : stale.pages()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group_.check(list));
@@ -175,11 +203,15 @@ Status Receiver::forget(const wire::Stale& stale) {
     const MutexLock lock(state.mutex);
     RETURN_IF_ERROR(state.failure);
     if (state.sealed) return protocol_error("a page went stale after its handover");
+    const std::vector<PageNumber> listed = to_pages(list.pages());
+    const std::vector<uint32_t> earlier = state.stamps_of(listed);
     std::vector<PageNumber> pages;
-    for (const PageNumber page : to_pages(list.pages())) {
+    for (const PageNumber page : listed) {
       if (state.supersedes(page, stale.stamp())) pages.push_back(page);
     }
-    RETURN_IF_ERROR(group_[guest]->memory().forget(pages, reservation_));
+    const Status forgotten = group_[guest]->memory().forget(pages, reservation_);
+    if (!forgotten.ok())
+      return only_pinned(guest, pages) ? state.put_back(listed, earlier) : forgotten;
   }
   return ok();
 }
@@ -191,6 +223,7 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
   const std::vector<PageNumber> pages = to_pages(list.pages());
   Guest& state = state_of(guest);
   const MutexLock lock(state.mutex);
+  const std::vector<uint32_t> earlier = state.stamps_of(pages);
   // A page that is old news ends a run.
   for (size_t first = 0, end = 0; first < pages.size(); first = ++end) {
     while (end < pages.size() && state.supersedes(pages[end], stamp)) ++end;
@@ -201,6 +234,8 @@ Status Receiver::claim(const wire::Pages& list, uint32_t stamp, std::span<const 
         std::ranges::any_of(run, [&](PageNumber page) { return memory.present(page); }))
       return protocol_error("a page was sent again after its handover");
     Result<std::unique_ptr<PageWriter>> writer = memory.install(run, reservation_);
+    if (!writer.ok() && only_pinned(guest, run))
+      return state.put_back(run, std::span(earlier).subspan(first));
     if (!writer.ok()) return state.failure = writer.status();
     landings.push_back(
         {*std::move(writer), bytes.subspan(first * kPageBytes, run.size() * kPageBytes)});
@@ -225,18 +260,22 @@ Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Pa
   if (!mapped() && !frames.private_pages().empty())
     return protocol_error("pages came before their table");
 
+  // What has been claimed is filled in any case, so that nobody waits for its pins in turn.
+  Status claimed;
+  std::vector<Landing> landings;
+  for (size_t first = frames.shares_size(); const wire::Pages& list : frames.private_pages()) {
+    claimed = claim(list, frames.stamp(), payload.pages(first, list.pages_size()), landings);
+    if (absl::IsUnavailable(claimed)) break;
+    RETURN_IF_ERROR(claimed);
+    first += list.pages_size();
+  }
   Pins shares(store_);
-  if (!frames.shares().empty()) {
+  if (claimed.ok() && !frames.shares().empty()) {
     const FramesLocked locked(store_);
     for (const uint32_t share : frames.shares()) {
       RETURN_IF_ERROR(check(ShareId{share}));
       shares.add(claim(ShareId{share}));
     }
-  }
-  std::vector<Landing> landings;
-  for (size_t first = shares.size(); const wire::Pages& list : frames.private_pages()) {
-    RETURN_IF_ERROR(claim(list, frames.stamp(), payload.pages(first, list.pages_size()), landings));
-    first += list.pages_size();
   }
 
   host_.environment().preemptible([&] {
@@ -253,6 +292,7 @@ Result<std::vector<FrameId>> Receiver::land(const wire::Frames& frames, const Pa
     landing.writer->publish();
     std::ranges::copy(landing.writer->arena_frames(), std::back_inserter(filled));
   }
+  RETURN_IF_ERROR(claimed);
   return filled;
 }
 

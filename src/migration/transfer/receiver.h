@@ -23,6 +23,8 @@ namespace caravan {
 // all of the references, and destroying the VMs frees everything.
 //
 // Pages land read-only. Methods that take frames fail with RESOURCE_EXHAUSTED when there are none.
+// `forget` and `land` fail with UNAVAILABLE if pins are all that keeps pages from reusing their own
+// frames, and may then be given the same message again.
 //
 // From `install` to `unprotect` it is thread-safe, and so is called without the host's lock. The
 // rest need that.
@@ -63,6 +65,10 @@ class Receiver {
   // Makes those of these pages that arrived as private writable, to save the guest a fault.
   void unprotect(GuestIndex guest, uint32_t first_page, uint32_t end_page);
 
+  // Whether the page has a frame to itself, so that it needs another only while that is pinned by a
+  // copy or a hash. A template's frame may be pinned for much longer.
+  bool has_own_frame(GuestIndex guest, PageNumber page) const;
+
   // Once only audited guests are left: indexes the template frames that arrived, for later groups
   // to link. It yields.
   void index_templates();
@@ -75,6 +81,10 @@ class Receiver {
     explicit Guest(uint32_t pages) : stamps(pages), mapped_slices(pages / kSliceEntries + 1) {}
     // Whether this is the newest word on the page, which it then records.
     bool supersedes(PageNumber page, uint32_t stamp) REQUIRES(mutex);
+    // For a message that is to be tried again.
+    std::vector<uint32_t> stamps_of(std::span<const PageNumber> pages) const REQUIRES(mutex);
+    Status put_back(std::span<const PageNumber> pages, std::span<const uint32_t> earlier)
+        REQUIRES(mutex);
 
     Mutex mutex;
     // Of the newest word on each page. 0 is the Map.
@@ -100,6 +110,7 @@ class Receiver {
   Result<std::vector<FrameId>> decode(const wire::Map& map) const;
   // Visits each share that is a template's page, and still has the frame that it was given.
   void each_template_frame(absl::FunctionRef<void(TemplateIndex::Origin, FrameId)> visit);
+  bool only_pinned(GuestIndex guest, std::span<const PageNumber> pages) const;
   void protect_slice(GuestIndex guest);
   Status claim(const wire::Pages& list, uint32_t stamp, std::span<const std::byte> bytes,
                std::vector<Landing>& landings);

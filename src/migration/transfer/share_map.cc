@@ -15,14 +15,11 @@ ShareId ShareMap::add(FrameId frame) {
 }
 
 ShareId ShareMap::number(FrameId frame) {
-  if (const auto origin = store_.templates().origin(frame)) {
-    wire::Offer::Template& range = range_of(origin->slot);
-    if (!get_bit(range.mapped(), raw(origin->page))) {
-      set_bit(*range.mutable_mapped(), raw(origin->page));
-      return ShareId{range.first_share() + raw(origin->page)};
-    }
-  }
-  return ShareId{take_numbers(1)};
+  const auto origin = store_.templates().origin_or_claim(frame);
+  if (!origin) return ShareId{take_numbers(1)};
+  wire::Offer::Template& range = range_for(*origin);
+  set_bit(*range.mutable_mapped(), raw(origin->page));
+  return ShareId{range.first_share() + raw(origin->page)};
 }
 
 uint32_t ShareMap::take_numbers(uint32_t count) {
@@ -31,10 +28,13 @@ uint32_t ShareMap::take_numbers(uint32_t count) {
   return first;
 }
 
-wire::Offer::Template& ShareMap::range_of(TemplateSlot slot) {
-  const TemplateIdentity& identity = store_.templates().entries().at(slot).identity;
+// A page that has two frames, which are yet to be merged, is in two ranges.
+wire::Offer::Template& ShareMap::range_for(TemplateIndex::Origin origin) {
+  const TemplateIdentity& identity = store_.templates().entries().at(origin.slot).identity;
   for (wire::Offer::Template& range : templates_) {
-    if (range.name() == identity.name && range.digest() == identity.digest) return range;
+    if (range.name() == identity.name && range.digest() == identity.digest &&
+        range.pages() == identity.pages && !get_bit(range.mapped(), raw(origin.page)))
+      return range;
   }
   wire::Offer::Template& range = templates_.emplace_back();
   range.set_name(identity.name);

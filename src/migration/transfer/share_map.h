@@ -27,8 +27,9 @@ class ShareMap {
     if (frame == kPrivatePage) return std::nullopt;
     if (const std::optional<ShareId> known = find(frame)) return known;
     // A template's frame is a share even with one user: the destination may have it, or want it for
-    // a later group.
-    if (store_.references(frame) == 1 && !store_.templates().origin(frame)) return std::nullopt;
+    // a later group. The group's guests are residents, so what is claimed of their frames is true.
+    if (store_.references(frame) == 1 && !store_.templates().origin_or_claim(frame))
+      return std::nullopt;
     return add(frame);
   }
 
@@ -58,7 +59,7 @@ class ShareMap {
   ShareId add(FrameId frame) REQUIRES(frames_lock);
   ShareId number(FrameId frame) REQUIRES(frames_lock);
   uint32_t take_numbers(uint32_t count) REQUIRES(frames_lock);
-  wire::Offer::Template& range_of(TemplateSlot slot) REQUIRES(frames_lock);
+  wire::Offer::Template& range_for(TemplateIndex::Origin origin) REQUIRES(frames_lock);
 
   FrameStore& store_;
   // In slices, each empty until it is needed, so that growing never takes long.

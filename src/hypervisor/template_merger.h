@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "hypervisor/memory/frame_store.h"
+#include "hypervisor/vm.h"
+
+namespace caravan {
+
+// Leaves a host with one frame for each page of a template, however many parties brought it at
+// once.
+//
+// It walks the table of each VM once, when that has become a resident. A resident has passed its
+// audit, so the claims on its frames are accepted. Where the page has a frame already, with the
+// same bytes, the VM is given that one in place of its own.
+//
+// Call it with the host's lock, which it never releases.
+class TemplateMerger {
+ public:
+  explicit TemplateMerger(FrameStore& store) : store_(store) {}
+
+  static bool is_due(const Vm& vm);
+  // All that are due, in place of those that it had.
+  void take_on(const std::vector<std::shared_ptr<Vm>>& vms);
+  // Does a slice, and returns whether more can be done right now.
+  bool merge_some();
+
+ private:
+  // False if the guest is slow to stop.
+  bool merge_slice(Vm& vm);
+
+  FrameStore& store_;
+  std::deque<std::weak_ptr<Vm>> due_;
+};
+
+}  // namespace caravan

@@ -36,7 +36,7 @@ no care in writing the file can prevent that. That design can be read at d3c40a5
 No port is given out until etcd has acknowledged that its block is this agent's. There is one key for each IP address, which is
 changed by compare-and-swap, so agents that share an address keep apart even while one of them is down. The agent holds a block until
 ten minutes after its last guest has gone. A new agent cannot know when its predecessor last used a block, so it starts the ten
-minutes afresh for all of them. The state folder plays no part.
+minutes afresh for all of them, [by the monotonic clock](bug-wall-clock-trusted.md#addresses). The state folder plays no part.
 
 etcd stays out of the way. The agent keeps up to a 128th of the range in reserve, which is 120 ports by default, and refills it in the
 background. A larger group waits for one read and one write for each further 120. Adopting a guest, or replacing its

@@ -18,11 +18,13 @@ namespace {
 
 constexpr const char* kExamples = "Examples:";
 
-// Looked for by hand, because the answer is needed for errors in parsing too.
+// Looked for by hand, for an error in parsing, which may come before the parser has seen it.
 bool asks_for_json(int argc, const char* const* argv) {
   bool json = false;
   for (int i = 1; i < argc; ++i) {
     std::string word = argv[i];
+    // These two short flags take no value, so it may be joined to them.
+    if (word.starts_with("-yo") || word.starts_with("-fo")) word.erase(1, 1);
     if ((word == "-o" || word == "--output") && i + 1 < argc)
       word = std::string("-o") + argv[i + 1];
     if (word == "-ojson" || word == "--output=json") json = true;
@@ -171,6 +173,8 @@ Result<Report> Program::parse_and_act(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& failure) {
     return usage_error(root_, failure);
   }
+  const CLI::Option& output = *root_.get_option("--output");
+  wants_json_ = !output.empty() && output.as<std::string>() == "json";
   Result<Report> report = chosen_();
   if (!report.ok()) return with_suggestion(report.status(), *this);
   return report;

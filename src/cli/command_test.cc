@@ -20,6 +20,7 @@ class CommandTest : public testing::Test {
       return Report{as_json(options), "moved\n"};
     };
     add_migration_flags(command, program.on<api::MigrationOptions>(command, act));
+    command.add_flag("-y,--yes");
     words.insert(words.begin(), "caravan");
     testing::internal::CaptureStdout();
     const int exit_code = program.run(static_cast<int>(words.size()), words.data());
@@ -41,6 +42,15 @@ TEST_F(CommandTest, TakesTheOutputFlagOnEitherSide) {
   EXPECT_EQ(json()["mode"], "auto");
   EXPECT_EQ(run({"move", "--output=json"}), 0);
   EXPECT_EQ(json()["mode"], "auto");
+}
+
+TEST_F(CommandTest, TakesTheOutputFlagJoinedToAnother) {
+  EXPECT_EQ(run({"move", "-yo", "json"}), 0);
+  EXPECT_THAT(output_, HasSubstr("\"mode\""));
+  EXPECT_EQ(run({"move", "-o", "json", "-yotext"}), 0);
+  EXPECT_EQ(output_, "moved\n");
+  EXPECT_EQ(run({"move", "-yojson", "--mode", "magic"}), 2);
+  EXPECT_THAT(output_, HasSubstr("\"error\""));
 }
 
 TEST_F(CommandTest, TurnsMigrationFlagsIntoOptions) {

@@ -1,7 +1,8 @@
 #include "registry/events.h"
 
-#include <optional>
+#include <cstdlib>
 #include <set>
+#include <utility>
 
 #include "base/random.h"
 #include "registry/access.h"
@@ -19,6 +20,17 @@ KeyRange from(const std::string& key) { return {key, KeyRange::under(keys::event
 // No writer can have known the revision of such a key.
 bool is_forged(const std::string& key, const Snapshot& snapshot) {
   return key >= first_key_of(raw(snapshot.revision));
+}
+
+// By its writer's clock. An agent that was cut off records events long after they happened.
+int64_t recorded_unix_ms(const std::string& key) {
+  const size_t start = std::min(key.size(), first_key_of(0).size() + 1);
+  return std::strtoll(key.c_str() + start, nullptr, 16);
+}
+
+// Such an event is dated by that host's clock, and not by an operator's.
+bool is_an_agents_own(const api::Event& event) {
+  return !event.hosts().empty() && event.who() == event.hosts(0);
 }
 
 Result<Revision> current_revision(Store& store) {
@@ -43,6 +55,8 @@ std::string abridged(const std::string& text) {
 bool matches(const api::Event& event, const EventFilter& filter) {
   return (filter.who.empty() || filter.who == event.who()) &&
          (filter.host.empty() || std::ranges::count(event.hosts(), filter.host) > 0) &&
+         (filter.by_agents_but.empty() ||
+          (is_an_agents_own(event) && event.who() != filter.by_agents_but)) &&
          event.migration().starts_with(filter.migration) &&
          event.time_unix_ms() >= filter.since_unix_ms;
 }
@@ -67,7 +81,7 @@ api::Event event_of(const std::string& who, const Deed& deed) {
 Status record_events(Store& store, std::span<const api::Event> events) {
   ASSIGN_OR_RETURN(Revision known, current_revision(store));
   return until_applied([&]() -> Result<bool> {
-    // The time only spares writers that saw the same revision from getting in each other's way.
+    // The time also spares writers that saw the same revision from getting in each other's way.
     const std::string stem =
         fmt::format("{}-{:012x}-{}-", first_key_of(raw(known)), unix_ms(), events.front().id());
     Transaction write{.conditions = {Condition::absent(from(stem))},
@@ -88,18 +102,39 @@ Status record_events(Store& store, std::span<const api::Event> events) {
   });
 }
 
-Status expire_events(Store& store, int64_t before_unix_ms) {
-  while (true) {
+Status expire_events(Store& store, const std::string& host, Duration age) {
+  ASSIGN_OR_RETURN(const std::vector<api::Event> witness,
+                   EventReader(store, {.limit = 1, .by_agents_but = host}).next());
+  if (witness.empty()) return ok();
+  const int64_t now = unix_ms();
+  const int64_t before = std::clamp<int64_t>(witness.front().time_unix_ms(), 0, now) - age / 1ms;
+
+  // What a clock that is far ahead has dated neither stops the sweep nor outstays those after it.
+  std::vector<Write> passed;
+  for (std::string cursor = keys::events();;) {
     ASSIGN_OR_RETURN(const Store::Reply oldest,
-                     store.transact({.reads = {{from(keys::events()), kMostEventsAtOnce}}}));
-    Transaction erasure;
+                     store.transact({.reads = {{from(cursor), kMostEventsAtOnce}}}));
+    std::vector<Write> erasures;
+    bool more = !oldest.entries.empty();
     for (const auto& [key, entry] : oldest.entries) {
       const Result<api::Event> event = event_in(oldest, key);
-      if (!event.ok() || event->time_unix_ms() < before_unix_ms)
-        erasure.writes.push_back(Write::erase(key));
+      cursor = key + '\0';
+      if (!event.ok()) {
+        erasures.push_back(Write::erase(key));
+        continue;
+      }
+      const bool ahead = event->time_unix_ms() > now + age / 1ms;
+      more = ahead || event->time_unix_ms() < before;
+      if (!more) break;
+      passed.push_back(Write::erase(key));
+      if (!ahead) std::ranges::move(std::exchange(passed, {}), std::back_inserter(erasures));
     }
-    if (erasure.writes.empty()) return ok();
-    RETURN_IF_ERROR(store.transact(erasure).status());
+    for (std::span rest(erasures); !rest.empty();) {
+      const auto some = rest.first(std::min(rest.size(), kMostEventsAtOnce));
+      RETURN_IF_ERROR(store.transact({.writes = {some.begin(), some.end()}}).status());
+      rest = rest.subspan(some.size());
+    }
+    if (!more) return ok();
   }
 }
 
@@ -127,14 +162,16 @@ Result<std::vector<api::Event>> EventReader::latest() {
        end -= width, width *= 4) {
     ASSIGN_OR_RETURN(Snapshot stretch,
                      store_.read_at(now, {{first_key_of(end - width), first_key_of(end)}}));
-    std::optional<int64_t> newest;
+    bool any_recent = false;
+    std::set<std::string> clocks;
     for (const auto& [key, entry] : stretch.entries) {
       const Result<api::Event> event = event_in(stretch, key);
       if (!event.ok()) continue;
-      newest = std::max(newest.value_or(0), event->time_unix_ms());
+      any_recent |= recorded_unix_ms(key) >= filter_.since_unix_ms;
+      if (is_an_agents_own(*event)) clocks.insert(event->who());
       if (matches(*event, filter_)) wanted.insert(event->id());
     }
-    too_old = newest && *newest < filter_.since_unix_ms;
+    too_old = !any_recent && clocks.size() > 1;  // One clock alone may be behind.
     found.entries.merge(stretch.entries);
   }
   cursor_ = keys::events();

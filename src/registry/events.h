@@ -33,7 +33,10 @@ api::Event event_of(const std::string& who, const Deed& deed);
 
 // Safe to repeat: an event that is there twice is read once.
 Status record_events(Store& store, std::span<const api::Event> events);
-Status expire_events(Store& store, int64_t before_unix_ms);
+// Erases the oldest events, up to the first that is not older than `age`. No clock is trusted
+// alone: it must be that old by this host's, and by the last event that another host's agent has
+// recorded.
+Status expire_events(Store& store, const std::string& host, Duration age);
 
 // What is empty or 0 matches all.
 struct EventFilter {
@@ -41,7 +44,8 @@ struct EventFilter {
   std::string host;
   std::string migration;  // Its id, or the beginning of that.
   int64_t since_unix_ms = 0;
-  size_t limit = 0;  // The newest so many.
+  size_t limit = 0;           // The newest so many.
+  std::string by_agents_but;  // Only what agents did by themselves, on other hosts than this.
 };
 
 class EventReader {

@@ -25,6 +25,11 @@ class Events : public testing::Test {
     must(record_events(store_, {&event, 1}));
     return event;
   }
+  void add_by_agent(const std::string& host, Duration ago = 0s) {
+    api::Event event = event_of(host, {"start", host, "", {host}});
+    event.set_time_unix_ms(event.time_unix_ms() - ago / 1ms);
+    must(record_events(store_, {&event, 1}));
+  }
   void put(const std::string& key) { must(store_.transact({.writes = {{key, "\xff"}}})); }
   std::vector<std::string> latest(const EventFilter& filter = {}) {
     EventReader reader(store_, filter);
@@ -71,8 +76,50 @@ TEST_F(Events, AStrayKeyStopsNobody) {
 TEST_F(Events, OnlyOldOnesExpire) {
   for (size_t i = 0; i < 3 * kMostEventsAtOnce; ++i) add("old", "a", 2h);
   add("new");
-  must(expire_events(store_, unix_ms() - 1h / 1ms));
-  EXPECT_THAT(latest(), ElementsAre("new"));
+  add_by_agent("b");
+  must(expire_events(store_, "a", 1h));
+  EXPECT_THAT(latest(), ElementsAre("new", "b"));
+}
+
+TEST_F(Events, NoneExpiresByTheSweepersClockAlone) {
+  add("before its clock stepped", "a", 2h);
+  add_by_agent("a");
+  must(expire_events(store_, "a", 1h));
+  EXPECT_THAT(latest(), ElementsAre("before its clock stepped", "a"));
+}
+
+// To a host whose clock is two hours ahead, all that others have recorded seems that old.
+TEST_F(Events, ASweeperWhoseClockIsAheadGoesByAnotherHosts) {
+  add("recent", "b", 2h);
+  add_by_agent("b", 2h);
+  add_by_agent("a");
+  must(expire_events(store_, "a", 1h));
+  EXPECT_THAT(latest(), ElementsAre("recent", "b", "a"));
+}
+
+TEST_F(Events, OtherHostsWrongClocksNeitherHastenNorStopTheSweep) {
+  for (size_t i = 0; i < 3 * kMostEventsAtOnce; ++i) add("far ahead", "b", -1000h);
+  add("old", "a", 2h);
+  add("recent");
+  add("behind", "c", 2h);
+  add_by_agent("b", -1000h);
+  must(expire_events(store_, "a", 1h));
+  EXPECT_THAT(latest(), ElementsAre("behind", "recent", "b"));
+}
+
+TEST_F(Events, ALateOneHidesNoRecentOnes) {
+  add("recent");
+  for (int i = 0; i < 2000; ++i) put("/other");
+  add("late", "a", 2h);
+  for (const char* host : {"a", "b"}) add_by_agent(host, 2h);
+  EXPECT_THAT(latest({.since_unix_ms = unix_ms() - 1h / 1ms}), ElementsAre("recent"));
+}
+
+TEST_F(Events, AClockThatIsBehindHidesNoRecentOnes) {
+  add("recent", "a", -2h);  // It is now two hours later than host b thinks.
+  for (int i = 0; i < 2000; ++i) put("/other");
+  add_by_agent("b");
+  EXPECT_THAT(latest({.since_unix_ms = unix_ms() + 1h / 1ms}), ElementsAre("recent"));
 }
 
 TEST(EventsInEtcd, AFollowerMissesNoneOfACrowds) {

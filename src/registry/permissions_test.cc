@@ -85,8 +85,11 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
 
   must(as_a.notices_for("a"));
   StrictStore store_of_a(store, "a");
-  must(record_events(store_of_a, std::array{event_of("a", {"agent-started"})}));
-  must(expire_events(store_of_a, unix_ms() + 1));
+  std::array events{event_of("a", {"agent-started"}), event_of("b", {.hosts = {"b"}})};
+  events[0].set_time_unix_ms(1);
+  must(record_events(store_of_a, events));
+  must(expire_events(store_of_a, "a", 1h));
+  EXPECT_EQ(must(EventReader(store_of_a, {}).next()).size(), 1);
 
   const auto denied = FailsWith(Code::kPermissionDenied, "denied");
   EXPECT_THAT(as_a.tombstone_vms(must(as_b.vms_on(b.host))), denied);

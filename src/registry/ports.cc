@@ -1,5 +1,7 @@
 // Ports: which blocks of an IP address's ports may still be in a client's hands.
 
+#include "base/file.h"
+#include "base/random.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
@@ -7,17 +9,27 @@
 namespace caravan {
 namespace {
 
+// Names the clock that `Clock` reads. If the kernel does not, it is taken to end with the process.
+const std::string& this_boot() {
+  constexpr size_t kIdBytes = 36;  // Without the end of the line.
+  static const std::string kBoot =
+      read_file("/proc/sys/kernel/random/boot_id", kIdBytes).value_or(std::to_string(fresh_seed()));
+  return kBoot;
+}
+
 // The blocks that `self` must leave alone. An earlier agent of its host cannot say when it last
-// used its own, so their cooldown starts now.
+// used its own, so their cooldown starts now, and starts again if the host has rebooted since.
 records::Ports of_others(const records::Ports& all, const Incarnation& self, Duration cooldown) {
-  const int64_t now = unix_ms();
+  const int64_t now = Clock::now().time_since_epoch() / 1ms;
   records::Ports others;
   for (records::Ports::Holding holding : all.holdings()) {
-    if (holding.host() == self.host && holding.free_at_unix_ms() == 0) {
-      if (holding.incarnation() == self.number) continue;
-      holding.set_free_at_unix_ms(now + cooldown / 1ms);
+    if (holding.host() == self.host && holding.boot() != this_boot()) {
+      if (holding.incarnation() == self.number && holding.free_at_unix_ms() == 0) continue;
+      holding.set_boot(this_boot());
+      holding.set_free_at_ms(now + cooldown / 1ms);
+      holding.set_free_at_unix_ms(unix_ms() + cooldown / 1ms);
     }
-    if (holding.free_at_unix_ms() == 0 || holding.free_at_unix_ms() > now)
+    if (holding.boot() != this_boot() || holding.free_at_ms() > now)
       *others.add_holdings() = std::move(holding);
   }
   return others;

@@ -75,7 +75,7 @@ void EventLog::deliver() {
     const Status recorded = record_events(store_, batch);
     // Whoever adds to the record also clears it out.
     if (recorded.ok() && Clock::now() >= next_sweep &&
-        expire_events(store_, unix_ms() - kEventsKeptFor / 1ms).ok()) {
+        expire_events(store_, host_, kEventsKeptFor).ok()) {
       next_sweep = Clock::now() + kSweepInterval;
     }
     lock.lock();

@@ -1,0 +1,27 @@
+# One host's wall clock erased events, and gave an address away
+
+## Events
+
+**How it showed.** An agent whose clock was 40 days ahead erased every event of the fleet (`restarts:one_wrong_clock_erases_the_fleets_events`).
+
+**The cause.** Any agent swept out the events that were 30 days old by its own clock.
+
+**The fix.** An event must also be that old by the last event that another host's agent has recorded of itself. The sweep goes in the order of the keys, and ends at the first event that is not old, so a
+clock that is behind does not lose its own events either.
+
+**Tests.** `Events.NoneExpiresByTheSweepersClockAlone`, `Events.ASweeperWhoseClockIsAheadGoesByAnotherHosts` and `Events.OtherHostsWrongClocksNeitherHastenNorStopTheSweep`.
+
+**The cost.** Events stay longer than 30 days while no other agent starts or ends a migration, and for good in a fleet of one host. Two hosts with the same wrong clock can still erase them.
+
+## Addresses
+
+**How it showed.** A host rebooted with its clock 15 minutes behind. When that was put right, a new VM got an address that had closed seconds before (`restarts:clock_step_after_a_reboot_gives_an_address_away`).
+
+**The cause.** The end of the cooldown of an earlier agent's ports was kept in etcd as a time of the wall clock.
+
+**The fix.** It is kept as a time of the monotonic clock, with the id of the machine's boot. After another boot the cooldown starts again.
+
+**Tests.** `PortCooldown.*`.
+
+**The cost.** The record has two new fields, and keeps the old one for older agents. A reboot or the upgrade starts the ten minutes afresh. The ports of a host that never comes back from a reboot
+stay taken, even if they were cooling down.

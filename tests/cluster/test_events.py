@@ -145,3 +145,18 @@ def test_a_forged_event_reaches_no_terminal_and_stops_no_other(cluster):
     shown = cluster.cli.run("events").stdout.decode()
     assert "?[2J" in shown and "\033" not in shown and "../x" not in shown
     assert deeds(cluster)[-1] == ("operator", "cordon", "a")
+
+
+def test_a_change_of_settings_names_only_what_was_changed(cluster, herd):
+    id = cluster.cli("drain", "a", "--to", "b", "--bandwidth", "1mbit", "--detach")["id"]
+    cluster.cli("migration", "set", id, "--max-stall", "2s")
+    cluster.cli("migration", "set", id, "--bandwidth", "unlimited")
+
+    def changes():
+        return [event["what"] for event in cluster.cli("events") if event["action"] == "set"]
+
+    wait_until(lambda: len(changes()) == 2, "both events")
+    assert changes() == [
+        "the migration's longest stall to 2000 ms",
+        "the migration's bandwidth to unlimited",
+    ]

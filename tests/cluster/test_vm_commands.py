@@ -90,6 +90,16 @@ def test_the_dump_of_a_paused_guest_waits_for_its_reader(cluster, begin_dump):
     assert (dump.returncode, 1 + len(rest)) == (DONE, 128 * MIB)
 
 
+def test_a_deletion_that_one_host_would_refuse_deletes_nothing(cluster, begin_dump):
+    cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
+    cluster.cli("vm", "create", "other", "--host", "b", "--template", "small")
+    cluster.cli("vm", "pause", "web-0")
+    with begin_dump() as dump:
+        cluster.cli("vm", "delete", "other", "web-0", expect=FAILED)
+        dump.communicate()
+    assert sorted(cluster.vms()) == ["other", "web-0"]
+
+
 def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):
     def agrees():
         listed = cluster.cli("vm", "list", "--published")

@@ -249,6 +249,10 @@ grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api
   return record(context, {"resume", listed(request->names())}, outcome);
 }
 
+grpc::Status Service::CheckDeletion(Context* context, const api::Names* request, api::Empty*) {
+  return serve(context, [&] { return check_deletion(*host_, *request); });
+}
+
 grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
     return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
@@ -341,8 +345,15 @@ grpc::Status Service::ResumeMigration(Context* context, const api::Name* request
 grpc::Status Service::SetMigration(Context* context, const api::SetMigrationRequest* request,
                                    api::Migration* reply) {
   const grpc::Status outcome = serve(context, reply, [&] { return migrations_->set(*request); });
+  std::vector<std::string> changes;
+  if (const uint64_t rate = request->bandwidth_bits_per_s(); request->has_bandwidth_bits_per_s())
+    changes.push_back(rate > 0 ? fmt::format("bandwidth to {} bit/s", rate)
+                               : "bandwidth to unlimited");
+  if (request->max_stall_us() > 0)
+    changes.push_back(fmt::format("longest stall to {:g} ms",
+                                  static_cast<double>(request->max_stall_us()) / 1e3));
   const std::string what =
-      fmt::format("the migration's bandwidth to {} bit/s", request->bandwidth_bits_per_s());
+      changes.empty() ? "nothing" : "the migration's " + absl::StrJoin(changes, ", and its ");
   return record(context, {"set", what, request->id()}, outcome);
 }
 

@@ -47,6 +47,7 @@ class Service final : public api::Agent::Service {
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status ResumeVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;

@@ -10,6 +10,7 @@
 
 #include "base/threads.h"
 #include "base/units.h"
+#include "registry/deletion.h"
 
 namespace caravan {
 namespace {
@@ -47,6 +48,26 @@ Status stream_pages(Host& host, const GuestMemory& memory,
     });
   }
   return written;
+}
+
+struct Doomed {
+  std::vector<records::Vm> records;
+  std::vector<std::shared_ptr<Vm>> vms;
+};
+
+Result<Doomed> find_doomed(Host& host, const api::Names& names,
+                           const std::vector<records::Vm>& owned) REQUIRES(host_lock) {
+  std::vector<records::Vm> records;
+  std::vector<std::shared_ptr<Vm>> vms;
+  for (const std::string& name : std::set(names.names().begin(), names.names().end())) {
+    const auto record = std::ranges::find(owned, name, &records::Vm::name);
+    // One that is lost has only its record left.
+    if (record == owned.end() || host.owned(name).ok()) {
+      ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+    }
+    records.push_back(host.owned(name).ok() ? host.record_of(*vms.back()) : *record);
+  }
+  return Doomed{std::move(records), std::move(vms)};
 }
 
 }  // namespace
@@ -93,30 +114,28 @@ Status set_paused(Host& host, const api::Names& names, bool paused) {
   return ok();
 }
 
+Status check_deletion(Host& host, const api::Names& names) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  const Locked locked(host.lock);
+  return find_doomed(host, names, owned).status();
+}
+
 Status delete_vms(Host& host, const api::Names& names) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
   const Locked locked(host.lock);
-  std::vector<records::Vm> records;
-  std::vector<std::shared_ptr<Vm>> vms;
-  for (const std::string& name : std::set(names.names().begin(), names.names().end())) {
-    const auto record = std::ranges::find(owned, name, &records::Vm::name);
-    // One that is lost has only its record left.
-    if (record == owned.end() || host.owned(name).ok()) {
-      ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
-    }
-    records.push_back(host.owned(name).ok() ? host.record_of(*vms.back()) : *record);
-  }
+  ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, names, owned));
+  const std::vector<std::shared_ptr<Vm>>& vms = doomed.vms;
 
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
-  host.lock.unlocked([&] { removed = host.registry.tombstone_vms(records); });
+  host.lock.unlocked([&] { removed = host.registry.tombstone_vms(doomed.records); });
   for (const auto& vm : vms) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
   wait_for_frames(host);
-  return removed;
+  return with_doubt_about_deletion(removed);
 }
 
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {

@@ -12,6 +12,7 @@
 namespace caravan {
 
 Status set_paused(Host& host, const api::Names& names, bool paused);
+Status check_deletion(Host& host, const api::Names& names);
 Status delete_vms(Host& host, const api::Names& names);
 
 // `write` returns false if the reader has gone.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/client/unsettled.h"
+#include "registry/deletion.h"
 #include "registry/validation.h"
 #include "security/grpc_security.h"
 
@@ -207,8 +208,13 @@ Result<AgentClient::Vms> AgentClient::resume_vms(const Names& names) const {
   return to_vms(work(&Stub::ResumeVms, to_request(names)));
 }
 
+Status AgentClient::check_deletion(const Names& names) const {
+  const Status checked = work(&Stub::CheckDeletion, to_request(names)).status();
+  return absl::IsUnimplemented(checked) ? ok() : checked;  // An older agent cannot be asked.
+}
+
 Status AgentClient::delete_vms(const Names& names) const {
-  return work(&Stub::DeleteVms, to_request(names)).status();
+  return with_doubt_about_deletion(work(&Stub::DeleteVms, to_request(names)).status());
 }
 
 Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {

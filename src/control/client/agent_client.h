@@ -62,6 +62,7 @@ class AgentClient {
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
   Result<Vms> pause_vms(const Names& names) const;
   Result<Vms> resume_vms(const Names& names) const;
+  Status check_deletion(const Names& names) const;
   Status delete_vms(const Names& names) const;
   Status revive_vm(const api::ReviveVmRequest& request) const;
   Status discard_vm(const std::string& name) const;

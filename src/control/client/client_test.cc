@@ -26,6 +26,8 @@ struct Script {
   std::function<void()> before_listing;
   bool silent = false;
   api::Vm::State state = api::Vm::RUNNING;  // Of all its VMs.
+  grpc::Status check_of_deletion;
+  grpc::Status deletion;
 };
 
 class ScriptedAgent : public api::Agent::Service {
@@ -71,8 +73,12 @@ class ScriptedAgent : public api::Agent::Service {
     return {};
   }
   grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
-    script()->vms.clear();
-    return {};
+    const auto locked = script();
+    if (locked->deletion.ok()) locked->vms.clear();
+    return locked->deletion;
+  }
+  grpc::Status CheckDeletion(grpc::ServerContext*, const api::Names*, api::Empty*) override {
+    return script()->check_of_deletion;
   }
   grpc::Status WatchMigration(grpc::ServerContext*, const api::Name*,
                               grpc::ServerWriter<api::Migration>* watcher) override {
@@ -201,6 +207,27 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
   must(delete_vms(client_, {"web", "db"}, true));
   EXPECT_EQ(b_.vms_left(), 0);
   EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
+}
+
+TEST_F(ClientTest, DeletesNothingIfOneHostWouldRefuse) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  const grpc::Status busy(grpc::FAILED_PRECONDITION, "VM web is being dumped");
+  b_.script()->check_of_deletion = busy;
+  b_.script()->deletion = busy;
+  EXPECT_THAT(delete_vms(client_, {"web", "db"}, false),
+              FailsWith(Code::kFailedPrecondition, "dumped"));
+  EXPECT_EQ(a_.vms_left(), 1);
+}
+
+TEST_F(ClientTest, ADeletionThatAHostFailsAfterAllSaysWhatIsKnown) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  b_.script()->check_of_deletion = {grpc::UNIMPLEMENTED, ""};
+  b_.script()->deletion = {grpc::UNAVAILABLE, "gone"};
+  const Status outcome = delete_vms(client_, {"web", "db"}, false);
+  EXPECT_THAT(outcome, FailsWith(Code::kAborted, "have been deleted (db)"));
+  EXPECT_THAT(outcome, FailsWith(Code::kAborted, "may have been deleted"));
 }
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/client/parallel.h"
+#include "registry/deletion.h"
 #include "registry/ownership.h"
 
 namespace caravan {
@@ -280,6 +281,42 @@ std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
   return deeds;
 }
 
+// Nothing is deleted until every host has been found and has agreed. One may still fail after that.
+Status delete_on_hosts(const Client& client, const NamesByHost& by_host, Names& deleted) {
+  std::vector<std::pair<AgentClient, Names>> orders;
+  for (const auto& [host, names] : by_host) {
+    ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
+    orders.emplace_back(std::move(agent), names);
+  }
+  const auto order_all = [&](Status (AgentClient::*call)(const Names&) const) {
+    return map_in_parallel(orders,
+                           [&](const auto& order) { return (order.first.*call)(order.second); });
+  };
+  if (orders.size() > 1) {
+    for (const Status& agreed : order_all(&AgentClient::check_deletion)) RETURN_IF_ERROR(agreed);
+  }
+  std::vector<std::string> failures;
+  Code code = Code::kOk;
+  for (size_t i = 0; const Status& done : order_all(&AgentClient::delete_vms)) {
+    const Names& names = orders[i++].second;
+    if (done.ok()) {
+      deleted.insert(deleted.end(), names.begin(), names.end());
+    } else {
+      failures.push_back(message_of(done));
+      code = done.code();
+    }
+  }
+  return {code, absl::StrJoin(failures, "; ")};
+}
+
+Status delete_by_force(const Client& client, const std::vector<records::Vm>& vms) {
+  RETURN_IF_ERROR(with_doubt_about_deletion(client.registry().tombstone_vms(vms)));
+  client.record(deletions_of(vms)).IgnoreError();
+  const Result<Names> moved = still_recorded(client, vms);
+  const Status followed = moved.ok() ? delete_vms(client, *moved, /*force=*/true) : moved.status();
+  return with_doubt_about_deletion(followed);
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -350,13 +387,13 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
                    vm.name(), vm.host());
     }
   }
-  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, by_host, &AgentClient::delete_vms));
-  for (const auto& [host, deleted] : answers) RETURN_IF_ERROR(deleted);
-  if (!removed.empty()) {
-    RETURN_IF_ERROR(client.registry().tombstone_vms(removed));
-    client.record(deletions_of(removed)).IgnoreError();
-    ASSIGN_OR_RETURN(const Names moved, still_recorded(client, removed));
-    RETURN_IF_ERROR(delete_vms(client, moved, force));
+  Names deleted;
+  Status outcome = delete_on_hosts(client, by_host, deleted);
+  if (outcome.ok() && !removed.empty()) outcome = delete_by_force(client, removed);
+  if (!outcome.ok()) {
+    if (deleted.empty()) return outcome;
+    return error(Code::kAborted, "some VMs have been deleted ({}), but: {}",
+                 absl::StrJoin(deleted, ", "), message_of(outcome));
   }
   erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
   return ok();

@@ -1,0 +1,24 @@
+# `vm delete` failed, and VMs were ended
+
+## A lost reply
+
+**How it showed.** A host lost etcd just after its write had arrived. The command said only that etcd had not answered, and the VM was ended later (`restarts:failed_delete_ends_the_vm_later`).
+
+**The cause.** A write with an unknown outcome was reported as a plain failure.
+
+**The fix.** It cannot be settled while etcd is away, so the error says that the VMs may have been deleted, and will then be ended. It says the same if the agent falls silent during the call, or if the write of `--force` has no reply.
+
+**Test.** `Deletion.WhoseReplyIsLostSaysThatItMayHaveBeenMade` in `tests/sim`.
+
+## Several hosts
+
+**How it showed.** Of two VMs on two hosts, one was being dumped. The command failed, and had deleted the other (`fleet:failed_delete_deletes_some`).
+
+**The cause.** Each host checked only its own VMs, as it deleted them.
+
+**The fix.** The command first asks every host whether it would delete its VMs, which includes a read of etcd. A host can still fail in the moment between the two calls, and a deletion cannot be undone. The error
+then names the VMs that have been deleted.
+
+**Tests.** `ClientTest.DeletesNothingIfOneHostWouldRefuse`, `ClientTest.ADeletionThatAHostFailsAfterAllSaysWhatIsKnown`, and `test_a_deletion_that_one_host_would_refuse_deletes_nothing` in `test_vm_commands.py`.
+
+**The cost.** The API has a new call, `CheckDeletion`, and a deletion on several hosts takes one more round trip. An older agent is taken to agree.

@@ -31,6 +31,7 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
   metadata.name = spec.name;
   metadata.id = spec.id;
   metadata.epoch = spec.epoch;
+  metadata.needs_signed_tombstone = true;
   metadata.standing = spec.standing;
   return adopt(std::move(instance));
 }

@@ -5,6 +5,7 @@
 
 #include "base/fixed_string.h"
 #include "base/ids.h"
+#include "base/random.h"
 
 namespace caravan {
 
@@ -26,6 +27,9 @@ struct Metadata {
   Epoch epoch;
 
   std::atomic<bool> paused;
+  // Only a signed tombstone ends it. One that an agent of before signatures has left gets this once
+  // the tombstones of that time have been read.
+  std::atomic<bool> needs_signed_tombstone;
   std::atomic<Standing> standing;
   FixedString<kMaxNameBytes> migration;
 
@@ -36,6 +40,15 @@ struct Metadata {
   // While it is kLent: no leave has been given for this loan, and no later agent has put it to
   // etcd.
   std::atomic<bool> before_leave;
+  // The `route_of` that migration, so that no forged record can give it another peer. It is 0 if
+  // the migration began before hosts signed what they write in etcd.
+  std::atomic<uint32_t> route;
 };
+
+static_assert(sizeof(Metadata) == 160, "what follows it must stay where an earlier agent put it");
+
+inline uint32_t route_of(const std::string& source, const std::string& destination) {
+  return static_cast<uint32_t>(hash_text(source + ' ' + destination)) | 1;
+}
 
 }  // namespace caravan

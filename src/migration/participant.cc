@@ -157,6 +157,7 @@ wire::Header& Participant::send(Lane lane) {
 void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->observer = this;
   vm->activity = Activity::kMigrating;
+  vm->metadata().route = route_of(terms().source, terms().destination);
   vm->metadata().migration = id_;
   group_.push_back(std::move(vm));
 }

@@ -21,8 +21,8 @@ struct Decision {
   std::optional<Outcome> outcome;
   std::optional<records::Arrivals> arrivals;
   std::map<std::string, records::Word> words;  // By host.
-  // Deleted, revived on another host or moved on since the list of arrivals. Only an operator's
-  // order does those.
+  // Their records are no longer where the list of arrivals has put them. They have been deleted,
+  // revived on another host or moved on, or else a forger has been at work.
   std::vector<std::string> gone;
 };
 

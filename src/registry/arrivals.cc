@@ -7,6 +7,7 @@
 #include "registry/keys.h"
 #include "registry/ownership.h"
 #include "registry/registry.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -108,6 +109,27 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
     return error(Code::kDataLoss, "etcd has forgotten migration {}", move.status().id());
   std::erase_if(returned, [&](const records::Vm& vm) { return !stands(owned, vm); });
   return returned;
+}
+
+Status Registry::attest_revival(const std::string& id, const records::Vm& vm) {
+  if (!security_ || id.empty()) return ok();
+  return store_
+      ->transact(
+          {.conditions = {Condition::equals(keys::outcome(id), keys::kCommit)},
+           .writes = {{keys::revived(id, vm.name()), Signatures(security_).revival(id, vm)}}})
+      .status();
+}
+
+Result<std::vector<records::Vm>> Registry::revived_on(const std::string& host,
+                                                      const std::string& id,
+                                                      std::vector<records::Vm> vms) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::revived(id))}));
+  Signatures signatures(security_);
+  std::erase_if(vms, [&](const records::Vm& vm) {
+    const Snapshot::Entry* const entry = snapshot.find(keys::revived(id, vm.name()));
+    return entry == nullptr || !signatures.is_revival_by(host, id, vm, entry->value);
+  });
+  return vms;
 }
 
 Status Registry::give_word(const Incarnation& self, const std::string& id,

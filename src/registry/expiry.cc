@@ -14,16 +14,21 @@
 namespace caravan {
 namespace {
 
-Transaction plan_release(const Incarnation& self, const api::Migration& status) {
+Transaction plan_release(const Incarnation& self, const api::Migration& status,
+                         const Snapshot& revivals) {
   const std::string& id = status.id();
   const std::string& other = self.host == status.source() ? status.destination() : status.source();
   Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
   for (const auto key : {keys::migration_record, keys::group, keys::leave, keys::outcome,
-                         keys::arrivals, keys::final_status}) {
+                         keys::aborted, keys::arrivals, keys::final_status}) {
     erasure.writes.push_back(Write::erase(key(id)));
   }
   for (const std::string& host : {self.host, other})
     erasure.writes.push_back(Write::erase(keys::word(id, host)));
+  std::vector<Transaction> parts;
+  for (const auto& [key, signature] : revivals.entries)
+    parts.push_back({.writes = {Write::erase(key)}});
+  erasure.add_parts(std::move(parts));
   return {.conditions = {is_current(self), Condition::absent(KeyRange::only(keys::moving(id)))},
           .writes = {Write::erase(keys::claim(self.host, id))},
           .parts = {std::move(erasure)}};
@@ -47,7 +52,11 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
         attending(status.round_of().empty() ? status.id() : status.round_of())) {
       continue;
     }
-    RETURN_IF_ERROR(store_->transact(plan_release(self, status)).status());
+    Snapshot revivals;
+    if (security_) {
+      ASSIGN_OR_RETURN(revivals, store_->glance({KeyRange::under(keys::revived(status.id()))}));
+    }
+    RETURN_IF_ERROR(store_->transact(plan_release(self, status, revivals)).status());
   }
   return ok();
 }

@@ -125,8 +125,10 @@ class Registry::Leases {
   std::map<std::pair<std::string, uint64_t>, LeaseId> leases_ GUARDED_BY(mutex_);
 };
 
-Registry::Registry(std::shared_ptr<Store> store)
-    : store_(std::move(store)), leases_(std::make_shared<Leases>()) {}
+Registry::Registry(std::shared_ptr<Store> store, std::shared_ptr<Keyring> security)
+    : store_(std::move(store)),
+      security_(std::move(security)),
+      leases_(std::make_shared<Leases>()) {}
 
 Result<Incarnation> Registry::register_host(records::Host host) {
   RETURN_IF_ERROR(validate(host, keys::host_record(host.name())));

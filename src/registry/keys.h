@@ -7,7 +7,7 @@
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
-//   hosts/HOST/struck/UID     a tombstone: the name of a deleted VM, until its agent has ended it
+//   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and a signature, until it has ended
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   hosts/HOST/roster         records::Roster, likewise
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
@@ -27,8 +27,10 @@
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
 //   migrations/ID/leave       there before the source gives leave for the whole group
 //   migrations/ID/outcome     "commit" or "abort", written once
+//   migrations/ID/aborted     the signature of whoever wrote "abort"
 //   migrations/ID/arrivals    records::Arrivals, written once after a commit
 //   migrations/ID/word/HOST   records::Word, written once after those
+//   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
@@ -45,7 +47,8 @@
 //
 //   unused                    never written: erasing it makes a transaction count as a write
 //
-// permissions.h says who may write which. A new family of keys must be added there.
+// permissions.h says who may write which. A new family of keys must be added there. signatures.h
+// says which are believed only if they are signed.
 //
 // An index changes in the same transaction as what it indexes. With its last argument left out,
 // each function below gives the prefix of all such keys.
@@ -93,8 +96,10 @@ inline std::string migration_record(Name id) { return migration(id) + "record"; 
 inline std::string group(Name id) { return migration(id) + "group"; }
 inline std::string leave(Name id) { return migration(id) + "leave"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
+inline std::string aborted(Name id) { return migration(id) + "aborted"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
+inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string open() { return "/caravan/open/"; }
 inline std::string open(Name host, Name id = "") { return open() + host + "/" + id; }

@@ -10,6 +10,7 @@
 #include "registry/keys.h"
 #include "registry/ownership.h"
 #include "registry/registry.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -108,6 +109,12 @@ Transaction proposal_of(const std::string& id, const char* outcome) {
           .reads = {{key}, {KeyRange::only(keys::group(id))}}};
 }
 
+Transaction abort_of(const std::string& id, const Security& signer) {
+  Transaction abort = proposal_of(id, keys::kAbort);
+  if (signer) abort.writes.push_back({keys::aborted(id), Signatures(signer).abort(id)});
+  return abort;
+}
+
 // Only the latest agent of the host that is at that `end` of an open migration can make it.
 Transaction commit_by(const Incarnation& self, const char* end, const std::string& id) {
   Transaction commit = proposal_of(id, keys::kCommit);
@@ -125,14 +132,16 @@ Status forgotten(const Incarnation& self, const std::string& id) {
 
 // The reply has an outcome.
 Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::string& id,
-                             Outcome proposal) {
+                             Outcome proposal, const Security& security) {
   RETURN_IF_ERROR(check_name("migration", id));
   if (proposal == Outcome::kCommit) {
     ASSIGN_OR_RETURN(const auto after, store.transact(commit_by(self, keys::kDestination, id)));
     if (outcome_in(after, id)) return after;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
-  ASSIGN_OR_RETURN(const auto after, store.transact(proposal_of(id, keys::kAbort)));
+  // It is signed only if it was meant, because a forger can have any commit refused.
+  ASSIGN_OR_RETURN(const auto after,
+                   store.transact(abort_of(id, proposal == Outcome::kAbort ? security : nullptr)));
   if (outcome_in(after, id)) return after;
   return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
@@ -211,15 +220,22 @@ Status Registry::record_leave(const Incarnation& self, const std::string& id) {
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, security_));
   return *outcome_in(after, id);
 }
 
 Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
                                        Outcome proposal) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, security_));
   if (after.has(keys::group(id))) return *outcome_in(after, id);
   return forgotten(self, id);
+}
+
+Result<bool> Registry::is_abort_signed(const api::Migration& status) {
+  if (!security_) return true;
+  const std::string key = keys::aborted(status.id());
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::only(key)}));
+  return Signatures(security_).is_abort(snapshot.value_of(key), status);
 }
 
 Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id) {
@@ -236,7 +252,7 @@ Status Registry::transfer_ownership(const records::Migration& record) {
 Status Registry::close_migration(const api::Migration& status, bool overwrite) {
   const std::string& id = status.id();
   RETURN_IF_ERROR(check_name("migration", id));
-  Transaction decision = proposal_of(id, keys::kAbort);
+  Transaction decision = abort_of(id, security_);
   decision.reads = {{KeyRange::only(keys::migration_record(id))},
                     {KeyRange::only(keys::moving(id))}};
   ASSIGN_OR_RETURN(const auto decided, store_->transact(decision));

@@ -18,6 +18,8 @@
 
 namespace caravan {
 
+class Keyring;
+
 struct HostEntry {
   records::Host record;
   bool alive = false;  // A sign of life. It never decides who owns anything.
@@ -66,7 +68,8 @@ struct MigrationFilter {
 // came before them, except that `host` and the lists of the whole fleet can be as stale as etcd is.
 class Registry {
  public:
-  explicit Registry(std::shared_ptr<Store> store);
+  // With a keyring, it signs the orders that end VMs and checks them, as signatures.h explains.
+  explicit Registry(std::shared_ptr<Store> store, std::shared_ptr<Keyring> security = nullptr);
 
   // Hosts.
 
@@ -131,7 +134,13 @@ class Registry {
   // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. A uid is
   // never used again, so a tombstone is true however late it is read.
   Status tombstone_vms(std::span<const records::Vm> vms);
+  // Forgeries among them.
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
+  // Those of `vms` for which `host` has a tombstone that is duly signed. Without a signature, one
+  // counts only if `unsigned_too` says so of that VM, and the VM's record has gone.
+  Result<std::vector<records::Vm>> deleted_on(
+      const std::string& host, std::span<const records::Vm> vms,
+      const std::function<bool(const records::Vm&)>& unsigned_too = nullptr);
   Status clear_tombstones(const std::string& host, std::span<const VmId> ids);
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
   // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
@@ -167,7 +176,10 @@ class Registry {
   // The same for a host that holds guests of the migration, and so knows that it had a record.
   // DATA_LOSS if there is none: a commit may have been lost with it.
   Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal);
-  // The same for a source that has given leave and then lost some of the VMs: it proposes `commit`.
+  // Whether a migration's `abort` was written by one of its ends, or by an operator.
+  Result<bool> is_abort_signed(const api::Migration& status);
+  // As `settle_doubt`, for a source that has given leave and then lost some of the VMs: it proposes
+  // `commit`.
   Result<Outcome> concede(const Incarnation& self, const std::string& id);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
@@ -185,6 +197,11 @@ class Registry {
                                              std::span<const std::string> names);
   // A host's first word stands.
   Status give_word(const Incarnation& self, const std::string& id, const records::Word& word);
+  // Signs that this host has revived the copy that a migration left it, so that the other host may
+  // end its own. The second gives those of `vms` of which `host` has done so.
+  Status attest_revival(const std::string& id, const records::Vm& vm);
+  Result<std::vector<records::Vm>> revived_on(const std::string& host, const std::string& id,
+                                              std::vector<records::Vm> vms);
   // Stores the final status, and writes `abort` first if nothing was decided. A committed migration
   // has its ownership transferred before it closes. The source's account is the fuller one, so only
   // it may `overwrite` the status of a migration that is already closed. One that was never opened,
@@ -206,6 +223,7 @@ class Registry {
   class Leases;
 
   std::shared_ptr<Store> store_;
+  std::shared_ptr<Keyring> security_;
   std::shared_ptr<Leases> leases_;
 };
 

@@ -9,6 +9,7 @@
 #include "registry/keys.h"
 #include "registry/ownership.h"
 #include "registry/registry.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -107,8 +108,9 @@ Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records
   return all;
 }
 
+// With `signatures`, it leaves tombstones.
 Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
-                         bool leave_word) {
+                         Signatures* signatures) {
   std::set<std::string> hosts;
   std::vector<std::string> absent_keys;
   std::vector<Transaction> parts;
@@ -122,9 +124,9 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
       parts.push_back(
           {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
            .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
-      if (leave_word) {
+      if (signatures != nullptr) {
         parts.back().writes.push_back(
-            {keys::tombstone(vm.host(), std::to_string(vm.uid())), vm.name()});
+            {keys::tombstone(vm.host(), std::to_string(vm.uid())), signatures->tombstone(vm)});
       }
     }
   }
@@ -140,12 +142,12 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
   return removal;
 }
 
-Status remove_in_groups(Store& store, std::span<const records::Vm> vms, bool leave_word) {
+Status remove_in_groups(Store& store, std::span<const records::Vm> vms, Signatures* signatures) {
   for (const auto group : batches_of(vms, Registry::kMaxGroup)) {
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
       RETURN_IF_ERROR(ownership.settle(store, group));
-      return try_write(store, plan_removal(ownership, group, leave_word));
+      return try_write(store, plan_removal(ownership, group, signatures));
     }));
   }
   return ok();
@@ -160,11 +162,12 @@ Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> v
 }
 
 Status Registry::remove_vms(std::span<const records::Vm> vms) {
-  return remove_in_groups(*store_, vms, /*leave_word=*/false);
+  return remove_in_groups(*store_, vms, /*signatures=*/nullptr);
 }
 
 Status Registry::tombstone_vms(std::span<const records::Vm> vms) {
-  return remove_in_groups(*store_, vms, /*leave_word=*/true);
+  Signatures signatures(security_);
+  return remove_in_groups(*store_, vms, &signatures);
 }
 
 Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {
@@ -174,6 +177,26 @@ Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {
     if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.push_back(VmId{uid});
   }
   return ids;
+}
+
+Result<std::vector<records::Vm>> Registry::deleted_on(
+    const std::string& host, std::span<const records::Vm> vms,
+    const std::function<bool(const records::Vm&)>& unsigned_too) {
+  std::vector<records::Vm> deleted;
+  if (vms.empty()) return deleted;
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host)),
+                                                          KeyRange::under(keys::vm_on(host))}));
+  Signatures signatures(security_);
+  for (records::Vm vm : vms) {
+    vm.set_host(host);
+    const Snapshot::Entry* const tombstone =
+        snapshot.find(keys::tombstone(host, std::to_string(vm.uid())));
+    if (tombstone == nullptr) continue;
+    const bool of_old = tombstone->value == vm.name() && unsigned_too && unsigned_too(vm) &&
+                        !snapshot.has(keys::vm_on(host, vm.name()));
+    if (of_old || signatures.is_tombstone(tombstone->value, vm)) deleted.push_back(std::move(vm));
+  }
+  return deleted;
 }
 
 Status Registry::clear_tombstones(const std::string& host, std::span<const VmId> ids) {

@@ -252,10 +252,11 @@ Status run_agent(const AgentOptions& options) {
                    connect_to_etcd(options.etcd_urls, options.security, hash_text(options.name)));
   EventLog events(*etcd, options.name);
   std::atomic<bool> setback = false;
-  Registry registry(watch_revisions(etcd, [&](Revision from, Revision to) {
+  const auto on_setback = [&](Revision from, Revision to) {
     report_setback(events, from, to);
     setback = true;
-  }));
+  };
+  Registry registry(watch_revisions(etcd, on_setback), options.security);
   NoticeReader notices(options, registry, events);
   Ports ports(options, tls, events, notices);
   RETURN_IF_ERROR(ports.listen());

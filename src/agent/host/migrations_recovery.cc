@@ -15,7 +15,7 @@ namespace {
 
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
-  return entry.record.vms().empty() ||
+  return entry.record.vms().empty() || is_between_other_hosts(entry.record.status(), member) ||
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
 }
 

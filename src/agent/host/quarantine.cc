@@ -53,9 +53,13 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   });
   vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
   RETURN_IF_ERROR(recorded);
+  const std::string left_by = vm->metadata().migration.str();
   vm->metadata().epoch = Epoch{record.epoch()};
   vm->take_residence();
   vm->metadata().migration = "";
+  // Without this, the other host keeps its copy in quarantine.
+  if (host.security)
+    host.lock.unlocked([&] { host.registry.attest_revival(left_by, record).IgnoreError(); });
   return ok();
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "agent/host/quarantine.h"
 
@@ -44,23 +45,56 @@ Status Reconciler::reconcile() {
 }
 
 Status Reconciler::end_deleted() {
-  ASSIGN_OR_RETURN(std::vector<VmId> deleted, host_.registry.tombstones_of(host_.name()));
-  {
-    const Locked locked(host_.lock);
-    const auto is_deleted = [&](const Vm& vm) {
-      return std::ranges::count(deleted, vm.metadata().id) > 0;
-    };
-    for (const auto& vm : host_.hypervisor.select(is_deleted)) {
-      if (vm->idle() || is_quarantined(*vm)) {
-        spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
-        host_.hypervisor.destroy(*vm);
-      } else {
-        std::erase(deleted, vm->metadata().id);  // Its migration, or whatever has it, ends first.
-        next_look_ = host_.lock.now();
-      }
+  ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
+  std::ranges::sort(tombstones);
+  std::vector<records::Vm> named;
+  std::set<uint64_t> of_old;
+  Locked locked(host_.lock);
+  const std::vector<std::shared_ptr<Vm>> vms =
+      host_.hypervisor.select([](const Vm&) { return true; });
+  for (const auto& vm : vms) {
+    if (!std::ranges::binary_search(tombstones, vm->metadata().id)) continue;
+    named.push_back(host_.record_of(*vm));
+    if (!vm->metadata().needs_signed_tombstone) of_old.insert(named.back().uid());
+  }
+  locked.unlock();
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> deleted,
+                   host_.registry.deleted_on(host_.name(), named, [&](const records::Vm& vm) {
+                     return of_old.contains(vm.uid());
+                   }));
+
+  locked.lock();
+  for (const auto& vm : vms) {
+    const VmId id = vm->metadata().id;
+    if (host_.hypervisor.find(vm->name()) != vm) continue;
+    if (std::ranges::count(deleted, raw(id), &records::Vm::uid) == 0) {
+      vm->metadata().needs_signed_tombstone = true;
+      if (std::ranges::binary_search(tombstones, id))
+        spdlog::warn("VM {} is not ended, because nobody entitled to has signed its tombstone",
+                     vm->name());
+    } else if (vm->idle() || is_quarantined(*vm)) {
+      spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
+      host_.hypervisor.destroy(*vm);
+    } else {
+      std::erase(tombstones, id);  // Its migration, or whatever has it, ends first.
+      next_look_ = host_.lock.now();
     }
   }
-  return host_.registry.clear_tombstones(host_.name(), deleted);
+  locked.unlock();
+  return clear(tombstones);
+}
+
+// A tombstone stays for a while, since it also lets a host that has a copy in quarantine end that.
+Status Reconciler::clear(const std::vector<VmId>& tombstones) {
+  const Instant now = host_.lock.now();
+  std::map<VmId, Instant> spent;
+  std::vector<VmId> due;
+  for (const VmId id : tombstones) {
+    const Instant since = spent[id] = spent_since_.contains(id) ? spent_since_.at(id) : now;
+    if (now - since >= kLookInterval / 2) due.push_back(id);
+  }
+  spent_since_ = std::move(spent);
+  return host_.registry.clear_tombstones(host_.name(), due);
 }
 
 // Only a guest that is at rest both before and after the list is read, with one epoch, should be on

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <vector>
 
 #include "agent/host/host.h"
@@ -9,7 +10,7 @@ namespace caravan {
 
 // Keeps this host's guests and the registry's list of them in agreement.
 //
-// A guest is ended only on the tombstone that its deletion left, and never for its absence from a
+// A guest is ended only on the signed tombstone of its deletion, and never for its absence from a
 // list: an etcd that has lost its data, or was restored from a backup, must not cost a running
 // guest its life. Such a guest is recorded again. One that etcd has given to another host is
 // stopped and quarantined, so that no VM runs twice for long, whatever has gone wrong. Call
@@ -27,6 +28,7 @@ class Reconciler {
 
  private:
   Status end_deleted();
+  Status clear(const std::vector<VmId>& tombstones);
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
@@ -39,6 +41,7 @@ class Reconciler {
   Instant next_look_{};
   Instant watchful_until_{};
   std::atomic<bool> alerted_ = false;
+  std::map<VmId, Instant> spent_since_;  // Tombstones that there is nothing more to do about.
 };
 
 }  // namespace caravan

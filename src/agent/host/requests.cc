@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "agent/host/fault_points.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -65,6 +67,11 @@ class Answerer {
                  outcome == Outcome::kCommit ? "commit" : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
     if (committing && outcome == Outcome::kCommit) fault_point("won");
+    if (committing && outcome == Outcome::kAbort && needs_signatures(decide.round)) {
+      ASSIGN_OR_RETURN(const bool genuine,
+                       host_.registry.is_abort_signed(record_of(decide.round).status()));
+      return Decided{decide.round.number, outcome, /*suspect=*/!genuine};
+    }
     return Decided{decide.round.number, outcome};
   }
 
@@ -88,10 +95,13 @@ class Answerer {
         const std::vector<records::Vm> returned,
         host_.registry.take_back(host_.self, record_of(take.round), names_of(take.guests)));
     TakenBack back{take.round.number, take.guests};
+    Guests gone;
     for (const GuestIndex guest : take.guests) {
       const auto vm = std::ranges::find(returned, terms_.name(guest), &records::Vm::name);
+      if (vm == returned.end()) gone.push_back(guest);
       if (vm != returned.end()) back.epochs[guest] = Epoch{vm->epoch()};
     }
+    ASSIGN_OR_RETURN(back.missing, without_proof(take.round, gone));
     return back;
   }
 
@@ -99,6 +109,7 @@ class Answerer {
     records::Word word;
     for (const std::string& name : names_of(vouch.word.alive)) word.add_alive(name);
     for (const std::string& name : names_of(vouch.word.refused)) word.add_refused(name);
+    word = Signatures(host_.security).sign(record_of(vouch.round), word);
     RETURN_IF_ERROR(host_.registry.give_word(host_.self, id_of(vouch.round), word));
     return Vouched{vouch.round.number};
   }
@@ -128,14 +139,52 @@ class Answerer {
     return guests;
   }
 
-  Event news_of(const Round& round, const Decision& decision) const {
+  // They are not asked for only where the copies that wait were left by an agent that knew of none,
+  // and so was its peer.
+  bool needs_signatures(const Round& round) const {
+    if (!host_.security) return false;
+    const Locked locked(host_.lock);
+    bool any_old = false;
+    for (const GuestIndex guest : round.guests) {
+      const std::shared_ptr<Vm> vm = host_.hypervisor.find(terms_.name(guest));
+      if (!vm || migration_of(vm->metadata().migration.str()) != migration_of(id_of(round)))
+        continue;
+      if (vm->metadata().route != 0) return true;
+      any_old = true;
+    }
+    return !any_old;
+  }
+
+  // Those of the guests that seem to be gone for which there is no signed tombstone or revival.
+  Result<Guests> without_proof(const Round& round, Guests gone) const {
+    if (gone.empty() || !needs_signatures(round)) return Guests{};
+    std::vector<records::Vm> vms;
+    for (const GuestIndex guest : gone) vms.push_back(whole_.vms(static_cast<int>(raw(guest))));
+    for (const std::string& host : {terms_.source, terms_.destination}) {
+      ASSIGN_OR_RETURN(const auto deleted, host_.registry.deleted_on(host, vms));
+      gone = without(gone, among(round, deleted | std::views::transform(&records::Vm::name)));
+    }
+    ASSIGN_OR_RETURN(const auto revived, host_.registry.revived_on(peer_, id_of(round), vms));
+    return without(gone, among(round, revived | std::views::transform(&records::Vm::name)));
+  }
+
+  // A word that the peer has not signed says nothing of any guest, though it ends the wait.
+  Word peers_word(const Round& round, const records::Word& word) const {
+    if (!Signatures(host_.security).is_word_of(peer_, record_of(round), word) &&
+        needs_signatures(round))
+      return {round.number};
+    return {round.number, among(round, word.alive()), among(round, word.refused())};
+  }
+
+  Result<Event> news_of(const Round& round, const Decision& decision) const {
     if (!decision.outcome) return Reachable{};
     if (!decision.arrivals) return Decided{round.number, *decision.outcome};
-    Listed listed{round.number, among(round, decision.arrivals->vms()),
-                  among(round, decision.gone)};
+    Listed listed{round.number, among(round, decision.arrivals->vms())};
+    const Guests gone = among(round, decision.gone);
+    ASSIGN_OR_RETURN(listed.missing, without_proof(round, gone));
+    listed.gone = without(gone, listed.missing);
     if (const auto word = decision.words.find(peer_); word != decision.words.end())
-      listed.peers_word = {round.number, among(round, word->second.alive()),
-                           among(round, word->second.refused())};
+      listed.peers_word = peers_word(round, word->second);
     return listed;
   }
 

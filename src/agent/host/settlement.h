@@ -58,5 +58,7 @@ class Settlement final : GuestObserver {
 std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id)
     REQUIRES(host_lock);
 bool awaits_outcome(const Vm& vm);
+// Whether this record of the migration that the copy waits for names other ends than it had.
+bool is_between_other_hosts(const api::Migration& status, const Vm& vm);
 
 }  // namespace caravan

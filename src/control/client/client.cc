@@ -40,7 +40,7 @@ class Client::Channels {
 
 Client::Client(std::shared_ptr<Store> store, Security security)
     : store_(std::move(store)),
-      registry_(std::make_shared<Registry>(store_)),
+      registry_(std::make_shared<Registry>(store_, security)),
       security_(std::move(security)),
       channels_(std::make_shared<Channels>()) {}
 

@@ -283,8 +283,12 @@ Next on(const S& state, const Listed& listed, Turn& turn) {
 Next on(Settling state, const TakenBack& back, Turn& turn) {
   state.progress.kept = without(state.progress.kept, back.guests);
   for (const GuestIndex guest : back.guests) {
-    if (back.epochs.contains(guest)) turn.order(NoteEpoch{guest, back.epochs.at(guest)});
-    turn.raise(back.epochs.contains(guest) ? Event(Unenrolled{guest}) : Deleted{guest});
+    if (back.epochs.contains(guest)) {
+      turn.order(NoteEpoch{guest, back.epochs.at(guest)});
+      turn.raise(Unenrolled{guest});
+    } else {
+      turn.raise(contains(back.missing, guest) ? Event(Unvouched{guest}) : Deleted{guest});
+    }
   }
   return settle(state, turn);
 }
@@ -358,7 +362,19 @@ Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
   return kStay;
 }
 
+// The copies here may be the only ones, so they end only if the source itself says that it aborts.
+Next on_suspect_abort(const Proposing& state, Turn& turn) {
+  if (!turn.facts.peer_present()) {
+    for (const GuestIndex guest : runnable(state.progress.kept, turn.look))
+      turn.raise(Unvouched{guest});
+    return Over{abort(turn)};
+  }
+  if (!turn.facts.trouble) turn.give_up("etcd has an abort that neither host has signed");
+  return kStay;
+}
+
 Next on(Proposing state, Decided decided, Turn& turn) {
+  if (decided.suspect) return on_suspect_abort(state, turn);
   if (decided.outcome == Outcome::kAbort) {
     if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
     unenrol(state.round, turn);
@@ -402,6 +418,7 @@ Next on(Listing state, const Listed& listed, Turn& turn) {
     turn.raise(Unvouched{guest});
 
   let_go<Deleted>(among(listed.gone, listed.arrivals), progress, turn);
+  let_go<Unvouched>(runnable(among(listed.missing, listed.arrivals), turn.look), progress, turn);
   const Guests arriving = among(progress.kept, listed.arrivals);
   const Guests refused = without(arriving, runnable(arriving, turn.look));
   let_go<Moved>(without(arriving, refused), progress, turn);

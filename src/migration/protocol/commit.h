@@ -14,7 +14,8 @@
 //
 // One rule says who may end a copy. Once `commit` has won, a host ends a whole copy only on the
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
-// silence.
+// silence. What etcd says ends a copy only if it is signed (registry/signatures.h), and otherwise
+// puts it in quarantine at most.
 
 #include "migration/protocol/turn.h"
 

@@ -78,11 +78,13 @@ using Request =
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
-struct Decided { uint32_t round; Outcome outcome; };
+// An `abort` that nobody entitled has signed stands, but may be a forgery.
+struct Decided { uint32_t round; Outcome outcome; bool suspect = false; };
 // Those that are gone have since been deleted, revived or moved on, each at an operator's order.
-struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; };
-// One that has no new epoch has been deleted.
-struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; };
+// Those that are missing look the same in etcd, but there is no signature to prove it.
+struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; };
+// One that has no new epoch is gone, unless it is missing.
+struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; Guests missing; };
 struct Vouched { uint32_t round; };
 
 // What happens on this host.

@@ -27,6 +27,7 @@ Next on(const State& state, const Settled& settled, Turn& turn) {
   // The look cannot see orders that have yet to be carried out.
   for (const Effect& effect : turn.effects) {
     if (const auto* destroy = std::get_if<Destroy>(&effect)) std::erase(word.alive, destroy->guest);
+    if (const auto* kept = std::get_if<Quarantine>(&effect)) std::erase(word.alive, kept->guest);
   }
   turn.send(word);
   return State{settled, !settled.taken.empty() || !settled.refused.empty()};

@@ -48,6 +48,12 @@ def put(cluster, key, value, kind=None, identity="host-h1"):
     return done.returncode == 0
 
 
+def record_at(cluster, key, kind):
+    """The fields of a record that has no nested ones, as text."""
+    value = etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
+    return dict(re.findall(r"(\w+): (.*)", _protoc(f"--decode=caravan.{kind}", value).decode()))
+
+
 def api_channel(cluster, host, identity):
     files = ("ca.crt", f"{identity}.key", f"{identity}.crt")
     credentials = grpc.ssl_channel_credentials(*((cluster.certs / f).read_bytes() for f in files))

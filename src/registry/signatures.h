@@ -1,0 +1,55 @@
+#pragma once
+
+// Whoever can reach etcd may have written any key, so nothing that is read there ends a copy of a
+// VM unless somebody who is entitled to order that has signed it. There are four such orders.
+//
+//   order      ends                         is signed over            by
+//   tombstone  a deleted VM                 its host, uid and name    that host or an operator
+//   word       the other host's copies      the move, and the word    the host that gives it
+//   revival    the other host's copy        the move's id and the VM  the host that revives
+//   abort      the destination's copies     the move's id             either end or an operator
+//
+// None of them ever ceases to be true, so it does no harm to replay one.
+
+#include <initializer_list>
+#include <optional>
+#include <string>
+
+#include "proto/records.pb.h"
+#include "security/notary.h"
+
+namespace caravan {
+
+// Without a keyring it signs nothing and believes everything. Make one for each batch of work.
+class Signatures {
+ public:
+  explicit Signatures(const Security& security) {
+    if (security) notary_.emplace(*security);
+  }
+
+  // The value of the tombstone's key.
+  std::string tombstone(const records::Vm& vm);
+  bool is_tombstone(std::string_view value, const records::Vm& vm);
+
+  records::Word sign(const records::Migration& move, records::Word word);
+  bool is_word_of(const std::string& host, const records::Migration& move,
+                  const records::Word& word);
+
+  std::string revival(const std::string& id, const records::Vm& vm);
+  bool is_revival_by(const std::string& host, const std::string& id, const records::Vm& vm,
+                     std::string_view signature);
+
+  std::string abort(const std::string& id);
+  bool is_abort(std::string_view signature, const api::Migration& status);
+
+ private:
+  enum class Operators { kToo, kNot };
+
+  std::string sign(const std::string& text) { return notary_ ? notary_->sign(text) : ""; }
+  bool signed_by(std::initializer_list<std::string_view> hosts, Operators operators,
+                 const std::string& text, std::string_view signature);
+
+  std::optional<Notary> notary_;
+};
+
+}  // namespace caravan

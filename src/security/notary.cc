@@ -1,0 +1,85 @@
+#include "security/notary.h"
+
+#include <openssl/err.h>
+
+#include "base/check.h"
+
+namespace caravan {
+namespace {
+
+// A signature is its length in two bytes, its bytes, and the signer's certificate in DER.
+constexpr size_t kLengthBytes = 2;
+// The same keys sign TLS handshakes, none of which begins so.
+constexpr std::string_view kPreamble = "Caravan's signed order\n";
+
+using Context = std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>;
+
+Context new_context() { return {EVP_MD_CTX_new(), EVP_MD_CTX_free}; }
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_der(const X509& certificate) {
+  std::string der(static_cast<size_t>(i2d_X509(&certificate, nullptr)), '\0');
+  auto* end = reinterpret_cast<unsigned char*>(der.data());
+  CHECK(i2d_X509(&certificate, &end) > 0);
+  return der;
+}
+
+Status forged() { return error(Code::kPermissionDenied, "it bears no signature of the fleet's"); }
+
+}  // namespace
+
+std::string Notary::sign(std::string_view text) {
+  if (!key_) {
+    const std::shared_ptr<const Credentials> own = keyring_.credentials();
+    key_ = parse_key(own->key);
+    certificate_der_ = to_der(*parse_certificate(own->certificate));
+  }
+  const std::string message = std::string(kPreamble).append(text);
+  auto size = static_cast<size_t>(EVP_PKEY_get_size(key_.get()));
+  std::string bytes(size, '\0');
+  const Context context = new_context();
+  CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, key_.get()) == 1);
+  CHECK(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(bytes.data()), &size,
+                       bytes_of(message), message.size()) == 1);
+  bytes.resize(size);
+  return std::string{static_cast<char>(size >> 8), static_cast<char>(size)} + bytes +
+         certificate_der_;
+}
+
+Result<Principal> Notary::signer_of(std::string_view text, std::string_view signature) {
+  if (signature.size() < kLengthBytes) return forged();
+  const size_t size = size_t{bytes_of(signature)[0]} << 8 | bytes_of(signature)[1];
+  signature.remove_prefix(kLengthBytes);
+  if (signature.size() <= size) return forged();
+
+  const std::string_view der = signature.substr(size);
+  auto known = signers_.find(der);
+  if (known == signers_.end()) known = signers_.emplace(der, examine(der)).first;
+  const Result<Signer>& signer = known->second;
+  RETURN_IF_ERROR(signer.status());
+
+  const std::string message = std::string(kPreamble).append(text);
+  const Context context = new_context();
+  const bool genuine = EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                            X509_get0_pubkey(signer->certificate.get())) == 1 &&
+                       EVP_DigestVerify(context.get(), bytes_of(signature), size, bytes_of(message),
+                                        message.size()) == 1;
+  ERR_clear_error();
+  if (!genuine) return forged();
+  return signer->holder;
+}
+
+Result<Notary::Signer> Notary::examine(std::string_view certificate_der) const {
+  const unsigned char* start = bytes_of(certificate_der);
+  OpenSsl<X509> certificate(d2i_X509(nullptr, &start, std::ssize(certificate_der)));
+  ERR_clear_error();
+  const OpenSsl<X509> authority = parse_certificate(keyring_.credentials()->authority);
+  if (!certificate || !signed_by(authority.get(), certificate.get())) return forged();
+  ASSIGN_OR_RETURN(Principal holder, keyring_.vet(to_pem(*certificate)));
+  return Signer{std::move(holder), std::move(certificate)};
+}
+
+}  // namespace caravan

@@ -1,0 +1,40 @@
+#pragma once
+
+// Signatures for orders that travel by a way which others can write to, as etcd is.
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "security/credentials.h"
+#include "security/x509.h"
+
+namespace caravan {
+
+// Makes and checks signatures with a keyring as it stands. It keeps the keys that it has parsed, so
+// make one for each batch of work. Not thread-safe.
+class Notary {
+ public:
+  explicit Notary(const Keyring& keyring) : keyring_(keyring) {}
+
+  // The holder's signature of `text`, with the certificate that it takes to check it.
+  std::string sign(std::string_view text);
+  // Fails unless `signature` is one of `text`, under a certificate of the fleet's that has neither
+  // been revoked nor expired.
+  Result<Principal> signer_of(std::string_view text, std::string_view signature);
+
+ private:
+  struct Signer {
+    Principal holder;
+    OpenSsl<X509> certificate;
+  };
+
+  Result<Signer> examine(std::string_view certificate_der) const;
+
+  const Keyring& keyring_;
+  OpenSsl<EVP_PKEY> key_;
+  std::string certificate_der_;
+  std::map<std::string, Result<Signer>, std::less<>> signers_;  // By their certificates.
+};
+
+}  // namespace caravan

@@ -136,6 +136,15 @@ bool Hypervisor::make_room() {
   return at_cap && store_->available() > 0;
 }
 
+uint64_t Hypervisor::table_entries() const {
+  uint64_t entries = 0;
+  for (const Reclaimable* const migration : reclaimables_) entries += migration->table_entries();
+  for (const auto& [name, vm] : vms_) {
+    if (vm->metadata().standing != Standing::kArriving) entries += vm->memory().pages();
+  }
+  return entries;
+}
+
 uint64_t Hypervisor::idle_frames() const {
   uint64_t frames = 0;
   for (const Reclaimable* migration : reclaimables_) frames += migration->idle_frames();

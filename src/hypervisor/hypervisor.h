@@ -25,6 +25,8 @@ class Reclaimable {
   virtual bool give_way() = 0;
   // How many frames it holds only until somebody else wants them, as one without a link does.
   virtual uint64_t idle_frames() const = 0;
+  // How many entries its tables have, with those of the guests that it brings.
+  virtual uint64_t table_entries() const { return 0; }
 };
 
 // The VMs of one host and the frames under them. It does no I/O of its own.
@@ -81,6 +83,8 @@ class Hypervisor {
   void remove_reclaimable(Reclaimable& migration) { reclaimables_.remove(&migration); }
   bool has_reclaimables() const { return !reclaimables_.empty(); }
   uint64_t idle_frames() const;
+  // Those of all inbound migrations, and of the page tables of all other VMs.
+  uint64_t table_entries() const;
   // Has one migration give up its idle frames, which are then freed by and by. False if none has
   // any.
   bool reclaim_idle_frames();

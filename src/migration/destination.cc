@@ -60,7 +60,7 @@ Status Destination::handle(Lane, const Message& message) {
 }
 
 Status Destination::on_offer(const wire::Offer& offer) {
-  Status valid = Receiver::validate(offer, host().store());
+  Status valid = Receiver::validate(offer, host());
   if (valid.ok() && !offer.dry_run() && ticket_.refusal.empty() &&
       !std::ranges::equal(offer.guests(), terms().vms, {}, &wire::Offer::Guest::name)) {
     valid = protocol_error("the offer is not the migration that the registry has");
@@ -70,6 +70,7 @@ Status Destination::on_offer(const wire::Offer& offer) {
     tell(Offered{});
     return valid;
   }
+  table_entries_ = Receiver::table_entries(offer);
   importer_.emplace(*this, protocol_, offer);
   offered_at_ = now();
   wake(Duty::kWork);

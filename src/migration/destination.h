@@ -74,6 +74,7 @@ class Destination final : public Participant, public Reclaimable {
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
   bool give_way() override;
   uint64_t idle_frames() const override;
+  uint64_t table_entries() const override { return table_entries_; }
 
   Status on_offer(const wire::Offer& offer);
   bool consider_offer();
@@ -123,6 +124,7 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Importer> importer_;  // From the offer on.
   std::optional<Borrower> borrower_;  // From the admission on.
   Instant offered_at_{};
+  uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.

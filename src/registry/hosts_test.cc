@@ -156,6 +156,7 @@ records::Template web(const std::string& digest) {
   records::Template record;
   record.set_name("web");
   record.set_digest(digest);
+  record.set_pages(1);
   return record;
 }
 

@@ -61,6 +61,14 @@ class Auth {
     return ok();
   }
 
+  Status withdraw(const std::string& role, const KeyRange& range) {
+    etcd::RoleRevokePermissionRequest request;
+    request.set_role(role);
+    request.set_key(range.begin);
+    request.set_range_end(range.end);
+    return ensure("RoleRevokePermission", request);
+  }
+
   // It has no password, so only a certificate can stand for it.
   Status add_user(const std::string& user) {
     etcd::UserAddRequest request;
@@ -106,8 +114,9 @@ class Auth {
 // to the dearest, each for all users, and the last is the one that marks a user as done.
 Status add_users(Auth& auth, const std::set<Principal>& users) {
   RETURN_IF_ERROR(auth.add_role(kRoot, {}));
-  RETURN_IF_ERROR(auth.add_role(kViewers, {{KeyRange::under(keys::all())},
-                                           {KeyRange::under(keys::unused()), /*writable=*/true}}));
+  RETURN_IF_ERROR(auth.add_role(kViewers, {{KeyRange::under(keys::all())}}));
+  // An earlier release let them write there, and so fill etcd.
+  RETURN_IF_ERROR(auth.withdraw(kViewers, KeyRange::under(keys::unused())));
   RETURN_IF_ERROR(auth.add_role(kEveryHost, permissions_of_every_host()));
   auto hosts = users | std::views::filter([](const auto& user) { return !user.is_person(); });
   for (const Principal& host : hosts)

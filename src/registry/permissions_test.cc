@@ -62,6 +62,7 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   must(as_a.hold_ports(a, "192.0.2.1", 1min, [](auto&) { return PortBlocks{{16384}}; }));
   records::Template web;
   web.set_name("web");
+  web.set_pages(1);
   must(as_a.hold_template(a, web));
   must(as_b.hold_template(b, web));
   must(as_a.drop_template(a, "web"));
@@ -126,6 +127,13 @@ TEST_F(SecuredEtcd, AdmitsEachHostOnceAndNoneUnderAnOperatorsName) {
   }
   EXPECT_THAT(secure({}, {{Role::kViewer, "a"}}),
               FailsWith(Code::kInvalidArgument, "etcd cannot tell"));
+}
+
+TEST_F(SecuredEtcd, AViewerMayWriteNoKey) {
+  must(secure({}, {{Role::kViewer, "noc"}}));
+  const auto viewer = must(connect_to_etcd(etcd_.urls(), authority_.of_viewer("noc")));
+  must(viewer->glance({KeyRange::under(keys::all())}));
+  EXPECT_FALSE(viewer->transact({.writes = {{keys::unused(), "filler"}}}).ok());
 }
 
 TEST_F(SecuredEtcd, AdmittingHostsFailsNoRequestOfThoseThatRun) {

@@ -144,6 +144,7 @@ Status validate(const records::Ports& ports, const std::string& /*key*/) {
 Status validate(const records::Template& record, const std::string& key) {
   RETURN_IF_ERROR(check_name("template", record.name()));
   RETURN_IF_ERROR(check_pages(record.pages()));
+  if (record.pages() == 0) return invalid("a template has at least one page");
   const std::string holders = keys::template_holder(record.name());
   RETURN_IF_ERROR(check_place(key.starts_with(holders), record.name()));
   return check_name("host", key.substr(holders.size()));

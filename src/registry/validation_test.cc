@@ -102,6 +102,8 @@ TEST_F(PlantedRecords, AHostCannotPublishTemplatesInAnothersName) {
 TEST_F(PlantedRecords, ADamagedHolderDoesNotTakeATemplatesName) {
   records::Template web;
   web.set_name("web");
+  put(keys::template_holder("web", "empty"), web);
+  web.set_pages(1);
   put(keys::template_holder("web", "0"), "\xff\xff");
   put(keys::template_holder("web", kOption), web);
   EXPECT_THAT(registry_.find_template("web"), FailsWith(Code::kNotFound, "web"));

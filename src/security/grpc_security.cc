@@ -7,7 +7,6 @@
 #include <grpcpp/security/credentials.h>
 
 #include <cstdlib>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -78,34 +77,24 @@ class HostVerifier final : public tls::ExternalCertificateVerifier {
   Principal expected_;
 };
 
-std::string_view view_of(const grpc_slice& slice) {
-  return {reinterpret_cast<const char*>(GRPC_SLICE_START_PTR(slice)), GRPC_SLICE_LENGTH(slice)};
-}
-
 // Only gRPC's C interface lets a server take a new certificate from memory while it runs.
 class Gatekeeper final : public grpc::ServerCredentials {
  public:
-  Gatekeeper(Security keyring, std::set<std::string> for_viewers)
-      : keyring_(std::move(keyring)), for_viewers_(std::move(for_viewers)) {}
+  explicit Gatekeeper(Security keyring) : port_{std::move(keyring)} {}
 
   void SetAuthMetadataProcessor(const std::shared_ptr<grpc::AuthMetadataProcessor>&) override {}
 
  private:
-  // What gRPC's callbacks are given. gRPC owns it, since they may outlast this object.
   struct Port {
     Security keyring;
-    std::set<std::string> for_viewers;
     Mutex mutex;
     std::shared_ptr<const Credentials> in_use GUARDED_BY(mutex);
   };
 
   int AddPortToServer(const std::string& address, grpc_server* server) override {
-    Port* const port = new Port{keyring_, for_viewers_};
     grpc_server_credentials* const credentials = grpc_ssl_server_credentials_create_with_options(
         grpc_ssl_server_credentials_create_options_using_config_fetcher(
-            GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY, before_handshake, port));
-    grpc_server_credentials_set_auth_metadata_processor(
-        credentials, {before_call, [](void* state) { delete static_cast<Port*>(state); }, port});
+            GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY, before_handshake, &port_));
     const int number = grpc_server_add_http2_port(server, address.c_str(), credentials);
     grpc_server_credentials_release(credentials);
     return number;
@@ -123,31 +112,7 @@ class Gatekeeper final : public grpc::ServerCredentials {
     return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_NEW;
   }
 
-  // It runs before every call, so it also covers services that are not ours, such as reflection.
-  static void before_call(void* state, grpc_auth_context* peer, const grpc_metadata* headers,
-                          size_t count, grpc_process_auth_metadata_done_cb done, void* call) {
-    auto found = grpc_auth_context_find_properties_by_name(peer, GRPC_X509_PEM_CERT_PROPERTY_NAME);
-    const grpc_auth_property* const pem = grpc_auth_property_iterator_next(&found);
-    std::string method;
-    for (const grpc_metadata& header : std::span(headers, count)) {
-      if (view_of(header.key) == ":path") method += view_of(header.value);
-    }
-    const Status verdict =
-        admit(*static_cast<Port*>(state),
-              pem != nullptr ? std::string_view(pem->value, pem->value_length) : "", method);
-    done(call, nullptr, 0, nullptr, 0, static_cast<grpc_status_code>(verdict.code()),
-         message_of(verdict).c_str());
-  }
-
-  static Status admit(const Port& port, std::string_view certificate, const std::string& method) {
-    ASSIGN_OR_RETURN(const Principal caller, port.keyring->vet(certificate));
-    if (caller.role == Principal::Role::kOperator) return ok();
-    if (caller.role == Principal::Role::kViewer && port.for_viewers.contains(method)) return ok();
-    return needs_an_operator(caller);
-  }
-
-  const Security keyring_;
-  const std::set<std::string> for_viewers_;
+  Port port_;
 };
 
 std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& security,
@@ -167,16 +132,13 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_to_reach(const Security& s
 
 }  // namespace
 
-std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(
-    const Security& security, std::set<std::string> for_viewers) {
+std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security) {
   if (!security) return grpc::InsecureServerCredentials();
   refuse_clients_below_tls_1_3();
-  return std::make_shared<Gatekeeper>(security, std::move(for_viewers));
+  return std::make_shared<Gatekeeper>(security);
 }
 
 void configure_agent_server(grpc::ServerBuilder& builder) {
-  builder.SetMaxReceiveMessageSize(kMaxApiMessageBytes);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS,
                              in_ms(kAgentPingInterval / 2));
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);

@@ -1,7 +1,6 @@
 #pragma once
 
-// gRPC as Caravan uses it: mutual TLS 1.3, for operators and viewers only, on channels that notice
-// a silent peer.
+// gRPC as Caravan uses it: mutual TLS 1.3, on channels that notice a silent peer.
 
 #include <grpcpp/channel.h>
 #include <grpcpp/security/server_credentials.h>
@@ -9,7 +8,6 @@
 #include <grpcpp/server_context.h>
 
 #include <memory>
-#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -18,16 +16,13 @@
 
 namespace caravan {
 
-inline constexpr int kMaxApiMessageBytes = 256 << 20;
+inline constexpr int kMaxApiMessageBytes = 256 << 20;  // Of a reply.
 
-// With these, a call fails with PERMISSION_DENIED unless it is an operator's, or a viewer's to one
-// of `for_viewers`, such as "/caravan.api.Agent/GetHost". Each connection gets the latest
-// credentials, and each call is checked against the latest revocations.
-std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(
-    const Security& security, std::set<std::string> for_viewers = {});
+// With these, a connection needs a certificate of the fleet's, and gets the latest credentials.
+// They must outlive the server. Who may make which call is for ApiServer to say.
+std::shared_ptr<grpc::ServerCredentials> agent_server_credentials(const Security& security);
 
-// Every agent's server needs this: it permits the pings and the message sizes of channel_to_agent,
-// and refuses to share its port with another process.
+// Every agent's server needs this: it permits the pings of channel_to_agent.
 void configure_agent_server(grpc::ServerBuilder& builder);
 
 // For any channel to a fixed address: no proxy, quick to reconnect, and pings that make a call to a

@@ -12,6 +12,7 @@
 
 #include "base/socket.h"
 #include "proto/agent.grpc.pb.h"
+#include "security/api_server.h"
 #include "security/testing.h"
 #include "security/x509.h"
 
@@ -22,24 +23,22 @@ namespace {
 class TestAgent final : public api::Agent::Service {
  public:
   explicit TestAgent(Security security) : security_(std::move(security)) {
-    grpc::ServerBuilder builder;
-    int port = 0;
-    configure_agent_server(builder);
-    builder.AddListeningPort(
-        "127.0.0.1:0", agent_server_credentials(security_, {"/caravan.api.Agent/GetHost"}), &port);
-    server_ = builder.RegisterService(this).BuildAndStart();
-    address_ = fmt::format("127.0.0.1:{}", port);
+    server_ = must(ApiServer::start(must(Endpoint::parse("127.0.0.1:0")), security_, *this,
+                                    {"/caravan.api.Agent/GetHost"}));
+    address_ = server_->address().to_string();
   }
 
   const std::string& address() const { return address_; }
 
   grpc::Status GetHost(grpc::ServerContext* context, const api::Empty*, api::Host* reply) override {
+    if (const Status admitted = ApiServer::admission(); !admitted.ok()) return to_grpc(admitted);
     reply->set_name(calling_operator(security_, *context));
     return {};
   }
 
   grpc::Status DumpVm(grpc::ServerContext*, const api::Name*,
                       grpc::ServerWriter<api::Chunk>* stream) override {
+    if (const Status admitted = ApiServer::admission(); !admitted.ok()) return to_grpc(admitted);
     api::Chunk chunk;
     chunk.mutable_data()->resize(1 << 20);
     while (stream->Write(chunk)) continue;
@@ -49,7 +48,7 @@ class TestAgent final : public api::Agent::Service {
  private:
   Security security_;
   std::string address_;
-  std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<ApiServer> server_;
 };
 
 Result<std::string> who_am_i(const Security& security, const std::string& host,

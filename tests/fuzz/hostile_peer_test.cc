@@ -176,6 +176,23 @@ TEST_F(HostilePeer, CannotPutAnythingItLikesInLogsAndRecords) {
   }
 }
 
+TEST(HostilePeers, TheTablesOfAllOffersTogetherAreBounded) {
+  Exchange::Hosts hosts;
+  const auto refusal_by = [](Destination& destination) {
+    Message message;
+    wire::Offer::Guest& guest = *message.header.mutable_offer()->add_guests();
+    guest.set_name("vast");
+    guest.set_pages(20 << 20);  // 160 MiB of tables, where 256 MiB are allowed.
+    destination.consume(Lane::kControl, message);
+    return destination.reason();
+  };
+  const Destination::Ticket ticket{"m-1", "a", "b", {{"vast"}}};
+  Destination first(hosts.destination.host(), ticket, [](Duty) {});
+  Destination second(hosts.destination.host(), ticket, [](Duty) {});
+  EXPECT_EQ(refusal_by(first), "");
+  EXPECT_THAT(refusal_by(second), HasSubstr("other VMs and migrations"));
+}
+
 TEST_F(HostilePeer, ADestinationThatCouldNotReadTheRecordSaysSo) {
   begin("etcd did not answer");
   EXPECT_THAT(outcome().reason(), HasSubstr("etcd did not answer"));

@@ -51,7 +51,8 @@ std::string record_calls(const Security& host, const Security& caller, bool lock
   Recorder recorder(locked);
   grpc::ServerBuilder builder;
   int port = 0;
-  builder.AddListeningPort("127.0.0.1:0", agent_server_credentials(host), &port);
+  const auto credentials = agent_server_credentials(host);
+  builder.AddListeningPort("127.0.0.1:0", credentials, &port);
   const auto server = builder.RegisterService(&recorder).BuildAndStart();
 
   api::Agent::Stub stub(channel_to_agent(caller, "a", fmt::format("127.0.0.1:{}", port)));

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "agent/host/quarantine.h"
 
 namespace caravan {
@@ -84,7 +86,9 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
   };
+  std::set<std::string_view> seen;
   for (const std::string& name : names.names()) {
+    if (!seen.insert(name).second) continue;
     add(name);
     // etcd has its record a moment before it is a VM, and whoever finds that must not call it lost.
     if (const auto vm = host.hypervisor.find(name);

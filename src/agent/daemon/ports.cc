@@ -1,19 +1,13 @@
 #include "agent/daemon/ports.h"
 
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
-#include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
 
 #include "agent/daemon/data_port.h"
-#include "security/grpc_security.h"
 
 namespace caravan {
-
-Ports::~Ports() {
-  if (api_) api_->Shutdown(std::chrono::system_clock::now());  // Without waiting for any call.
-}
 
 Status Ports::listen() {
   RETURN_IF_ERROR(listen_for_api());
@@ -23,19 +17,8 @@ Status Ports::listen() {
 
 Status Ports::listen_for_api() {
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  grpc::ServerBuilder builder;
-  configure_agent_server(builder);
-  int port = 0;
-  builder.AddListeningPort(
-      options_.listen.to_string(),
-      agent_server_credentials(options_.security, Service::calls_for_viewers()), &port);
-  api_ = builder.RegisterService(&service_).BuildAndStart();
-  if (!api_) {
-    return error(Code::kInternal,
-                 "cannot listen on {}: the port is in use, or the address is not this machine's",
-                 options_.listen.to_string());
-  }
-  api_address_ = options_.listen.with_port(port);
+  ASSIGN_OR_RETURN(api_, ApiServer::start(options_.listen, options_.security, service_,
+                                          Service::calls_for_viewers()));
   return ok();
 }
 

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <grpcpp/server.h>
-
 #include <memory>
 
 #include "agent/daemon/agent.h"
 #include "agent/daemon/monitor.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
+#include "security/api_server.h"
 
 namespace caravan {
 
@@ -23,13 +22,12 @@ class Ports {
         tls_(tls),
         service_(options.security, events, notices),
         monitor_(events, notices) {}
-  ~Ports();
 
   Status listen();
   // From here on, it and these must last as long as the process.
   void open(Host& host, Templates& templates, Migrations& migrations, Cached<api::Census>& census);
 
-  Endpoint api_address() const { return api_address_; }
+  Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   Monitor& monitor() { return monitor_; }
 
@@ -41,8 +39,7 @@ class Ports {
   const TlsContext& tls_;
   std::optional<TemplateExchange> exchange_;
   Service service_;
-  std::unique_ptr<grpc::Server> api_;
-  Endpoint api_address_;
+  std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
   Monitor monitor_;
   std::unique_ptr<HttpServer> http_;

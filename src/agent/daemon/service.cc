@@ -15,6 +15,7 @@
 #include "agent/host/vms.h"
 #include "base/number.h"
 #include "hypervisor/recount.h"
+#include "security/api_server.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
@@ -93,6 +94,7 @@ void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
 }
 
 grpc::Status Service::serve(const Context* context, const std::function<Status()>& call) const {
+  if (const Status admitted = ApiServer::admission(); !admitted.ok()) return to_grpc(admitted);
   constexpr Duration kPatience = 10s;
   for (const Instant began = Clock::now(); !open_;) {
     if (context->IsCancelled()) return grpc::Status::CANCELLED;
@@ -116,6 +118,7 @@ std::string Service::caller(const Context* context) const {
 }
 
 grpc::Status Service::record(const Context* context, Deed deed, grpc::Status outcome) const {
+  if (!ApiServer::admission().ok()) return outcome;  // Or anybody could fill the log, and etcd.
   const bool named = check_name("migration", deed.migration).ok();
   spdlog::info("operator={} action={} result={} {}{}{}{}", caller(context), deed.action,
                outcome.ok() ? "ok" : "failed", named ? "migration=" + deed.migration + " " : "",
@@ -283,12 +286,13 @@ grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
 
 grpc::Status Service::Survey(Context* context, const api::Names* request, api::Census* reply) {
   return serve(context, reply, [&]() -> Result<api::Census> {
+    const std::set<std::string> names(request->names().begin(), request->names().end());
+    const MutexLock one_at_a_time(recounting_);
     const Locked locked(host_->lock);
-    for (const std::string& name : request->names()) RETURN_IF_ERROR(host_->owned(name).status());
+    for (const std::string& name : names) RETURN_IF_ERROR(host_->owned(name).status());
     return survey(host_->hypervisor,
                   host_->hypervisor.select([&](const Vm& vm) REQUIRES(host_lock) {
-                    return host_->owned(vm.name()).ok() &&
-                           std::ranges::count(request->names(), vm.name()) == 0;
+                    return host_->owned(vm.name()).ok() && !names.contains(vm.name());
                   }));
   });
 }

@@ -149,14 +149,24 @@ Result<Fetched> TemplateExchange::fetch_from(const records::Host& holder, Templa
 }
 
 Status TemplateExchange::serve(Caller caller) {
-  if (!senders_.try_acquire()) return send_template(templates_, *caller.stream, /*busy=*/true);
+  if (!take_place(caller.hello.source()))
+    return send_template(templates_, *caller.stream, /*busy=*/true);
   host_.platform.spawn("template", [this, fetcher = std::make_shared<Caller>(std::move(caller))] {
     const Status sent = send_template(templates_, *fetcher->stream, /*busy=*/false);
     if (!sent.ok())
       spdlog::warn("cannot send a template to {}: {}", fetcher->hello.source(), message_of(sent));
-    senders_.release();
+    const MutexLock lock(mutex_);
+    fetchers_.erase(fetchers_.find(fetcher->hello.source()));
   });
   return ok();
+}
+
+bool TemplateExchange::take_place(const std::string& fetcher) {
+  const MutexLock lock(mutex_);
+  if (fetchers_.size() >= kMostSentAtOnce || fetchers_.count(fetcher) >= kMostSentToOne)
+    return false;
+  fetchers_.insert(fetcher);
+  return true;
 }
 
 }  // namespace caravan

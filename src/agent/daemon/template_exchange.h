@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <semaphore>
 #include <set>
 #include <string>
 
@@ -33,7 +32,8 @@ class TemplateExchange {
 
  private:
   // Those who are turned away try a host that has just got its copy, so copies spread as a tree.
-  static constexpr int kMostSentAtOnce = 4;
+  static constexpr size_t kMostSentAtOnce = 4;
+  static constexpr size_t kMostSentToOne = 2;  // So that no host can keep the others waiting.
 
   bool vouches(const std::string& host, const records::Template& record);
   Result<api::Template> fetch_unless_held(const api::FetchTemplateRequest& request,
@@ -42,12 +42,14 @@ class TemplateExchange {
                                        const CalledOff& called_off);
   Result<std::vector<HostEntry>> nearest_holders(const api::FetchTemplateRequest& request);
   Result<Fetched> fetch_from(const records::Host& holder, TemplateOrder order);
+  bool take_place(const std::string& fetcher);
 
   Host& host_;
   Templates& templates_;
   const TlsContext tls_;
   std::set<std::string> fetching_ GUARDED_BY(host_lock);
-  std::counting_semaphore<> senders_{kMostSentAtOnce};
+  Mutex mutex_;
+  std::multiset<std::string> fetchers_ GUARDED_BY(mutex_);  // One for each that is being sent.
 };
 
 }  // namespace caravan

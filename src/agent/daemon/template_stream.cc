@@ -197,6 +197,7 @@ Status send_template(Templates& templates, Stream& stream, bool busy) {
   Payload unused;  // Without one, only a short message would be read.
   RETURN_IF_ERROR(stream.read(request, &unused));
   RETURN_IF_ERROR(check_name("template", request.name()));
+  RETURN_IF_ERROR(check_bandwidth(request.bandwidth_bits_per_s()));
   wire::TemplateReply reply;
   if (busy) {
     reply.set_busy(true);

@@ -5,10 +5,10 @@
 
 #include <algorithm>
 
+#include "base/http/bounded_server.h"
+
 namespace caravan {
 namespace {
-
-constexpr size_t kThreads = 8;
 
 int http_status(Code code) {
   switch (code) {
@@ -38,10 +38,8 @@ void ignore_wishes(const httplib::Request& request) {
 }  // namespace
 
 HttpServer::HttpServer(std::vector<std::string> names)
-    : names_(std::move(names)), server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  // An open connection holds a thread, so none is kept.
-  server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_tcp_nodelay(true);
+    : names_(std::move(names)), server_(make_bounded_server()) {
+  server_->set_tcp_nodelay(true);
   // The default, SO_REUSEPORT, would let two agents split one port's requests between them.
   server_->set_socket_options([](int socket) {
     const int on = 1;

@@ -19,7 +19,11 @@ class PersonsStore final : public Store {
 
   Result<Reply> transact(const Transaction& transaction) override {
     RETURN_IF_ERROR(admit(writes(transaction)));
-    return etcd_->transact(transaction);
+    if (keyring_->holder().role == Principal::Role::kOperator) return etcd_->transact(transaction);
+    // To etcd an ordered read is a write, and a viewer decides nothing by what it reads.
+    Transaction plain = transaction;
+    plain.ordered = false;
+    return etcd_->transact(plain);
   }
   Result<LeaseId> grant_lease(std::chrono::seconds ttl) override {
     RETURN_IF_ERROR(admit(/*writing=*/true));

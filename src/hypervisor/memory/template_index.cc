@@ -18,7 +18,7 @@ TemplateIndex::TemplateIndex(std::byte* ledger, uint32_t capacity)
     : labels_(reinterpret_cast<Label*>(ledger), kMaxTemplates + 1),
       marks_(reinterpret_cast<Mark*>(ledger + labels_.size_bytes()), capacity + 1UL) {
   // Slots are handed out from 1 up, so the first that was never used is the end.
-  for (uint16_t slot = 1; slot <= kMaxTemplates && labels_[slot].pages != 0; ++slot) {
+  for (uint16_t slot = 1; slot <= kMaxTemplates && !labels_[slot].name.empty(); ++slot) {
     const Label& label = labels_[slot];
     entries_.emplace(TemplateSlot{slot},
                      Entry{{label.name.str(), label.digest.str(), label.pages}});

@@ -99,9 +99,9 @@ class TemplateIndex {
 
  private:
   struct Label {
-    FixedString<kMaxNameBytes> name;
+    FixedString<kMaxNameBytes> name;  // Empty for a slot that was never used.
     FixedString<TemplateIdentity::kDigestBytes> digest;
-    uint32_t pages;  // 0 for a slot that was never used.
+    uint32_t pages;
     bool held;
   };
 

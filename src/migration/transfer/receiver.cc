@@ -15,14 +15,19 @@ TemplateIdentity identity_of(const wire::Offer::Template& offered) {
 
 }  // namespace
 
-Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
+uint64_t Receiver::table_entries(const wire::Offer& offer) {
+  uint64_t entries = offer.share_numbers();
+  for (const wire::Offer::Guest& guest : offer.guests()) entries += guest.pages();
+  for (const wire::Offer::Template& offered : offer.templates()) entries += offered.pages();
+  return entries;
+}
+
+Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
   if (offer.guests().empty() || offer.guests_size() > Group::kMaxGuests) {
     return protocol_error("a group of {} VMs", offer.guests_size());
   }
-  uint64_t entries = offer.share_numbers();
   for (const wire::Offer::Guest& guest : offer.guests()) {
     if (guest.pages() > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
-    entries += guest.pages();
   }
   for (const wire::Offer::Template& offered : offer.templates()) {
     RETURN_IF_ERROR(check_name("template", offered.name()));
@@ -31,17 +36,26 @@ Status Receiver::validate(const wire::Offer& offer, const FrameStore& store) {
         uint64_t{offered.first_share()} + offered.pages() > offer.share_numbers()) {
       return protocol_error("template '{}' is malformed", offered.name());
     }
-    entries += offered.pages();
   }
   if (!(offer.splits_per_s() >= 0 && offer.splits_per_s() < 1e12))
     return protocol_error("bad growth");
 
-  // Tables are outside the cap, but they must not dwarf it, however much the guests share.
+  // Tables are outside the cap, but they must not dwarf it, however much the guests share and
+  // however many groups come.
+  const FrameStore& store = host.store();
+  const uint64_t entries = table_entries(offer);
   constexpr uint64_t kBytesPerEntry = 8;
   const uint64_t allowed = std::max(store.capacity() * kPageBytes, 256 * kMiB);
   if (entries * kBytesPerEntry > allowed) {
     return error(Code::kResourceExhausted, "the group's page tables alone would take {} of {}",
                  format_bytes(entries * kBytesPerEntry), format_frames(store.capacity()));
+  }
+  if (const uint64_t others = host.table_entries(); (entries + others) * kBytesPerEntry > allowed) {
+    return error(Code::kResourceExhausted,
+                 "the group's page tables would take {}, and those of the destination's other VMs "
+                 "and migrations have {} of the {} that it allows; see `caravan migration list`",
+                 format_bytes(entries * kBytesPerEntry), format_bytes(others * kBytesPerEntry),
+                 format_bytes(allowed));
   }
   return ok();
 }

@@ -30,7 +30,8 @@ namespace caravan {
 // rest need that.
 class Receiver {
  public:
-  static Status validate(const wire::Offer& offer, const FrameStore& store);
+  static Status validate(const wire::Offer& offer, Hypervisor& host);
+  static uint64_t table_entries(const wire::Offer& offer);
   // The offer must be valid. `group` may be filled in later, before the first Map.
   Receiver(Hypervisor& host, const Group& group, Reservation& reservation, wire::Offer offer);
 

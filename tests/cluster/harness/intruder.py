@@ -1,6 +1,7 @@
 """Raw TLS and the wire protocol, for tests that do what Caravan's own programs would not."""
 
 import functools
+import itertools
 import os
 import re
 import socket
@@ -17,10 +18,11 @@ WIRE_VERSION = int(
     re.search(r"kWireVersion = (\d+)", (ROOT / "src/migration/transport/greeting.h").read_text())[1]
 )
 API_CALLS = re.findall(r"rpc (\w+)", (ROOT / "proto/agent.proto").read_text())
+_PROTOS = ("wire.proto", "records.proto", "fleet.proto", "templates.proto")
 
 
 def _protoc(action, data):
-    command = ["protoc", "-I", ROOT / "proto", action, "wire.proto", "records.proto", "fleet.proto"]
+    command = ["protoc", "-I", ROOT / "proto", action, *_PROTOS]
     return subprocess.run(command, input=data, capture_output=True, check=True).stdout
 
 
@@ -81,6 +83,56 @@ def connect(address, identity, newest=ssl.TLSVersion.TLSv1_3):
     return context.wrap_socket(socket.create_connection(address.split(":"), PATIENCE_S))
 
 
+class RawGrpc:
+    """An HTTP/2 connection, for calls that gRPC's own client would not make."""
+
+    _DATA, _HEADERS, _RESET, _SETTINGS = 0, 1, 3, 4
+
+    def __init__(self, address, identity):
+        self._connection = connect(address, identity)
+        self._reader = self._connection.makefile("rb")
+        self._streams = itertools.count(1, 2)
+        self.ended = set()
+        self._connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+        self._send(self._SETTINGS, 0, 0, b"")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._reader.close()
+        self._connection.close()
+
+    def call(self, method, request=None, headers=None):
+        """Returns the call's number. Without a request, the call is left open."""
+        fields = {":method": "POST", ":scheme": "https", ":path": method, ":authority": "a"}
+        fields |= {"te": "trailers", "content-type": "application/grpc"} | (headers or {})
+        block = b""
+        for name, value in fields.items():
+            block += bytes([0, len(name)]) + name.encode() + bytes([len(value)]) + value.encode()
+        stream = next(self._streams)
+        self._send(self._HEADERS, 4, stream, block)
+        if request is not None:
+            self._send(self._DATA, 1, stream, b"\0" + len(request).to_bytes(4, "big") + request)
+        return stream
+
+    def receive(self):
+        """Reads one frame, and notes the call that it ends."""
+        head = self._reader.read(9)
+        assert len(head) == 9, "the connection has ended"
+        self._reader.read(int.from_bytes(head[:3], "big"))
+        if head[3] == self._RESET or (head[3] == self._HEADERS and head[4] & 1):
+            self.ended.add(int.from_bytes(head[5:], "big"))
+
+    def wait_for_end(self, stream):
+        while stream not in self.ended:
+            self.receive()
+
+    def _send(self, kind, flags, stream, body):
+        head = len(body).to_bytes(3, "big") + bytes([kind, flags]) + stream.to_bytes(4, "big")
+        self._connection.sendall(head + body)
+
+
 class WireStream:
     """One connection to a data port. Headers are in protobuf's text format."""
 
@@ -92,7 +144,7 @@ class WireStream:
         """Returns the Welcome, which is empty unless it is a refusal, or None if there is none."""
         hello = f'version: {version} source: "{source}" migration: "{migration}" stream: {stream}'
         self.send(hello, kind="Hello")
-        welcome = self._receive("Welcome")
+        welcome = self.receive("Welcome")
         return welcome and welcome[0]
 
     def send(self, text, payload=b"", kind="Header"):
@@ -101,9 +153,9 @@ class WireStream:
 
     def messages(self):
         """Each message's header and payload, until the other end hangs up."""
-        return iter(lambda: self._receive("Header"), None)
+        return iter(lambda: self.receive("Header"), None)
 
-    def _receive(self, kind):
+    def receive(self, kind):
         prefix = self._reader.read(8)
         if not prefix:
             return None

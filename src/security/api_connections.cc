@@ -1,0 +1,66 @@
+#include "security/api_connections.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <map>
+
+namespace caravan {
+namespace {
+
+uint64_t address_of(const Endpoint& peer) { return peer.with_port(0).pack(); }
+
+bool has_ended(const Fd& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
+
+}  // namespace
+
+void ApiConnections::add(const Fd& socket, const Endpoint& peer, Instant now) {
+  const MutexLock lock(mutex_);
+  Fd second(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+  if (!second) return static_cast<void>(::shutdown(socket.get(), SHUT_RDWR));
+  // The peer can have its port again only if its last connection from there has ended.
+  for (List* const list : {&unknown_, &viewers_})
+    list->remove_if([&](const Connection& each) { return each.peer == peer; });
+  make_room(unknown_);
+  unknown_.push_back({std::move(second), peer, now});
+}
+
+void ApiConnections::note(const Endpoint& peer, Principal::Role role) {
+  const MutexLock lock(mutex_);
+  const auto found = std::ranges::find(unknown_, peer, &Connection::peer);
+  if (found == unknown_.end()) return;
+  if (role == Principal::Role::kOperator) return static_cast<void>(unknown_.erase(found));
+  make_room(viewers_);
+  viewers_.splice(viewers_.end(), unknown_, found);
+}
+
+void ApiConnections::sweep(Instant now) {
+  const MutexLock lock(mutex_);
+  for (auto each = unknown_.begin(); each != unknown_.end();) {
+    const bool over = now - each->opened_at > kPatience || has_ended(each->socket);
+    each = over ? cut(unknown_, each) : std::next(each);
+  }
+  for (auto each = viewers_.begin(); each != viewers_.end();)
+    each = has_ended(each->socket) ? cut(viewers_, each) : std::next(each);
+}
+
+void ApiConnections::make_room(List& list) {
+  if (list.size() < kMostOfAKind) return;
+  std::map<uint64_t, size_t> counts;
+  for (const Connection& each : list) ++counts[address_of(each.peer)];
+  cut(list, std::ranges::max_element(
+                list, {}, [&](const Connection& each) { return counts[address_of(each.peer)]; }));
+}
+
+// gRPC then finds the connection at its end, and frees what it had for it.
+ApiConnections::List::iterator ApiConnections::cut(List& list, List::iterator connection) {
+  ::shutdown(connection->socket.get(), SHUT_RDWR);
+  return list.erase(connection);
+}
+
+}  // namespace caravan

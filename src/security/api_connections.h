@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "base/clock.h"
+#include "base/mutex.h"
+#include "base/socket.h"
+#include "security/certificate.h"
+
+namespace caravan {
+
+// The connections to the API that are not known to be operators'. gRPC sets no limit to their
+// number, so this keeps a second descriptor of each, by which to cut it. Thread-safe.
+class ApiConnections {
+ public:
+  // Of those that have yet to make a call that is admitted, and again of viewers'.
+  static constexpr size_t kMostOfAKind = 256;
+  // For the handshake and the first call.
+  static constexpr Duration kPatience = 10s;
+
+  // Makes room for it, at the cost of whichever address has the most.
+  void add(const Fd& socket, const Endpoint& peer, Instant now);
+  // A call of this role has been admitted on the peer's connection.
+  void note(const Endpoint& peer, Principal::Role role);
+  // Cuts those whose time is up, and forgets those that have ended.
+  void sweep(Instant now);
+
+ private:
+  struct Connection {
+    Fd socket;
+    Endpoint peer;
+    Instant opened_at;
+  };
+  using List = std::list<Connection>;  // Oldest first.
+
+  static void make_room(List& list);
+  static List::iterator cut(List& list, List::iterator connection);
+
+  Mutex mutex_;
+  List unknown_ GUARDED_BY(mutex_);
+  List viewers_ GUARDED_BY(mutex_);
+};
+
+}  // namespace caravan

@@ -1,0 +1,57 @@
+#pragma once
+
+// An agent's gRPC server: who may make which call, and how much of the agent all those who are not
+// operators can take together.
+
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+#include <grpcpp/server_context.h>
+
+#include <memory>
+#include <set>
+#include <string>
+#include <thread>
+
+#include "base/socket.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "security/credentials.h"
+
+namespace caravan {
+
+class ApiServer {
+ public:
+  static constexpr size_t kMostViewersCalls = 128;              // Each has a thread.
+  static constexpr size_t kMostViewersRequestBytes = 1 * kMiB;  // Once it is decoded.
+
+  // Operators may make every call, and viewers those of `for_viewers`, such as
+  // "/caravan.api.Agent/GetHost". Each connection gets the latest credentials, and each call is
+  // checked against the latest revocations. The service must outlive the server.
+  static Result<std::unique_ptr<ApiServer>> start(Endpoint address, const Security& security,
+                                                  grpc::Service& service,
+                                                  std::set<std::string> for_viewers = {});
+  ~ApiServer();  // It cancels the calls that are under way.
+
+  Endpoint address() const { return Endpoint::of_socket(listener_); }
+
+  // Every method of the service must begin by asking this, on its own thread, and return a failure
+  // at once. gRPC 1.51's own way to refuse a call, a metadata processor, dies of certain headers.
+  static Status admission();
+
+ private:
+  class Gate;
+  class Call;
+  class Calls;
+
+  ApiServer() = default;
+  void accept_all(const std::stop_token& stop);
+
+  Fd listener_;
+  std::shared_ptr<Gate> gate_;
+  std::shared_ptr<grpc::ServerCredentials> credentials_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
+  std::unique_ptr<grpc::Server> server_;
+  std::jthread accepting_;
+};
+
+}  // namespace caravan

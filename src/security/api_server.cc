@@ -4,6 +4,7 @@
 #include <google/protobuf/message.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/support/server_interceptor.h>
+#include <malloc.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -128,11 +129,14 @@ class ApiServer::Call final : public hooks::Interceptor {
 
   void examine(google::protobuf::Message* request) {
     if (request == nullptr) return;
-    if (verdict_.ok() && request->SpaceUsedLong() > kMostViewersRequestBytes)
+    const bool large = request->SpaceUsedLong() > kMostViewersRequestBytes;
+    if (verdict_.ok() && large)
       verdict_ = error(Code::kResourceExhausted, "the request is too large for a viewer");
-    if (verdict_.ok()) return;
-    const std::unique_ptr<google::protobuf::Message> empty(request->New());
-    request->GetReflection()->Swap(request, empty.get());  // `Clear` would keep the memory.
+    if (!large) return;
+    std::unique_ptr<google::protobuf::Message> other(request->New());
+    request->GetReflection()->Swap(request, other.get());  // `Clear` would keep the memory.
+    other.reset();
+    ::malloc_trim(0);  // And so would the heap of each thread.
   }
 
   Gate& gate_;

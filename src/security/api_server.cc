@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <google/protobuf/message.h>
+#include <grpc/grpc.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/support/server_interceptor.h>
 #include <malloc.h>
@@ -111,7 +112,11 @@ class ApiServer::Call final : public hooks::Interceptor {
       examine(static_cast<google::protobuf::Message*>(batch->GetRecvMessage()));
     if (begins) turn_ = {};
     // A service of gRPC's own, such as reflection, does not ask for its admission.
-    if ((begins || hears) && method_.starts_with("/grpc.") && !verdict_.ok()) context_.TryCancel();
+    if ((begins || hears) && method_.starts_with("/grpc.") && !verdict_.ok()) {
+      grpc_call_cancel_with_status(context_.c_call(),
+                                   static_cast<grpc_status_code>(verdict_.code()),
+                                   message_of(verdict_).c_str(), nullptr);
+    }
     batch->Proceed();
   }
 

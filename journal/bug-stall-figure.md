@@ -11,7 +11,7 @@ One of those outlived its loan, and another needed the destination's clock befor
 
 - On the source, a client waits from the pause until it is sent to the destination, and from when it comes back until the guest runs (`stalls.h`).
 - On the destination, a wait runs from when the guest could first not take a request until the reply leaves (`waits.h`). The source joins these to its own.
-- A lent guest answers nobody without its source, so time that the destination has not accounted for is a stop. But if the VM has moved, and the word came only through etcd, nobody knows when it began to run. Then `stall_ms` is not given.
+- A lent guest answers nobody without its source, so time that the destination has not accounted for is a stop. But if the VM has moved, and the word came only through etcd, nobody knows when it began to run. Then `stall_ms` is not given, and in JSON it is null.
 
 While the source is in doubt or unconfirmed, it counts the stop as going on, although the destination may have taken over. A wait of the workload for a page is not a stall, since clients are answered meanwhile. `fault_ms` has those.
 

@@ -70,9 +70,9 @@ function summary(status) {
     ? ["Time left", estimate, `after ${duration(seconds)}`]
     : ["Took", duration(seconds), `in ${status.mode} mode`];
   const stalled =
-    stall.max > 0
+    stall?.max > 0
       ? [duration(stall.max / 1000), `${duration(stall.median / 1000)} at the median`]
-      : ["–", "no VM has been handed over"];
+      : ["–", stall ? "no VM has been handed over" : "not known"];
   return stats(
     clock,
     ["Footprint", bytes(status.footprint_bytes), `${bytes(status.unshared_bytes)} without sharing`],

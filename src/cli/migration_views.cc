@@ -49,6 +49,7 @@ std::string rates_of(const Migration& status) {
 }
 
 std::string stall_of(const Migration& status) {
+  if (!status.has_stall_ms()) return "not known";
   return fmt::format("{:.1f} ms at the median, {:.1f} ms at worst", status.stall_ms().median(),
                      status.stall_ms().max());
 }

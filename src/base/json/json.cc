@@ -11,6 +11,14 @@ using Field = google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 using google::protobuf::Reflection;
 
+// A migration that has been timed leaves its stall out if it does not know it.
+bool is_unknown_stall(const Message& message, const Field& field) {
+  const Reflection& reflection = *message.GetReflection();
+  return field.full_name() == "caravan.api.Migration.stall_ms" &&
+         !reflection.HasField(message, &field) &&
+         reflection.HasField(message, field.containing_type()->FindFieldByName("seconds"));
+}
+
 // The field's value or, if it is repeated, its element at `index`.
 Json value_of(const Message& message, const Field& field, int index = 0) {
   const Reflection& reflection = *message.GetReflection();
@@ -39,6 +47,7 @@ Json value_of(const Message& message, const Field& field, int index = 0) {
       return enum_name(*field.enum_type(),
                        get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue));
     case Field::CPPTYPE_MESSAGE:
+      if (is_unknown_stall(message, field)) return nullptr;
       return as_json(field.is_repeated() ? reflection.GetRepeatedMessage(message, &field, index)
                                          : reflection.GetMessage(message, &field));
   }

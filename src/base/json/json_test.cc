@@ -7,6 +7,14 @@
 namespace caravan {
 namespace {
 
+TEST(Json, AStallThatIsNotKnownIsNotZero) {
+  api::Migration status;
+  status.set_seconds(1);
+  EXPECT_TRUE(as_json(status)["stall_ms"].is_null());
+  status.mutable_stall_ms();
+  EXPECT_EQ(as_json(status)["stall_ms"]["max"], 0);
+}
+
 TEST(Json, HasEveryFieldEvenWhenZero) {
   const Json json = as_json(api::Migration());
   EXPECT_EQ(json.size(), api::Migration::descriptor()->field_count());

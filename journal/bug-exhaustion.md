@@ -22,4 +22,6 @@ The tests are in `test_exhaustion.py`, unless they say otherwise.
 
 ## What is left
 
+Whoever has a certificate can still flood the API. In a trial with three connections the agent grew by 512 MiB at most, and an operator's call failed just after the flood.
+
 etcd 3.4.23 does not check nested transactions, so a viewer who sends those can still fill it. Only a mended etcd stops that.

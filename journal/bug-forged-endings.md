@@ -41,4 +41,5 @@ Five of the six tests of `test_forged_endings.py` fail at 411e67d. The sixth sho
 
 ## What is left
 
-If an abort is forged and the source's process for a VM dies during that same commit, the source still tells the destination over the link that it has aborted, and the VM is lost.
+A source that reads a forged abort still tells the destination over the link that it has aborted, and the destination then ends its copies. A lent VM whose process on the source
+has died gets a new one, so that loses a VM only if no new process will start there.

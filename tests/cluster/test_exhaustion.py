@@ -62,6 +62,9 @@ def test_viewers_hold_only_so_many_threads(cluster, a):
             viewer.call(reflection)
         while len(viewer.ended) < 200 - 128:
             viewer.receive()
+        with api_channel(cluster, "a", VIEWER) as channel, pytest.raises(grpc.RpcError) as refusal:
+            channel.unary_unary("/caravan.api.Agent/GetHost")(b"")
+        assert refusal.value.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         assert a.show()["state"] == "ready"
 
 

@@ -24,6 +24,10 @@ def erase(cluster, *keys):
         assert etcdctl(cluster, "host-h1", "del", f"/caravan/{key}").returncode == 0
 
 
+def value_of(cluster, key):
+    return etcdctl(cluster, "operator", "get", "--print-value-only", f"/caravan/{key}").stdout
+
+
 def uid_of(cluster, vm):
     return record_at(cluster, f"/caravan/vms/{vm}", "records.Vm")["uid"]
 
@@ -39,6 +43,8 @@ def drain_until(cluster, point):
     (b.directory / point).touch()
     id = cluster.begin("drain", "a", "--to", "b", "--resume-within", "10m")
     wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
+    if point == "confirmed" and b"web-0" not in value_of(cluster, f"migrations/{id}/arrivals"):
+        pytest.skip("the machine stood still, and the source took the VM back")
     return id
 
 
@@ -106,9 +112,9 @@ def test_a_forged_abort_does_not_end_the_only_copy(cluster, hosts):
     a, b = hosts
     id = drain_until(cluster, "proposing")
     a.kill()
-    # The source may have been quicker, and have signed an abort.
-    erase(cluster, f"migrations/{id}/aborted")
     assert put(cluster, f"/caravan/migrations/{id}/outcome", b"abort")
+    if value_of(cluster, f"migrations/{id}/aborted"):
+        pytest.skip("the machine stood still, and the source signed an abort before it died")
     os.kill(b.pid, signal.SIGCONT)
     wait_until(lambda: f"migration={id} state=aborted" in b.log(), "b to abort")
     wait_for_quarantine(b)

@@ -18,3 +18,7 @@ While the source is in doubt or unconfirmed, it counts the stop as going on, alt
 **Tests.** `Stall.*`, `Stalls.*`, `ReportedStall.*` and `Recall.AGuestThatDiesUnseenHasStalledSinceItWasLastSeenAlive`. The simulator's judge accepts a missing figure only if a VM has moved whose word the source did not hear over the link.
 
 **Cost.** Three fields of the wire protocol have given way to `Waits`. Between this version and 411e67d, the figure is not to be relied on.
+
+## Still open
+
+Of 85 fresh draws from the range, one had a wrong stall: seed 9083, as a post-copy, reported 1,051 ms where a client waited 1,690. The cause has not been looked for.

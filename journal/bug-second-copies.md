@@ -10,10 +10,12 @@ A revival also went ahead when the destination had just given its word. And a wr
 **Fix.** A host whose running VM is recorded on another host, at the same epoch or a later one, stops its copy and puts it in quarantine. It never frees it,
 since the record may be forged. It looks at every sign of life during a migration and for 30 s after one, and otherwise every 30 s.
 A revival leaves a mark for the host that it passes over, which outlasts the VM's deletion. It fails if that host is alive and has given its word.
+A forger can hide all that from a host. So a destination also calls the source after each migration, until it answers, and the two compare the epochs of the VMs that they run (`agent/daemon/rivals.h`).
 
 **Tests.** `tests/cluster/test_second_copies.py`, and `OwnershipTest.ARevivalHeedsTheWordOfALivingOwnerAndOtherwiseSupersedesIt`.
 
 **Cost.** One more read of etcd every 1.5 s around a migration, and one small key for each revival, which is never erased.
 Both copies run until the loser's agent next reaches etcd, and what clients wrote to the loser stays in its quarantined copy.
 Whoever can write to etcd can now stop a VM with a forged record, though `vm revive` runs it again with nothing lost.
-The hosts compare their VMs through etcd only, so a forger who keeps showing each host its own record can keep both copies running.
+Each migration costs one more short connection, which an older source turns away. The destination finds the source's address in etcd, and forgets to call if its agent restarts,
+so a forger who also spoils that address, or is lucky with a restart, can still keep both copies running. Any host can stop a VM by claiming a later epoch.

@@ -22,7 +22,6 @@
 
 - Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
 - One single fault parts a group: a guest's death while the list is on its way.
-- A source that has lost every guest of a round that has no outcome waits for the destination for ever, and a cancel does not end that. It holds no copy of them.
 - The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
   even after a source that lost guests has proposed `commit`.
 
@@ -42,8 +41,6 @@ These are all that failed of a million at b284c63.
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
   `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. It does not model `vm revive` either.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
-- `quarantined_vms` goes on naming a VM that an operator has revived or discarded. It does not name the destination's quarantined copies; the reason and `host show` do.
-- When the source cannot be asked, a client's report from etcd lists among `committed_vms` a VM that the destination's word left out, and does not call it missing. It never says `committed` of such a migration.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
 - If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
 
@@ -111,7 +108,6 @@ None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-
 
 - A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
 - In 26 of 602 drains on shaped links, a lease ran out just as the VMs were to commit, and the drain aborted where it could have tried again. At least two had no fault at all: 2 Mbit/s with 0.3 back and 400 ms, and with 0.5 back, 40 ms and 3% loss.
-- After the source's agent has restarted, a committed drain reports 0 for `seconds`, `pages_verified` and `stall_ms`, which it does not know.
 - At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.
 - The same reading found that `_check_unknowns` in `faults/trial.py` lets a VM that was killed on the destination be `unknown` at any time, and not only until it is taken back.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.

@@ -33,3 +33,14 @@ a drain while anything could still arrive. That needs a new state in the inbound
 nor a source that has fallen silent. So the command looks at the end instead, first for open migrations to the host
 and then for what its agent holds, and reports `source_empty`. A VM that is being created checks the cordon again
 before it is recorded, so that none can appear after that look.
+
+## Figures that nobody has
+
+Only the source's agent has a migration's figures, so one that had restarted reported 0 for them. We could have written them to etcd with the leave, but they would be those of that moment,
+and the time and the stall would still be wrong. So a status that is made from the record names such figures in `unknown_figures`, and JSON leaves them out.
+`pages_verified` of a committed migration is known all the same, since no VM has leave before its audit.
+
+## Copies that have left quarantine
+
+A VM whose copy was revived or discarded could not simply be dropped from `quarantined_vms`. The migration would then be `committed` with nothing amiss, and `migration watch` would exit with 0
+for a VM that runs on the source. So it passes to `resolved_vms`, within a second.

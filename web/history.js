@@ -36,7 +36,7 @@ export const migrationTable = (migrations) =>
       pill(status.state),
       [hostLink(status.source), " → ", hostLink(status.destination)],
       status.vm_count,
-      bytes(status.wire_bytes),
+      status.wire_bytes === undefined ? "–" : bytes(status.wire_bytes),
       status.seconds > 0 ? duration(status.seconds) : "–",
       [time(status.started_unix_ms), h("p.quiet", `by ${status.started_by}`)],
       h("p.reason", status.reason),

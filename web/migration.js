@@ -20,7 +20,7 @@ export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.sta
 export function record(status) {
   const { id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied } = status;
   let samples = samplesById.get(id) ?? [];
-  if (state === "admitting" || seconds <= (samples.at(-1)?.seconds ?? 0)) return;
+  if (state === "admitting" || !(seconds > (samples.at(-1)?.seconds ?? 0))) return;
   samples.push({ seconds, sent, dirtied, back: status.reverse_rate_bytes_per_s });
   if (samples.length > MOST_SAMPLES) samples = samples.filter((_, i) => i % 2 === 0);
   samplesById.set(id, samples);
@@ -47,7 +47,7 @@ export function draw({ status, ends }) {
     status.reason && h(`p.notice.${shownState(status)}`, status.reason),
   ];
   // The destination's account, and etcd's first record, have no figures.
-  if (status.seconds === 0)
+  if (status.unknown_figures.length > 0)
     return [top, h("p.notice", `Only the source, ${status.source}, keeps a migration's figures.`)];
   return [
     top,

@@ -89,7 +89,8 @@ Result<Migration> wait_until_recorded(const Client& client, const Migration& sta
 Exit exit_for(const Migration& status) {
   if (status.state() == Migration::REFUSED) return Exit::kRefused;
   if (status.state() == Migration::ABORTED) return Exit::kAborted;
-  if (!status.quarantined_vms().empty() || !status.missing_vms().empty()) return Exit::kFailed;
+  if (status.quarantined_vms_size() + status.resolved_vms_size() + status.missing_vms_size() > 0)
+    return Exit::kFailed;
   return is_final(status) ? Exit::kDone : Exit::kUnsettled;
 }
 
@@ -299,8 +300,11 @@ Result<Report> cancel(const Client& client, const std::string& id) {
   }
   Report report = report_outcome(status);
   if (status.state() == Migration::COMMITTED) {
-    if (status.quarantined_vms().empty())
+    if (status.quarantined_vms().empty() && status.resolved_vms().empty())
       tell("caravan: too late to cancel; `caravan migrate` can move the VMs back\n");
+    report.exit = Exit::kFailed;
+  } else if (is_final(status) && !status.committed_vms().empty()) {
+    tell("caravan: too late for some of the VMs; `caravan migrate` can move them back\n");
     report.exit = Exit::kFailed;
   } else if (is_final(status)) {
     report.exit = Exit::kDone;

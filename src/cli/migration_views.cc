@@ -20,6 +20,11 @@ using std::to_string;
 
 std::string format_seconds(double seconds) { return format_duration(from_seconds(seconds)); }
 
+std::string if_known(const Migration& status, const std::string& figure,
+                     const char* otherwise = "") {
+  return has_figures(status) ? figure : otherwise;
+}
+
 std::string format_rate(double bytes_per_s) { return format_bits_per_s(bytes_per_s * 8); }
 
 std::string start_of(const Migration& status) {
@@ -85,16 +90,32 @@ std::string missing_of(const Migration& status) {
                      status.destination(), absl::StrJoin(status.missing_vms(), ", "));
 }
 
+// Empty if there are none.
+std::string resolved_of(const Migration& status) {
+  if (status.resolved_vms().empty()) return "";
+  return fmt::format(
+      "{} was not heard to run {}. Their copies in quarantine have since been revived or "
+      "discarded; see `caravan vm list`",
+      status.destination(), absl::StrJoin(status.resolved_vms(), ", "));
+}
+
+std::string absence_of_figures(const Migration& status) {
+  return fmt::format("only the agent that began it on {} had its figures", status.source());
+}
+
 std::string warning_of(const Migration& status) {
   std::string text;
   for (const std::string& warning :
-       {suspects_of(status), quarantine_of(status), missing_of(status)}) {
+       {suspects_of(status), quarantine_of(status), resolved_of(status), missing_of(status)}) {
     if (!warning.empty()) text += fmt::format("Warning: {}.\n", warning);
   }
   return text;
 }
 
 std::string format_commit(const Migration& status) {
+  if (!has_figures(status))
+    return fmt::format("Committed: {}.\nNote: {}.\n", route_of(status),
+                       status.reason().empty() ? absence_of_figures(status) : status.reason());
   const std::string headline =
       fmt::format("Committed: {} in {}.\n", route_of(status), format_seconds(status.seconds()));
   if (!status.reason().empty()) return headline + fmt::format("Note: {}.\n", status.reason());
@@ -130,7 +151,8 @@ std::string format_abort(const Migration& status) {
           ? "No VM has left " + status.source()
           : fmt::format("These have moved to {}: {}", status.destination(),
                         absl::StrJoin(status.committed_vms(), ", "));
-  return fmt::format("Aborted after {}: {}.\n{}.\n", format_seconds(status.seconds()),
+  return fmt::format("Aborted{}: {}.\n{}.\n",
+                     if_known(status, " after " + format_seconds(status.seconds())),
                      status.reason(), whereabouts);
 }
 
@@ -156,8 +178,8 @@ std::string format_list(const std::vector<Migration>& migrations) {
   for (const Migration& status : migrations) {
     rows.push_back({status.id(), enum_name(status.state()), status.source(), status.destination(),
                     to_string(status.vms_size()), start_of(status),
-                    format_seconds(status.seconds()), format_bytes(status.wire_bytes()),
-                    status.reason()});
+                    if_known(status, format_seconds(status.seconds()), "-"),
+                    if_known(status, format_bytes(status.wire_bytes()), "-"), status.reason()});
   }
   return format_table(rows);
 }
@@ -169,13 +191,15 @@ std::string format_details(const Migration& status) {
       {"reason", status.reason()},
       {"suspect", suspects_of(status)},
       {"quarantined", quarantine_of(status)},
+      {"resolved", resolved_of(status)},
       {"moves", route_of(status)},
       {"VMs", absl::StrJoin(status.vms(), " ")},
       {"arrived",
        status.state() == Migration::COMMITTED ? "" : absl::StrJoin(status.committed_vms(), " ")},
       {"mode", enum_name(status.mode())},
       {"strategy", status.strategy()},
-      {"started", fmt::format("{} by {}", start_of(status), status.started_by())},
+      {"started", fmt::format("{} by {}", start_of(status), status.started_by())}};
+  const std::vector<Row> figures = {
       {"time", format_seconds(status.seconds())},
       {"memory", memory_of(status)},
       {"already there", format_bytes(status.linked_bytes())},
@@ -191,6 +215,11 @@ std::string format_details(const Migration& status) {
        fmt::format("{}, in {}", status.faults(), count_of(status.fault_requests(), "request"))},
       {"verified", count_of(status.pages_verified(), "page")},
       {"stall", stall_of(status)}};
+  if (has_figures(status)) {
+    rows.insert(rows.end(), figures.begin(), figures.end());
+  } else {
+    rows.push_back({"figures", absence_of_figures(status)});
+  }
   std::erase_if(rows, [](const Row& row) { return row[1].empty(); });
   return format_table(rows);
 }

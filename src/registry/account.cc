@@ -4,11 +4,17 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
+
 namespace caravan {
 namespace {
 
 bool among(const auto& names, const std::string& name) {
   return std::ranges::count(names, name) > 0;
+}
+
+void remove(auto& names, const std::string& name) {
+  names.erase(std::remove(names.begin(), names.end(), name), names.end());
 }
 
 // A source that goes on to another round has `heard` the word for this one, if only over the link.
@@ -53,7 +59,7 @@ void Account::apply_to(api::Migration& status) const {
   if (!state) return;
   status.set_state(*state);
   const auto quarantined = [&](const std::string& vm) {
-    return among(status.quarantined_vms(), vm);
+    return among(status.quarantined_vms(), vm) || among(status.resolved_vms(), vm);
   };
   if (!unconfirmed.empty() && std::ranges::all_of(unconfirmed, quarantined)) {
     status.mutable_committed_vms()->Add(unconfirmed.begin(), unconfirmed.end());
@@ -69,6 +75,9 @@ void Account::apply_to(api::Migration& status) const {
   if (status.state() == api::Migration::COMMITTED) {
     status.clear_reason();
     *status.mutable_committed_vms() = status.vms();  // In their order, and not that of rounds.
+    // No VM has leave until every page of it has passed the audit.
+    status.set_pages_verified(status.unshared_bytes() / kPageBytes);
+    vouch_for_figure(status, "pages_verified");
   }
   if (!status.reason().empty()) return;
   if (status.state() == api::Migration::UNCONFIRMED) {
@@ -76,6 +85,26 @@ void Account::apply_to(api::Migration& status) const {
   } else if (status.state() == api::Migration::ABORTED) {
     status.set_reason(fmt::format("{} did not take over every VM", status.destination()));
   }
+}
+
+void disown_figures(api::Migration& status) {
+  status.clear_unknown_figures();
+  for (const char* const field :
+       {"seconds", "footprint_bytes", "linked_bytes", "destination_free_bytes",
+        "growth_bytes_per_s", "wire_bytes", "reverse_wire_bytes", "round_trip_ms",
+        "shared_frames_resent", "pages_dirtied", "faults", "fault_requests",
+        "shared_fault_requests", "checkpoints", "pages_verified", "stall_ms", "fault_ms"})
+    status.add_unknown_figures(field);
+}
+
+void vouch_for_figure(api::Migration& status, const std::string& field) {
+  remove(*status.mutable_unknown_figures(), field);
+}
+
+void withhold_missing(api::Migration& status) {
+  for (const std::string& name : status.missing_vms())
+    remove(*status.mutable_committed_vms(), name);
+  status.clear_missing_vms();
 }
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds) {

@@ -44,9 +44,19 @@ struct Account {
   // To follow a reason, for some of the VMs that are at risk.
   std::string warning(const std::vector<std::string>& vms) const;
   // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its
-  // `quarantined_vms` count as confirmed, since the source has stopped waiting for them.
+  // `quarantined_vms` and `resolved_vms` count as confirmed, since the source has stopped waiting.
   void apply_to(api::Migration& status) const;
 };
+
+// For a status that is not the source's own last word.
+void disown_figures(api::Migration& status);
+void vouch_for_figure(api::Migration& status, const std::string& field);
+inline bool has_figures(const api::Migration& status) { return status.unknown_figures().empty(); }
+
+// A VM that the destination has not vouched for may yet prove to have a copy on the source. Until
+// that is known, it is too early to call it missing, and without that warning it must not be called
+// committed.
+void withhold_missing(api::Migration& status);
 
 Account account_of(const Decision& whole, std::span<const Decision> rounds);
 

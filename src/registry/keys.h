@@ -12,6 +12,7 @@
 //   hosts/HOST/roster         records::Roster, likewise
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
+//   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/
 //
@@ -32,6 +33,7 @@
 //   migrations/ID/word/HOST   records::Word, written once after those
 //   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
+//   migrations/ID/ending      api::Migration, if a quarantine keeps it open after its end
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
 //   claims/HOST/ID            when it started, for as long as that host may need its keys
@@ -69,6 +71,7 @@ inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string held(Name name) { return host(name) + "held"; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
+inline std::string lacks(Name name, Name uid = "") { return host(name) + "lacks/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string roster(Name name) { return host(name) + "roster"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
@@ -101,6 +104,7 @@ inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
+inline std::string ending(Name id) { return migration(id) + "ending"; }
 inline std::string open() { return "/caravan/open/"; }
 inline std::string open(Name host, Name id = "") { return open() + host + "/" + id; }
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }

@@ -50,7 +50,12 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
   } else {
     ASSIGN_OR_RETURN(const std::vector<Decision> rounds, rounds_in(snapshot, id));
     entry.account = account_of(whole, rounds);
+    const Result<api::Migration> ending = decode<api::Migration>(snapshot, keys::ending(id));
+    if (ending.ok() && is_final(*ending)) entry.ending = *ending;
   }
+  // Only the agent that drove it to its end has timed it.
+  api::Migration& status = *entry.record.mutable_status();
+  if (status.seconds() == 0 && !status.vms().empty() && has_figures(status)) disown_figures(status);
   return entry;
 }
 
@@ -247,6 +252,15 @@ Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id
 
 Status Registry::transfer_ownership(const records::Migration& record) {
   return transfer(*store_, record);
+}
+
+Status Registry::record_ending(const Incarnation& source, const api::Migration& status) {
+  const std::string& id = status.id();
+  return try_write(*store_,
+                   {.conditions = {is_current(source),
+                                   Condition::equals(keys::open(source.host, id), keys::kSource)},
+                    .writes = {{keys::ending(id), status.SerializeAsString()}}})
+      .status();
 }
 
 Status Registry::close_migration(const api::Migration& status, bool overwrite) {

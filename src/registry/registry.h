@@ -53,6 +53,8 @@ struct MigrationEntry : Decision {
   bool open = false;  // Not closed yet: `record.status` is not final.
   // With its rounds. Once it is closed, that is only the state and the VMs that were confirmed.
   Account account;
+  // The source's final status, while copies in quarantine keep the record open.
+  std::optional<api::Migration> ending;
 };
 
 struct MigrationFilter {
@@ -154,6 +156,12 @@ class Registry {
   // fails if the VM's owner is alive, and has given its word for it in the copy's `round`.
   Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
                    const std::string& round = "");
+  // Replaces the list of the VMs that are recorded on `self`, and of which it has no copy. No copy
+  // can come to it later in the same epoch, so that stays true while the host is away.
+  Status record_lacking(const Incarnation& self, std::span<const records::Vm> vms);
+  // Those of `vms` that are on their host's list.
+  Result<std::vector<records::Vm>> lacking_among(const std::string& host,
+                                                 std::vector<records::Vm> vms);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);
@@ -207,6 +215,8 @@ class Registry {
   // it may `overwrite` the status of a migration that is already closed. One that was never opened,
   // such as a refusal, is recorded too.
   Status close_migration(const api::Migration& status, bool overwrite);
+  // Keeps a final status that the source cannot close the migration with yet.
+  Status record_ending(const Incarnation& source, const api::Migration& status);
   Result<MigrationEntry> migration(const std::string& id);
   // The ids that begin so, without those of rounds.
   Result<std::vector<std::string>> migration_ids(const std::string& prefix);

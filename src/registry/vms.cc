@@ -275,6 +275,34 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
                "the record of VM {0} has just changed; see `caravan vm show {0}`", vm.name());
 }
 
+Status Registry::record_lacking(const Incarnation& self, std::span<const records::Vm> vms) {
+  ASSIGN_OR_RETURN(Snapshot listed, store_->read({KeyRange::under(keys::lacks(self.host))}));
+  std::vector<Write> writes;
+  for (const records::Vm& vm : vms) {
+    const std::string key = keys::lacks(self.host, std::to_string(vm.uid()));
+    const std::string epoch = std::to_string(vm.epoch());
+    if (!listed.has(key, epoch)) writes.push_back({key, epoch});
+    listed.entries.erase(key);
+  }
+  for (const auto& [key, entry] : listed.entries) writes.push_back(Write::erase(key));
+  for (const auto some : batches_of<Write>(writes, Transaction::kMaxOperations)) {
+    RETURN_IF_ERROR(
+        try_write(*store_, {.conditions = {is_current(self)}, .writes = {some.begin(), some.end()}})
+            .status());
+  }
+  return ok();
+}
+
+Result<std::vector<records::Vm>> Registry::lacking_among(const std::string& host,
+                                                         std::vector<records::Vm> vms) {
+  ASSIGN_OR_RETURN(const Snapshot listed, store_->read({KeyRange::under(keys::lacks(host))}));
+  std::erase_if(vms, [&](const records::Vm& vm) {
+    return vm.host() != host ||
+           !listed.has(keys::lacks(host, std::to_string(vm.uid())), std::to_string(vm.epoch()));
+  });
+  return vms;
+}
+
 Result<records::Vm> Registry::vm(const std::string& name) {
   ASSIGN_OR_RETURN(const auto found, Ownership::read(*store_, {KeyRange::only(keys::vm(name))}));
   if (found.vms().empty()) {

@@ -1,7 +1,7 @@
 """With `--commit each`, a drain that stops partway keeps the progress that it made."""
 
 import pytest
-from harness import GuestClient, Twins, Writers, apply_herd, family, snapshot
+from harness import FAILED, GuestClient, Twins, Writers, apply_herd, family, snapshot
 
 
 def drain_until_some_have_moved(cluster):
@@ -26,7 +26,7 @@ def test_a_second_drain_finishes_one_that_stopped(make_cluster, tmp_path, stop):
     with Writers(cluster, twins.names[::3]) as writers:
         id, _ = drain_until_some_have_moved(cluster)
         if stop == "cancel":
-            cluster.cli("migration", "cancel", id)
+            cluster.cli("migration", "cancel", id, expect=FAILED)  # Some have moved.
         else:
             cluster.hosts[stop].kill_agent()
             cluster.hosts[stop].start()

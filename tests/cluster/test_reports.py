@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import ABORTED, DONE, FAILED, UNSETTLED, apply_herd, wait_until
+from harness import ABORTED, DONE, FAILED, PAGE, UNSETTLED, apply_herd, wait_until
 from harness.cluster import Etcd
 
 DRAIN = ("drain", "a", "--to", "b")
@@ -128,6 +128,9 @@ def test_copies_are_kept_if_the_destination_dies_with_its_confirmation(cluster, 
     for name in arrived:
         cluster.cli("vm", "revive", name, "--host", "a")
     assert cluster.placement() == {("a", "running")}
+    wait_until(lambda: not cluster.migration(status["id"])["quarantined_vms"], "the source to see")
+    assert sorted(cluster.migration(status["id"])["resolved_vms"]) == arrived
+    assert cluster.cli.run("migration", "watch", status["id"], expect=None).returncode != DONE
 
 
 def test_a_silent_source_is_not_called_empty_once_its_destination_has_died(cluster, hosts):
@@ -177,6 +180,24 @@ def test_copies_are_freed_once_a_restarted_destination_has_answered_for_its_vms(
     status = cluster.outcome(id)
     assert (status["state"], status["quarantined_vms"]) == ("committed", [])
     assert cluster.placement() == {("b", "running")} and a.copies() == 0
+
+
+def test_a_restarted_source_claims_no_figure_that_it_does_not_know(cluster, hosts):
+    a, b = hosts
+    reached = stop_at(b, "confirmed")
+    id = cluster.begin(*DRAIN)
+    reached()
+    a.kill_agent()
+    b.thaw()
+    cluster.wait_for_migration(id, lambda status: status["state"] == "committed")
+    a.start()
+    wait_until(lambda: a.copies() == 0, "the copies to be freed")
+    status = cluster.outcome(id)
+    assert {"seconds", "stall_ms", "wire_bytes"}.isdisjoint(status)
+    assert status["pages_verified"] * PAGE == status["unshared_bytes"] > 0
+    for verb in ("show", "watch"):
+        text = cluster.cli.run("migration", verb, id).stdout.decode()
+        assert "had its figures" in text and " ms" not in text
 
 
 def rounds_won(host):

@@ -56,6 +56,18 @@ def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts,
     cluster.assert_no_leaks()
 
 
+def test_the_hosts_find_a_second_copy_that_etcd_hides_from_them(cluster, hosts, vm):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    index = f"/caravan/vms-on/b/{vm}"
+    record = etcdctl(cluster, "operator", "get", "--print-value-only", index).stdout[:-1]
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    put(cluster, index, record, identity="operator")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    assert cluster.placement() == {("a", "running")}
+
+
 def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluster, hosts, vm):
     """That is what it finds after a false `abort`, and also what a forger could write."""
     a, _ = hosts

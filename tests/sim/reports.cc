@@ -21,7 +21,9 @@ std::string_view find_falsehood(const api::Migration& status, const Move& move,
     return "is not among the committed VMs";
   // Nothing depends on a guest that has been deleted, and the hosts learn of that at leisure.
   if (member.life->deleted() && member.fate > Fate::kAborted) return "";
-  if (among(status.quarantined_vms(), member))
+  if (among(status.resolved_vms(), member) && among(status.quarantined_vms(), member))
+    return "is both in quarantine and out of it";
+  if (among(status.quarantined_vms(), member) || among(status.resolved_vms(), member))
     return member.fate >= Fate::kListed ? "" : "is in quarantine, with nothing settled";
   // Only the agent that drove it knows whether a word came over the link, before the one in etcd.
   // Anybody else must at least say that the guest is missing.

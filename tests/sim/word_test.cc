@@ -63,6 +63,84 @@ TEST_F(Words, AGuestThatDiesWhileTheWordWaitsIsLeftOutOfItAndQuarantined) {
   EXPECT_FALSE(copy(vms[1], source).is(Standing::kLent));
 }
 
+TEST_F(Words, ACopyThatAnOperatorHasDealtWithIsNotSaidToBeInQuarantine) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  destination.restart();
+  finish();
+  ASSERT_TRUE(revive(source, vms[0]).ok());
+  AWAIT(report().quarantined_vms_size() == 1);
+  ASSERT_TRUE(discard(source, vms[1]).ok());
+  AWAIT(report().quarantined_vms().empty());
+  EXPECT_THAT(report().resolved_vms(), ElementsAre(vms[0], vms[1]));
+}
+
+TEST_F(Words, AGuestThatIsDeletedBeforeAnyWordIsNotSaidToBeConfirmed) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  remove_by_force(world, vms[0]);
+  ASSERT_TRUE(world.await([&] { return !copy(vms[0], source).is(Standing::kLent); }, 10s));
+  world.scheduler.sleep(1s);
+  EXPECT_EQ(report().state(), api::Migration::UNCONFIRMED);
+  EXPECT_THAT(report().committed_vms(), IsEmpty());
+  destination.restart();
+  finish();
+}
+
+TEST_F(Words, AMigrationWhoseVmsAreAllDeletedBeforeAnyWordIsAborted) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  for (const std::string& vm : vms) remove_by_force(world, vm);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->committed_vms(), IsEmpty());
+  destination.restart();
+}
+
+TEST_F(Words, ANewAgentWaitsForNoWordOnVmsThatAreDeleted) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  source.kill_agent();
+  source.restart();
+  world.scheduler.sleep(5s);
+  for (const std::string& vm : vms) remove_by_force(world, vm);
+  ASSERT_TRUE(world.await([&] { return !world.etcd.truth().migration(move->id)->open; }, 10s));
+  EXPECT_EQ(report().state(), api::Migration::ABORTED);
+  destination.restart();
+}
+
+TEST_F(Words, ANewAgentKeepsToTheEndThatTheLastOneReported) {
+  start_and_freeze_before_the_word();
+  destination.crash();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(cancel(*move).ok());
+  ASSERT_EQ(finish(), api::Migration::COMMITTED);
+  ASSERT_TRUE(discard(source, vms[0]).ok());
+  source.kill_agent();
+  source.restart();
+  world.scheduler.sleep(5s);
+  EXPECT_EQ(report().state(), api::Migration::COMMITTED);
+  EXPECT_THAT(report().resolved_vms(), ElementsAre(vms[0]));
+  ASSERT_TRUE(revive(source, vms[1]).ok());
+  EXPECT_TRUE(world.await([&] { return !world.etcd.truth().migration(move->id)->open; }, 10s));
+  destination.restart();
+}
+
+TEST_F(Words, ACancelEndsTheWaitOfAnEmptySourceOnlyOnceTheVmsAreDeleted) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  source.crash();
+  destination.crash();
+  source.restart();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(cancel(*move).ok());
+  world.scheduler.sleep(10s);
+  EXPECT_FALSE(world.etcd.truth().migration(move->id)->outcome);
+  for (const std::string& vm : vms) remove_by_force(world, vm);
+  EXPECT_TRUE(world.await([&] { return !world.etcd.truth().migration(move->id)->open; }, 10s));
+  destination.restart();
+}
+
 TEST_F(Words, ANewAgentDoesNotRefuseWhatTheLastOneMayHaveRun) {
   start_and_freeze_before_the_word();
   destination.crash();

@@ -2,6 +2,7 @@
 
 #include "base/json/json.h"
 #include "base/units.h"
+#include "registry/account.h"
 
 namespace caravan {
 namespace {
@@ -36,11 +37,12 @@ void EventLog::note(Deed deed, const std::string& who) {
 void EventLog::note_ending(const api::Migration& status) {
   const bool is_source = status.source() == host_;
   if (!is_source && status.state() == api::Migration::COMMITTED) return;
-  const std::string what =
-      is_source ? fmt::format("{} of {} VMs moved from {} to {}, in {}",
-                              status.committed_vms_size(), status.vms_size(), status.source(),
-                              status.destination(), format_duration(from_seconds(status.seconds())))
+  std::string what =
+      is_source ? fmt::format("{} of {} VMs moved from {} to {}", status.committed_vms_size(),
+                              status.vms_size(), status.source(), status.destination())
                 : fmt::format("{} VMs from {}", status.vms_size(), status.source());
+  if (is_source && has_figures(status))
+    what += ", in " + format_duration(from_seconds(status.seconds()));
   note({.action = (is_source ? "migration-" : "arrival-") + enum_name(status.state()),
         .what = what,
         .migration = status.id(),

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/daemon/data_port.h"
+#include "agent/daemon/rivals.h"
 
 namespace caravan {
 
@@ -35,6 +36,9 @@ void Ports::open(Host& host, Templates& templates, Migrations& migrations,
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
   std::thread([this, &migrations, &exchange] {
     DataPort(migrations, exchange, tls_).serve(data_listener_);
+  }).detach();
+  std::thread([this, &host, &migrations] {
+    compare_with_sources(host, migrations, tls_);
   }).detach();
   monitor_.open(host, migrations, census);
   service_.open(host, templates, exchange, migrations, census);

@@ -221,7 +221,11 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
 }
 
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
-  return serve(context, reply, [&] { return describe_vms(*host_, *migrations_, *request); });
+  return serve(context, reply, [&] {
+    api::VmList list = describe_vms(*host_, *migrations_, *request);
+    if (list.vms_size() < request->names_size()) losses_.report(*host_);
+    return list;
+  });
 }
 
 grpc::Status Service::GetWorkload(Context* context, const api::Name* request,

@@ -8,6 +8,7 @@
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/template_exchange.h"
+#include "agent/host/losses.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
 #include "base/cached.h"
@@ -77,6 +78,7 @@ class Service final : public api::Agent::Service {
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;
   TemplateExchange* exchange_ = nullptr;
+  LossReporter losses_;
   Migrations* migrations_ = nullptr;
   Cached<api::Census>* census_ = nullptr;
   std::atomic<bool> open_ = false;

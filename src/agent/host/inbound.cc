@@ -193,6 +193,7 @@ void Inbound::close(const std::string& id, const std::string& reason) {
       id == id_ ? status().value_or(entry->record.status()) : entry->record.status();
   last.set_reason(reason);
   *last.mutable_quarantined_vms() = entry->record.status().quarantined_vms();
+  *last.mutable_resolved_vms() = entry->record.status().resolved_vms();
   entry->account.apply_to(last);
   if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
   if (id == id_) {

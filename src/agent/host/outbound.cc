@@ -8,6 +8,7 @@
 #include "agent/host/fault_points.h"
 #include "agent/host/quarantine.h"
 #include "base/json/json.h"
+#include "migration/custody.h"
 
 namespace caravan {
 namespace {
@@ -21,15 +22,6 @@ size_t bulk_streams_for(const records::Migration& record) {
   uint64_t pages = 0;
   for (const records::Vm& vm : record.vms()) pages += vm.pages();
   return std::clamp<size_t>(pages / kPagesPerStream, 1, Link::kMaxBulkStreams);
-}
-
-// Until the end, a VM that the destination has not vouched for may yet prove to have a copy here.
-// So it is too early to call it missing, and without that warning it must not be called committed.
-void withhold_missing(api::Migration& status) {
-  auto& committed = *status.mutable_committed_vms();
-  for (const std::string& name : status.missing_vms())
-    committed.erase(std::remove(committed.begin(), committed.end(), name), committed.end());
-  status.clear_missing_vms();
 }
 
 }  // namespace
@@ -58,7 +50,7 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
       record_(entry.record),
       driver_(host, id_) {
   settlement_.emplace(host, entry);
-  report_recovery(entry);
+  report_recovery(entry, {});
 }
 
 void Outbound::run(const HostEntry& destination) {
@@ -141,6 +133,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
 // An open record is how everybody knows that a host may hold the only copy of a guest.
 void Outbound::settle() {
   for (bool busy = true; !follow_settlement() || busy;) {
+    record_ending();
     busy = settlement_->advance();
     if (!busy && recovered_) host_.platform.sleep(kPollInterval);
   }
@@ -162,25 +155,89 @@ bool Outbound::follow_settlement() {
   Locked locked(host_.lock);
   if (recovered_ && !is_final(status())) {
     Result<MigrationEntry> entry = error(Code::kUnavailable, "copies here are waiting");
-    if (!settlement_->holds_copies())
-      host_.lock.unlocked([&] { entry = host_.registry.migration(id_); });
-    report_recovery(entry);
+    Departures departures;
+    if (!settlement_->holds_copies()) {
+      host_.lock.unlocked([&] {
+        entry = host_.registry.migration(id_);
+        if (!entry.ok() || !entry->open) return;
+        const Result<Departures> found = find_departures(*entry);
+        if (found.ok()) departures = *found;
+        if (!found.ok()) entry = found.status();
+      });
+    }
+    report_recovery(entry, departures);
   }
+  const bool no_copies = copies_left_by(host_, id_).empty();
+  if (recovered_ && no_copies && is_final(status()) && !owes_word_) settlement_->stop_reading();
   const MutexLock lock(mutex_);
-  auto& quarantined = *status_.mutable_quarantined_vms();
-  for (const std::string& name : settlement_->discarded())
-    quarantined.erase(std::remove(quarantined.begin(), quarantined.end(), name), quarantined.end());
-  return is_final(status_) && (!recovered_ || copies_left_by(host_, id_).empty());
+  for (const std::string& name : std::exchange(*status_.mutable_quarantined_vms(), {})) {
+    const std::shared_ptr<Vm> vm = host_.hypervisor.find(name);
+    if (vm && holding_of(*vm) == protocol::Holding::kQuarantined) {
+      status_.add_quarantined_vms(name);
+    } else if (std::ranges::count(settlement_->discarded(), name) == 0) {
+      status_.add_resolved_vms(name);
+    }
+  }
+  return is_final(status_) && (!recovered_ || no_copies);
+}
+
+// The record stays open, and whoever cannot ask this agent must hear of the same end.
+void Outbound::record_ending() {
+  const api::Migration now = status();
+  if (!is_final(now) || now.quarantined_vms().empty() ||
+      now.quarantined_vms_size() == quarantined_on_record_)
+    return;
+  if (host_.registry.record_ending(host_.self, now).ok())
+    quarantined_on_record_ = now.quarantined_vms_size();
+}
+
+Result<Outbound::Departures> Outbound::find_departures(const MigrationEntry& entry) const {
+  const Account& account = entry.account;
+  Departures departures;
+  if (account.state ? account.unconfirmed.empty() : !cancelled_) return departures;
+  const api::Migration& status = entry.record.status();
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned,
+                   host_.registry.vms_on(account.state ? status.destination() : status.source()));
+  for (const records::Vm& before : entry.record.vms()) {
+    const bool open = account.state ? std::ranges::count(account.unconfirmed, before.name()) > 0
+                                    : std::ranges::count(account.confirmed, before.name()) == 0;
+    if (!open || std::ranges::count(owned, before.uid(), &records::Vm::uid) > 0) continue;
+    const Result<records::Vm> now = host_.registry.vm(before.name());
+    if (!absl::IsNotFound(now.status())) RETURN_IF_ERROR(now.status());
+    if (!now.ok() || now->uid() != before.uid()) {
+      departures.deleted.push_back(before.name());
+    } else if (account.state && now->epoch() > before.epoch() + 2) {
+      departures.revived.push_back(before.name());
+    }
+  }
+  return departures;
+}
+
+// No word is awaited for a VM that an operator has dealt with.
+void Outbound::Departures::apply_to(Account& account, api::Migration& status) const {
+  for (const std::string& vm : revived) {
+    if (std::ranges::count(status.quarantined_vms(), vm) == 0) status.add_resolved_vms(vm);
+  }
+  if (deleted.empty()) return;
+  for (const std::string& vm : deleted) std::erase(account.unconfirmed, vm);
+  const bool all = account.state
+                       ? account.unconfirmed.empty()
+                       : std::ssize(deleted) + std::ssize(account.confirmed) == status.vms_size();
+  if (!all) return;
+  account.state = api::Migration::ABORTED;
+  status.set_reason(fmt::format("VM {} was deleted before {} had said that it runs it",
+                                deleted.front(), status.destination()));
 }
 
 // A new agent knows only the copies that it found, and its rounds are taken up on their own. So
 // once those copies have their fate, it is etcd that says how the migration has ended.
-void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
+void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Departures& departures) {
   using namespace protocol::source_commit;
   const State& commit = settlement_->rules().state().commit;
   api::Migration status = record_.status();
   status.clear_committed_vms();
   status.clear_quarantined_vms();
+  status.clear_resolved_vms();
   status.set_in_doubt(protocol::is<Deciding>(commit));
   status.set_reason(reason_of_commit(settlement_->rules()).value_or(""));
   status.set_state(protocol::is<Unconfirmed, Settling>(commit)     ? api::Migration::UNCONFIRMED
@@ -191,9 +248,24 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry) {
     if (is_quarantined(*vm)) status.add_quarantined_vms(vm->name());
   }
   if (!settlement_->holds_copies() && !absl::IsUnavailable(entry.status())) {
-    const Account account = entry.ok() ? entry->account : Account{api::Migration::ABORTED};
+    Account account = entry.ok() ? entry->account : Account{api::Migration::ABORTED};
+    owes_word_ = account.awaits_source;
     if (account.state && !at_end(commit))
       status.set_reason(settlement_->rules().state().facts.trouble->reason);
+    if (entry.ok() && entry->ending) {
+      // It has ended before. Only the destination's word makes good a VM that was in quarantine.
+      for (const std::string& vm : entry->ending->committed_vms()) {
+        const auto among = [&](const auto& names) { return std::ranges::count(names, vm) > 0; };
+        if (among(entry->ending->resolved_vms()) ||
+            (among(entry->ending->quarantined_vms()) && !among(status.quarantined_vms()) &&
+             (among(account.unconfirmed) || among(account.at_risk))))
+          status.add_resolved_vms(vm);
+      }
+    } else {
+      if (entry.ok() && !entry->open)
+        *status.mutable_resolved_vms() = entry->record.status().resolved_vms();
+      departures.apply_to(account, status);
+    }
     account.apply_to(status);
     std::vector<std::string> lost = account.at_risk;
     std::erase_if(lost, [&](const std::string& vm)
@@ -294,6 +366,7 @@ void Outbound::cancel(const std::string& reason) {
 }
 
 void Outbound::stop_waiting() {
+  cancelled_ = true;
   const Locked locked(host_.lock);
   if (source_) source_->tell(protocol::Cancelled{});
   if (settlement_) settlement_->tell(protocol::Cancelled{});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -40,11 +41,22 @@ class Outbound {
   void locate(const Vm& vm, api::Vm& description) const REQUIRES(host_lock);
 
  private:
+  // Of the VMs for whose fate a new agent waits, though it has no copy that could run.
+  struct Departures {
+    std::vector<std::string> deleted;
+    std::vector<std::string> revived;
+
+    void apply_to(Account& account, api::Migration& status) const;
+  };
+
   Status open(const HostEntry& destination);
   Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
   std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
   bool follow_settlement();
-  void report_recovery(const Result<MigrationEntry>& entry) REQUIRES(host_lock);
+  void record_ending();
+  Result<Departures> find_departures(const MigrationEntry& entry) const;
+  void report_recovery(const Result<MigrationEntry>& entry, const Departures& departures)
+      REQUIRES(host_lock);
   void attend();
   Status close_rounds(uint32_t last);
 
@@ -64,9 +76,12 @@ class Outbound {
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;
+  bool owes_word_ GUARDED_BY(host_lock) = false;
   uint32_t attempts_ = 0;  // Only one thread dials at a time.
   bool had_link_ = false;
-  uint32_t rounds_closed_ = 0;  // Only the running thread uses it.
+  uint32_t rounds_closed_ = 0;     // Only the running thread uses it.
+  int quarantined_on_record_ = 0;  // Likewise.
+  std::atomic<bool> cancelled_ = false;
 
   mutable Mutex mutex_;  // Taken after the host's lock.
   mutable std::condition_variable changed_;

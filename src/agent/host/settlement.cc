@@ -26,7 +26,9 @@ Terms terms_of(const records::Migration& record) {
 
 void resume_guests_without_leave(Platform& platform, HostLock& lock, Hypervisor& hypervisor) {
   const auto without_leave = [](const Vm& vm) {
-    return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave;
+    // A copy in quarantine may have the mark from an earlier loan, or from an older layout.
+    return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave &&
+           !vm.metadata().quarantined;
   };
   const Locked locked(lock);
   if (hypervisor.select(without_leave).empty()) return;
@@ -116,6 +118,7 @@ bool Settlement<Protocol>::advance() {
   Locked locked(host_.lock);
   const std::optional<Request> request =
       protocol_.registry_request(std::bind_front(&Settlement::look, this));
+  hopeless_ |= !reads_ && request && std::holds_alternative<protocol::Read>(*request);
   if (hopeless_ || (!request && protocol_.finished())) return false;
   const bool finished = protocol_.finished();
   if (!finished && !clock_) keep_time();

@@ -28,6 +28,8 @@ class Settlement final : GuestObserver {
   bool advance();
 
   void tell(const protocol::Event& event) REQUIRES(host_lock);
+  // The migration has ended, with no copy left here, so the peer's news is of no more use.
+  void stop_reading() REQUIRES(host_lock) { reads_ = false; }
   const Protocol& rules() const { return protocol_; }
   bool holds_copies() const REQUIRES(host_lock);  // Not counting those in quarantine.
   // The VMs whose quarantine the peer's word has ended.
@@ -51,6 +53,7 @@ class Settlement final : GuestObserver {
   std::vector<std::string> discarded_;
   std::optional<size_t> last_request_;  // Its kind.
   bool hopeless_ = false;
+  bool reads_ = true;
   std::optional<Thread> clock_;  // It ends once the protocol has finished.
 };
 

@@ -74,6 +74,7 @@ Json as_json(const Message& message) {
   for (int i = 0; i < type.field_count(); ++i) {
     object[type.field(i)->name()] = field_of(message, *type.field(i));
   }
+  for (const std::string name : object.value("unknown_figures", Json::array())) object.erase(name);
   return object;
 }
 

@@ -324,6 +324,26 @@ TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {
   EXPECT_THAT(list_vms(client_).status(), FailsWith(Code::kUnavailable, "etcd did not answer"));
 }
 
+TEST_F(ClientTest, DoesNotCallAVmCommittedThatTheDestinationsWordLeftOut) {
+  open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+  must(registry_.give_word(b_.self, "m1", {}));
+  const api::Migration status = must(show_migration(client_, "m1"));
+  EXPECT_EQ(status.state(), api::Migration::UNCONFIRMED);
+  EXPECT_THAT(status.committed_vms(), testing::IsEmpty());
+  EXPECT_THAT(status.reason(), testing::HasSubstr("b has said that it does not have web"));
+}
+
+TEST_F(ClientTest, AnEndIsNotTakenBackByASourceThatHasYetToLearnOfIt) {
+  api::Migration status = open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kAbort));
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::ABORTED);
+  status.set_state(api::Migration::COMMITTING);
+  a_.script()->statuses = {status};
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::ABORTED);
+}
+
 TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {
   EXPECT_TRUE(is_unsettled(must(client_.agent("a")).start_migration({}).status()));
   b_.server->Shutdown();
@@ -356,6 +376,7 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   EXPECT_EQ(last.state(), api::Migration::COMMITTED);
   EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
   EXPECT_EQ(last.wire_bytes(), 7);
+  EXPECT_THAT(last.unknown_figures(), testing::Contains("wire_bytes"));
   EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
 }
 

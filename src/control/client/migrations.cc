@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPatience = 30s;
+constexpr Duration kCatchUp = 1s;
 
 std::string silence_of(const api::Migration& status) {
   return fmt::format("the source, {}, does not answer", status.source());
@@ -21,11 +22,13 @@ std::string silence_of(const api::Migration& status) {
 
 // Brings `status` up to date with what the registry knows, for when the source cannot be asked.
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
+  if (!entry.open && (has_figures(entry.record.status()) || status.seconds() == 0))
+    return entry.record.status();
+  if (entry.ending) return *entry.ending;
+  // The source's last figures are not those of the end.
+  if (entry.account.state && is_final(*entry.account.state)) disown_figures(status);
   if (!entry.open) {
-    // When it was the destination that closed the record, the source's last figures are newer.
-    const api::Migration& closed = entry.record.status();
-    if (closed.seconds() >= status.seconds()) return closed;
-    status.set_reason(closed.reason());
+    status.set_reason(entry.record.status().reason());
     entry.account.apply_to(status);
     return status;
   }
@@ -37,9 +40,9 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   // A host that may still have the only copies must not be switched off on this word.
   const Account& account = entry.account;
   const bool kept_there = account.keeper == status.destination() && !account.at_risk.empty();
-  if (kept_there || (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
+  if (kept_there || !status.missing_vms().empty() ||
+      (status.state() == api::Migration::COMMITTED && !account.at_risk.empty()))
     status.set_state(api::Migration::UNCONFIRMED);
-  status.clear_missing_vms();  // Only the source can say that it has no copy.
   std::string reason = silence_of(status);
   if (is_final(status)) reason += "; the outcome is from the registry";
   if (kept_there) {
@@ -48,20 +51,34 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
     reason += fmt::format(", and only {} can have copies of {}", status.source(),
                           absl::StrJoin(account.left_out, ", "));
   }
+  if (!status.missing_vms().empty()) {
+    reason += fmt::format("; {} has said that it does not have {}", status.destination(),
+                          absl::StrJoin(status.missing_vms(), ", "));
+  }
+  withhold_missing(status);
   status.set_reason(reason);
   return status;
 }
 
-// The source knows best. It may still be in doubt of a migration that the destination has closed.
+// The source knows best, but an end that the registry shows may have been reported while the source
+// was silent, and must not be taken back. So a source that lags behind gets a moment to catch up.
 api::Migration current_status(const Client& client, const MigrationEntry& entry) {
-  api::Migration status = as_recorded(entry.record.status(), entry);
-  const Result<AgentClient> source = client.agent(status.source());
-  const auto take_one = [&](const api::Migration& live) {
-    status = live;
-    return false;
+  api::Migration recorded = as_recorded(entry.record.status(), entry);
+  const Result<AgentClient> source = client.agent(recorded.source());
+  std::optional<api::Migration> live;
+  const Instant began = Clock::now();
+  const auto take = [&](const api::Migration& latest) {
+    live = latest;
+    return is_final(recorded) && !is_final(latest) && Clock::now() - began < kCatchUp;
   };
-  if (source.ok()) source->sample_migration(status.id(), take_one).IgnoreError();
-  return status;
+  if (source.ok()) source->sample_migration(recorded.id(), take).IgnoreError();
+  if (!live) return recorded;
+  if (is_final(*live) || !is_final(recorded)) return *live;
+  recorded.set_in_doubt(live->in_doubt());
+  recorded.set_reason(
+      fmt::format("the outcome is from the registry, and {} has yet to act on it{}{}",
+                  recorded.source(), live->reason().empty() ? "" : ": ", live->reason()));
+  return recorded;
 }
 
 Result<MigrationEntry> find_migration(Registry& registry, const std::string& id) {

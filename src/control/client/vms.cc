@@ -23,6 +23,7 @@ struct Sighting {
   records::Vm record;
   Owner owner = Owner::kSilent;
   api::Vm vm;
+  bool remembered = false;  // It is silent now, and has denied the VM before.
 };
 
 using NamesByHost = std::map<std::string, Names>;
@@ -74,6 +75,22 @@ Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
   return sighting;
 }
 
+Status recall_denials(const Client& client, const std::string& silent,
+                      std::vector<Sighting>& sightings) {
+  std::vector<records::Vm> records;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.record.host() == silent) records.push_back(sighting.record);
+  }
+  ASSIGN_OR_RETURN(const auto lacking, client.registry().lacking_among(silent, records));
+  for (const records::Vm& record : lacking) {
+    Sighting& sighting = *std::ranges::find(
+        sightings, record.name(), [](const Sighting& each) { return each.record.name(); });
+    sighting = sighting_in(Vms{}, record);
+    sighting.remembered = true;
+  }
+  return ok();
+}
+
 Result<std::vector<Sighting>> ask_owners(const Client& client,
                                          const std::vector<records::Vm>& records) {
   NamesByHost names;
@@ -84,6 +101,9 @@ Result<std::vector<Sighting>> ask_owners(const Client& client,
   sightings.reserve(records.size());
   for (const records::Vm& record : records) {
     sightings.push_back(sighting_in(answers.at(record.host()), record));
+  }
+  for (const auto& [host, answer] : answers) {
+    if (!answer.ok()) RETURN_IF_ERROR(recall_denials(client, host, sightings));
   }
   return sightings;
 }
@@ -374,9 +394,9 @@ Status delete_vms(const Client& client, const Names& names, bool force) {
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
   NamesByHost by_host;
   std::vector<records::Vm> removed;
-  for (const auto& [record, owner, vm] : sightings) {
+  for (const auto& [record, owner, vm, remembered] : sightings) {
     RETURN_IF_ERROR(check_not_migrating(vm));
-    if (owner != Sighting::Owner::kSilent) {
+    if (owner != Sighting::Owner::kSilent && !remembered) {
       by_host[record.host()].push_back(record.name());
     } else if (force) {
       removed.push_back(record);

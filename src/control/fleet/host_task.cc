@@ -219,7 +219,7 @@ Status HostTask::see_through(api::Migration status) const {
                    }));
   if (!status.quarantined_vms().empty())
     return error(Code::kAborted, "migration {} has left VMs in quarantine", status.id());
-  if (!status.missing_vms().empty())
+  if (!status.missing_vms().empty() || !status.resolved_vms().empty())
     return error(Code::kAborted, "VMs of migration {} are missing", status.id());
   if (status.state() == api::Migration::COMMITTED) return ok();
   return error(Code::kAborted, "migration {} did not commit: {}", status.id(), status.reason());

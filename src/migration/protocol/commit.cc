@@ -276,7 +276,15 @@ Next on(const S& state, const Listed& listed, Turn& turn) {
     hear(*listed.peers_word, next.progress, turn);
     next.refused = listed.peers_word->refused;
   }
-  let_go<Moved>(without(listed.gone, home_bound(next)), next.progress, turn);
+  const Guests gone = among(next.progress.kept, without(listed.gone, home_bound(next)));
+  if (listed.peers_word) {
+    let_go<Moved>(gone, next.progress, turn);
+  } else if (!gone.empty()) {  // Nothing says that the destination ever ran them.
+    turn.give_up("VM {} was deleted before {} had said that it runs it",
+                 turn.terms.name(gone.front()), turn.terms.destination);
+    for (const GuestIndex guest : gone) turn.raise(Deleted{guest});
+    next.progress.kept = without(next.progress.kept, gone);
+  }
   return settle(next, turn);
 }
 

@@ -90,7 +90,7 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
       {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA, kB}}},
        "Over(Ended(committed)), !Moved(0), !Moved(1), " + settled + ", !Ended(committed)"},
       {waiting, Listed{0, {kA, kB}, {kB}},
-       "Settling(Progress(0 1 [] [0]) Round(0 [0 1]) [0 1] -), !Moved(1), " + settled},
+       "Settling(Progress(0 0 [] [0]) Round(0 [0 1]) [0 1] -), !GiveUp(aborted), !Deleted(1), " + settled},
       {waiting, Word{0, {kA}, {kB}},
        "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] -), !Moved(0), " + settled},
       {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA}}},

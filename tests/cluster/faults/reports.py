@@ -103,9 +103,8 @@ def assert_exit_true(code, report, source, group, vms, both_struck=False):
     """Of a command that was to move `group` from `source`, and followed it to the end."""
     if "state" in report:
         due = EXIT_CODES.get(report["state"], UNSETTLED)
-        due = (
-            FAILED if due == DONE and (report["quarantined_vms"] or report["missing_vms"]) else due
-        )
+        doubts = report["quarantined_vms"] + report["resolved_vms"] + report["missing_vms"]
+        due = FAILED if due == DONE and doubts else due
         # A drain that hears neither from its source nor that the VMs run cannot call it empty.
         if both_struck and due == DONE and report.get("source_empty") is False:
             due = UNSETTLED if code == UNSETTLED else DONE

@@ -5,11 +5,11 @@
 | `commit:committed_though_no_vm_moved` | A VM that was deleted before the destination's word counted as moved. | It does not, and the migration aborts. | `Words.AMigrationWhoseVmsAreAllDeletedBeforeAnyWordIsAborted` |
 | `commit:committed_vms_names_a_vm_that_the_destination_lacks` | A report from etcd dropped the warning and kept the VM. `quarantined_vms` was never looked at again. | Such a VM is left out, and a copy that is revived or discarded passes to `resolved_vms`. | `ClientTest.DoesNotCallAVmCommittedThatTheDestinationsWordLeftOut`, `Words.ACopyThatAnOperatorHasDealtWithIsNotSaidToBeInQuarantine` |
 | `endings:unknown_figures_are_given_as_zero` | Only the agent that drove a migration has its figures. | Any other status names them in `unknown_figures`, and JSON leaves them out. | `test_a_restarted_source_claims_no_figure_that_it_does_not_know` |
-| A final status was taken back (seed 2091 of an independent check). | A source that came back was believed over an end that etcd had already shown. An end with copies in quarantine was not in etcd at all. | etcd's end stands, after a second for the source to catch up. An end with a quarantine is recorded. | `ClientTest.AnEndIsNotTakenBackByASourceThatHasYetToLearnOfIt`, `Words.ANewAgentKeepsToTheEndThatTheLastOneReported` |
+| A final status was taken back (seed 2091 of an independent check). | A source that came back was believed over an end that etcd had already shown. An end with copies in quarantine was not in etcd at all. | etcd's end stands, after a wait for the source to catch up. An end with a quarantine is recorded. | `ClientTest.AnEndIsNotTakenBackByASourceThatHasYetToLearnOfIt`, `Words.ANewAgentKeepsToTheEndThatTheLastOneReported` |
 | A `lost` VM was `unknown` again while its host was down (seed 2129). | Only the host's own answer said so. | An agent that denies a VM notes that in etcd first. | `test_a_lost_vm_stays_lost_while_its_host_is_down` |
 | `migration cancel` exited with 0 when some VMs had moved. | It went by the state alone. | It exits with 1. | `test_a_second_drain_finishes_one_that_stopped[cancel]` |
 
 **Cost.** There are two new fields in a status and two new kinds of key, which need no new permission. Scripts must allow for figures that are absent.
-`migration show` can take a second longer, and an agent that denies a VM up to 250 ms, after which it answers without having noted it.
+`migration show` can take up to 15 s longer while a source lags behind etcd, or 3 s if that is in doubt, and an agent that denies a VM up to 250 ms, after which it answers without having noted it.
 `shared_frames_sent` and `private_pages_sent` stay in JSON when the other figures are unknown, as the least that was sent.
 A VM in quarantine after a cancel is still among `committed_vms`, as the guide says.

@@ -14,7 +14,9 @@ namespace {
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPatience = 30s;
-constexpr Duration kCatchUp = 1s;
+// A source that knows the outcome may still have a lease to wait out, or memory to free.
+constexpr Duration kCatchUp = 15s;
+constexpr Duration kCatchUpInDoubt = 3s;
 
 std::string silence_of(const api::Migration& status) {
   return fmt::format("the source, {}, does not answer", status.source());
@@ -66,12 +68,15 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   api::Migration recorded = as_recorded(entry.record.status(), entry);
   const Result<AgentClient> source = client.agent(recorded.source());
   std::optional<api::Migration> live;
+  bool lags = false;
   const Instant began = Clock::now();
   const auto take = [&](const api::Migration& latest) {
     live = latest;
-    return is_final(recorded) && !is_final(latest) && Clock::now() - began < kCatchUp;
+    lags = is_final(recorded) && !is_final(latest) &&
+           Clock::now() - began < (latest.in_doubt() ? kCatchUpInDoubt : kCatchUp);
+    return lags;
   };
-  if (source.ok()) source->sample_migration(recorded.id(), take).IgnoreError();
+  while (source.ok() && source->sample_migration(recorded.id(), take).ok() && lags) continue;
   if (!live) return recorded;
   if (is_final(*live) || !is_final(recorded)) return *live;
   recorded.set_in_doubt(live->in_doubt());

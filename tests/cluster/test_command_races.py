@@ -115,3 +115,13 @@ def test_a_dry_run_makes_no_command_fail(cluster, start):
     dry_run = start("drain", "a", "--to", "b", "--dry-run")
     wait_until(lambda: cluster.vms()["old"]["state"] == "migrating" or not dry_run.running(), "it")
     assert cluster.cli("vm", "pause", "old", expect=DONE)[0]["state"] == "paused"
+
+
+def test_a_dry_run_does_not_keep_one_of_several_hosts_from_agreeing(cluster, start):
+    cluster.cli(*create("one", "a", "role=db"))
+    cluster.cli(*create("two", "b", "role=db"))
+    cluster.add_host("c").freeze()  # So the dry run lasts for seconds.
+    dry_run = start("drain", "a", "--to", "c", "--dry-run")
+    wait_until(lambda: cluster.vms()["one"]["state"] == "migrating" or not dry_run.running(), "it")
+    cluster.cli("vm", "delete", "one", "two")
+    assert not cluster.vms()

@@ -6,6 +6,7 @@ import signal
 import pytest
 from harness import GuestClient, Writers, apply_herd, wait_until
 from harness.daemon import process_state
+from harness.gate import Gate
 from harness.intruder import etcdctl, put, record_at
 
 
@@ -39,13 +40,26 @@ def restart(host):
 
 
 def drain_until(cluster, point):
-    b = cluster.hosts["b"]
-    (b.directory / point).touch()
-    id = cluster.begin("drain", "a", "--to", "b", "--resume-within", "10m")
-    wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
-    if point == "confirmed" and b"web-0" not in value_of(cluster, f"migrations/{id}/arrivals"):
-        pytest.skip("the machine stood still, and the source took the VM back")
-    return id
+    """If the machine stands still for a lease, the source rightly keeps the VM, and drains anew."""
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    for _ in range(5):
+        (b.directory / point).touch()
+        id = cluster.begin("drain", "a", "--to", "b", "--resume-within", "10m")
+        aborted = f"migration={id} state=aborted"
+        wait_until(lambda: process_state(b.pid) == "T" or aborted in a.log(), f"b to reach {point}")
+        if process_state(b.pid) == "T" and (
+            point == "proposing" or b"web-0" in value_of(cluster, f"migrations/{id}/arrivals")
+        ):
+            return id
+
+        def at_rest():
+            os.kill(b.pid, signal.SIGCONT)
+            return aborted in a.log() and b.copies() == 0
+
+        (b.directory / point).unlink(missing_ok=True)
+        wait_until(at_rest, "the VM to be back")
+        wait_until(lambda: cluster.placement() == {("a", "running")}, "the VM to run")
+    pytest.fail(f"no drain got as far as {point} with its VM")
 
 
 def wait_for_quarantine(host):
@@ -110,11 +124,14 @@ def test_a_record_that_is_erased_ends_neither_copy(cluster, hosts):
 
 def test_a_forged_abort_does_not_end_the_only_copy(cluster, hosts):
     a, b = hosts
-    id = drain_until(cluster, "proposing")
-    a.kill()
-    assert put(cluster, f"/caravan/migrations/{id}/outcome", b"abort")
-    if value_of(cluster, f"migrations/{id}/aborted"):
-        pytest.skip("the machine stood still, and the source signed an abort before it died")
+    with Gate(cluster) as gate:
+        a.command += ["--etcd", gate.url]
+        restart(a)
+        gate.close_at(rb"/aborted")  # However long the source lives, it signs no abort of its own.
+        id = drain_until(cluster, "proposing")
+        a.kill()
+        assert put(cluster, f"/caravan/migrations/{id}/outcome", b"abort")
+    assert not value_of(cluster, f"migrations/{id}/aborted")
     os.kill(b.pid, signal.SIGCONT)
     wait_until(lambda: f"migration={id} state=aborted" in b.log(), "b to abort")
     wait_for_quarantine(b)

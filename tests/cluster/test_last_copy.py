@@ -1,10 +1,12 @@
 """A copy of a template counts only if its host has just said that its file is sound."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import FAILED, MIB, PAGE, wait_until, write_scenario
-from harness.intruder import etcdctl
+from harness.gate import Gate
+from harness.intruder import etcdctl, record_at
 from test_templates import assert_gives_image, file_of, flip_bit, generate, host, image  # noqa
 from test_templates import make_vm, power_off, reboot, roll
 
@@ -93,6 +95,30 @@ def test_a_drained_host_is_not_empty_while_a_last_copy_is_only_in_its_memory(clu
     assert (report["source_empty"], report["unsaved_templates"]) == (False, ["web"])
     cluster.cli("template", "copy", "web", "--to", "b")
     assert cluster.cli("drain", "a", "--to", "b")["source_empty"]
+
+
+def drain_whose_source_falls_silent(cluster, host):
+    """Its agent stands still from the moment that the drain looks for what is left there."""
+    cluster.add_host("b")
+    with Gate(cluster) as gate, ThreadPoolExecutor() as pool:
+        gate.close_at(rb"/caravan/open/a/")
+        drain = pool.submit(cluster.cli, "drain", "a", "--to", "b", "--etcd", gate.url, expect=None)
+        gate.wait_until_closed()
+        host.freeze_agent()
+        gate.open()
+        return drain.result()
+
+
+def test_a_silent_source_is_taken_at_its_last_word_about_its_files(cluster, host):
+    def published():
+        figures = record_at(cluster, "/caravan/hosts/a/figures", "api.Host")
+        return "held" in figures and "on_disk" not in figures
+
+    file_of(host, "web~draft").mkdir()
+    file_of(host).unlink()
+    wait_until(published, "the host to say that the file is gone")
+    report = drain_whose_source_falls_silent(cluster, host)
+    assert (report["source_empty"], report["unsaved_templates"]) == (False, ["web"])
 
 
 def test_a_roll_mends_a_file_before_its_hook(cluster, host, image):

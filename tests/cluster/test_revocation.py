@@ -103,7 +103,10 @@ def test_a_migration_ends_when_either_host_is_revoked(cluster, revoked, other):
         cluster.cli("certs", "revoke", "--host", revoked)
         ending = f"migration={id} state=aborted"
         wait_until(lambda: ending in hosts[other].log(), f"{other} to end the migration")
-        assert f"host '{revoked}' has been revoked" in cluster.outcome(id)["reason"]
+        assert cluster.outcome(id)["state"] == "aborted"
+        # A revoked source cannot be asked, so the reason is known only once the record is closed.
+        reason = f"host '{revoked}' has been revoked"
+        wait_until(lambda: reason in cluster.migration(id)["reason"], "the reason")
         writers.wait_for_answers()
     if other == "b":
         hosts["b"].wait_for_frames(frames_before)

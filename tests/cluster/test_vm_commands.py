@@ -100,6 +100,19 @@ def test_a_deletion_that_one_host_would_refuse_deletes_nothing(cluster, begin_du
     assert sorted(cluster.vms()) == ["other", "web-0"]
 
 
+@pytest.mark.parametrize("order", ["pause", "resume"])
+def test_an_order_that_one_host_would_refuse_changes_no_vm(cluster, begin_dump, order):
+    cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
+    flags = ["--paused"] if order == "resume" else []
+    cluster.cli("vm", "create", "other", "--host", "b", "--template", "small", *flags)
+    before = cluster.vms()["other"]["state"]
+    cluster.cli("vm", "pause", "web-0")
+    with begin_dump() as dump:
+        cluster.cli("vm", order, "other", "web-0", expect=FAILED)
+        dump.communicate()
+    assert cluster.vms()["other"]["state"] == before
+
+
 def test_a_listing_can_go_by_what_the_hosts_have_published(cluster, herd):
     def agrees():
         listed = cluster.cli("vm", "list", "--published")

@@ -257,7 +257,9 @@ grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api
 }
 
 grpc::Status Service::CheckDeletion(Context* context, const api::Names* request, api::Empty*) {
-  return serve(context, [&] { return check_deletion(*host_, *request); });
+  return serve(context, [&] {
+    return after_dry_runs(*host_, *migrations_, [&] { return check_deletion(*host_, *request); });
+  });
 }
 
 grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {

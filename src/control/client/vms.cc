@@ -253,7 +253,32 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
   return sightings;
 }
 
-Result<Vms> change_state(const Client& client, const Names& names,
+using Orders = std::vector<std::pair<AgentClient, Names>>;
+
+template <typename Answer>
+std::vector<Answer> order_all(const Orders& orders,
+                              Answer (AgentClient::*call)(const Names&) const) {
+  return map_in_parallel(orders,
+                         [&](const auto& order) { return (order.first.*call)(order.second); });
+}
+
+// Fails unless every host is found, and agrees. A host that would not delete a VM, because that is
+// busy, would not pause or resume it either.
+Result<Orders> find_willing_hosts(const Client& client, const NamesByHost& by_host) {
+  Orders orders;
+  for (const auto& [host, names] : by_host) {
+    ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
+    orders.emplace_back(std::move(agent), names);
+  }
+  if (orders.size() > 1) {
+    for (const Status& agreed : order_all(orders, &AgentClient::check_deletion))
+      RETURN_IF_ERROR(agreed);
+  }
+  return orders;
+}
+
+// Nothing is changed until every host has agreed. One may still fail after that.
+Result<Vms> change_state(const Client& client, const Names& names, const char* state,
                          Result<Vms> (AgentClient::*change)(const Names&) const) {
   ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
   NamesByHost by_host;
@@ -266,11 +291,21 @@ Result<Vms> change_state(const Client& client, const Names& names,
     }
     by_host[vm.host()].push_back(vm.name());
   }
+  ASSIGN_OR_RETURN(const Orders orders, find_willing_hosts(client, by_host));
   Vms after;
-  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, by_host, change));
-  for (const auto& [host, answer] : answers) {
-    RETURN_IF_ERROR(answer.status());
-    after.insert(after.end(), answer->begin(), answer->end());
+  Names changed;
+  Status failure;
+  for (const Result<Vms>& answer : order_all(orders, change)) {
+    failure.Update(answer.status());
+    for (const api::Vm& vm : answer.value_or(Vms())) {
+      after.push_back(vm);
+      changed.push_back(vm.name());
+    }
+  }
+  if (!failure.ok()) {
+    if (changed.empty()) return failure;
+    return error(Code::kAborted, "some VMs have been {} ({}), but: {}", state,
+                 absl::StrJoin(changed, ", "), message_of(failure));
   }
   for (api::Vm& vm : after) {
     const auto earlier = std::ranges::find(before, vm.name(), &api::Vm::name);
@@ -303,21 +338,10 @@ std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
 
 // Nothing is deleted until every host has been found and has agreed. One may still fail after that.
 Status delete_on_hosts(const Client& client, const NamesByHost& by_host, Names& deleted) {
-  std::vector<std::pair<AgentClient, Names>> orders;
-  for (const auto& [host, names] : by_host) {
-    ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
-    orders.emplace_back(std::move(agent), names);
-  }
-  const auto order_all = [&](Status (AgentClient::*call)(const Names&) const) {
-    return map_in_parallel(orders,
-                           [&](const auto& order) { return (order.first.*call)(order.second); });
-  };
-  if (orders.size() > 1) {
-    for (const Status& agreed : order_all(&AgentClient::check_deletion)) RETURN_IF_ERROR(agreed);
-  }
+  ASSIGN_OR_RETURN(const Orders orders, find_willing_hosts(client, by_host));
   std::vector<std::string> failures;
   Code code = Code::kOk;
-  for (size_t i = 0; const Status& done : order_all(&AgentClient::delete_vms)) {
+  for (size_t i = 0; const Status& done : order_all(orders, &AgentClient::delete_vms)) {
     const Names& names = orders[i++].second;
     if (done.ok()) {
       deleted.insert(deleted.end(), names.begin(), names.end());
@@ -383,11 +407,11 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
 }
 
 Result<Vms> pause_vms(const Client& client, const Names& names) {
-  return change_state(client, names, &AgentClient::pause_vms);
+  return change_state(client, names, "paused", &AgentClient::pause_vms);
 }
 
 Result<Vms> resume_vms(const Client& client, const Names& names) {
-  return change_state(client, names, &AgentClient::resume_vms);
+  return change_state(client, names, "resumed", &AgentClient::resume_vms);
 }
 
 Status delete_vms(const Client& client, const Names& names, bool force) {

@@ -229,6 +229,18 @@ Status check_arrivals(const Client& client, std::vector<std::string> moved) {
   return ok();
 }
 
+// A silent agent cannot read its files, but has published those that it knew to be bad.
+Result<std::vector<std::string>> last_said_to_be_unsaved(const Client& client,
+                                                         const std::string& source) {
+  ASSIGN_OR_RETURN(const HostEntry host, client.registry().host(source));
+  std::vector<std::string> names;
+  for (const api::Template& copy : host.figures.templates()) {
+    if (copy.held() && !copy.on_disk() && !is_kept(client, copy.name(), source).value_or(false))
+      names.push_back(copy.name());
+  }
+  return names;
+}
+
 Result<std::optional<Remains>> look_once(const Client& client, const std::string& source,
                                          const AgentClient& agent,
                                          const std::vector<std::string>& moved) {
@@ -247,6 +259,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   if (!host.ok()) {
     ASSIGN_OR_RETURN(remains.vms, recorded);
     RETURN_IF_ERROR(check_arrivals(client, moved));
+    ASSIGN_OR_RETURN(remains.templates, last_said_to_be_unsaved(client, source));
     return remains;
   }
   for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());

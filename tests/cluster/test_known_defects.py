@@ -1,0 +1,109 @@
+"""Defects of journal/open.md. Each test fails, and only at the check that shows its defect."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+import grpc
+import pytest
+from harness import FAILED, wait_until
+from harness.daemon import PATIENCE_S
+from harness.etcd_guide import DocumentedEtcd
+from harness.gate import Gate
+from harness.intruder import etcdctl, put
+from test_last_copy import drain_whose_source_falls_silent, spoil_file
+from test_templates import host, image  # noqa
+
+# flake8: noqa: F811 (the fixtures are imported)
+
+
+class Defect(AssertionError):
+    """Any other failure is a failure."""
+
+
+def known_defect(reason, condition=True):
+    return pytest.mark.xfail(condition, strict=True, raises=Defect, reason=reason)
+
+
+def promise(kept, otherwise):
+    if not kept:
+        raise Defect(otherwise)
+
+
+@known_defect("a silent source's files are not read")
+def test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged(cluster, host):
+    spoil_file(host)
+    report = drain_whose_source_falls_silent(cluster, host)
+    promise(not report["source_empty"], "it may be switched off")
+
+
+@known_defect("one host can fail between the check and the deletion")
+def test_a_deletion_that_fails_deletes_nothing(cluster):
+    with Gate(cluster) as gate:
+        cluster.add_host("a")
+        cluster.add_host("b", flags=("--etcd", gate.url))
+        for name in "ab":
+            cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
+            cluster.cli("vm", "create", f"on-{name}", "--host", name, "--template", "web")
+        gate.close_at(rb"/caravan/hosts/b/struck/[0-9]")
+        error = cluster.cli.error("vm", "delete", "on-a", "on-b", expect=FAILED)
+        assert "some VMs have been deleted (on-a)" in error
+        promise(cluster.hosts["a"].copies() == 1, "the command failed, and deleted a VM")
+
+
+def threads_of(host, name):
+    count = 0
+    for task in Path(f"/proc/{host.pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # A thread may end at any moment.
+            count += (task / "comm").read_text().strip() == name
+    return count
+
+
+@known_defect("nothing bounds the records that a new agent takes up")
+def test_forged_records_do_not_each_get_a_thread(cluster):
+    """Each says that `a` has given leave for a VM that it lacks, so `a` waits for the other end."""
+    forgeries = 40
+    cluster.cli("certs", "issue", cluster.certs, "--host", "h1")
+    a = cluster.add_host("a")
+    a.kill_agent()
+    for number in range(forgeries):
+        id = f"m-{number:012x}"
+        status = f'id: "{id}" source: "a" destination: "h1" vms: "vm" state: COPYING'
+        group = 'vms { name: "vm" host: "a" uid: 1 epoch: 1 pages: 1 }'
+        keys = f"/caravan/migrations/{id}"
+        assert put(cluster, f"{keys}/record", f"status {{ {status} }} {group}", "records.Migration")
+        assert put(cluster, f"{keys}/group", group, "records.Migration")
+        assert put(cluster, f"/caravan/open/a/{id}", b"-")
+    a.start()
+    with contextlib.suppress(AssertionError):  # A thread takes its name only once it runs.
+        wait_until(lambda: threads_of(a, "outbound") >= forgeries, "the threads")
+    promise(threads_of(a, "outbound") < forgeries, "each has a thread")
+
+
+def field(number, content):
+    """A short field of a protobuf message."""
+    return bytes([number << 3 | 2, len(content)]) + content
+
+
+def etcd_checks_nested_transactions():
+    said = subprocess.run(["etcd", "--version"], capture_output=True, text=True).stdout
+    return "Version: 3.4.23" not in said
+
+
+@known_defect("etcd 3.4.23 does not check them", not etcd_checks_nested_transactions())
+def test_a_viewer_writes_nothing_in_a_nested_transaction(make_cluster):
+    cluster = make_cluster(make_etcd=lambda cluster: DocumentedEtcd(cluster, ["only"]))
+    cluster.cli("certs", "issue", cluster.certs, "--viewer", "noc")
+    cluster.etcd.admit()
+    key, viewer = "/caravan/hosts/a/incarnation", "viewer-noc/operator"
+    assert not put(cluster, key, b"forged", identity=viewer)
+
+    write = field(2, field(2, field(1, key.encode()) + field(2, b"forged")))
+    files = ("ca.crt", f"{viewer}.key", f"{viewer}.crt")
+    credentials = grpc.ssl_channel_credentials(*((cluster.certs / f).read_bytes() for f in files))
+    address = cluster.etcd.url.removeprefix("https://")
+    with grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)]) as channel:
+        call = channel.unary_unary("/etcdserverpb.KV/Txn").future(field(2, field(4, write)))
+        refusal = call.exception(PATIENCE_S)
+        assert refusal is None or refusal.code() == grpc.StatusCode.PERMISSION_DENIED
+    promise(b"forged" not in etcdctl(cluster, "operator", "get", key).stdout, "a viewer wrote")

@@ -22,7 +22,7 @@
 //
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
-//   vms-on/HOST~/UID          records::Vm, as it was when a revival took the VM away from HOST
+//   vms-on/HOST~/UID          the epoch at which a revival took it from HOST, who did, a signature
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against

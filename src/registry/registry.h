@@ -147,8 +147,8 @@ class Registry {
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
   // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
   Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
-  // Those of the VMs that run on `host` which have been given to another host since they came, even
-  // if they have then been deleted there.
+  // Those of the VMs that run on `host` which a signed revival has taken away from it, and for the
+  // others any record, signed by nobody, that has given them to another host since they came.
   Result<std::vector<records::Vm>> superseded_vms(const std::string& host,
                                                   std::span<const records::Vm> vms);
   // Records a copy that an operator revives, unless the VM's record has left the epoch at which

@@ -152,8 +152,7 @@ Status validate(const records::Template& record, const std::string& key) {
 
 Status validate(const records::Vm& vm, const std::string& key) {
   RETURN_IF_ERROR(check_vm(vm));
-  return check_place(key == keys::vm(vm.name()) || key == keys::vm_on(vm.host(), vm.name()) ||
-                         key == keys::displaced(vm.host(), std::to_string(vm.uid())),
+  return check_place(key == keys::vm(vm.name()) || key == keys::vm_on(vm.host(), vm.name()),
                      vm.name());
 }
 

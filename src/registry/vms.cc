@@ -1,6 +1,7 @@
 // Adding, removing and finding VMs. ownership.h explains who owns one.
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <set>
@@ -63,22 +64,38 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
                                          : running.host() == recorded.host();
 }
 
-bool is_displaced(const Snapshot& snapshot, const records::Vm& vm) {
-  const Result<records::Vm> last =
-      decode<records::Vm>(snapshot, keys::displaced(vm.host(), std::to_string(vm.uid())));
-  return last.ok() && last->epoch() >= vm.epoch();
+// What a revival signs in place of a migration's id, which has no spaces.
+std::string taken_from(const std::string& host, uint64_t epoch) {
+  return fmt::format("from {} at {}", host, epoch);
+}
+
+Write mark_displaced(const records::Vm& vm, const std::string& reviver, Signatures& signatures) {
+  return {keys::displaced(vm.host(), std::to_string(vm.uid())),
+          fmt::format("{} {} {}", vm.epoch(), reviver,
+                      signatures.revival(taken_from(vm.host(), vm.epoch()), vm))};
+}
+
+bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
+  const std::vector<std::string> mark =
+      absl::StrSplit(snapshot.value_of(keys::displaced(vm.host(), std::to_string(vm.uid()))),
+                     absl::MaxSplits(' ', 2));
+  uint64_t epoch = 0;
+  return mark.size() == 3 && absl::SimpleAtoi(mark[0], &epoch) && epoch >= vm.epoch() &&
+         signatures.is_revival_by(mark[1], taken_from(vm.host(), epoch), vm, mark[2]);
 }
 
 // Fails if `owner` has said that it runs the VM and may still be doing so. Otherwise it gives the
 // condition that the owner has said nothing since.
-Result<Condition> check_unclaimed(Store& store, const records::Vm& owned,
-                                  const std::string& round) {
+Result<Condition> check_unclaimed(Store& store, const records::Vm& owned, const std::string& round,
+                                  Signatures& signatures) {
   const KeyRange key = KeyRange::only(keys::word(round, owned.host()));
-  ASSIGN_OR_RETURN(const Snapshot now,
-                   store.read({key, KeyRange::only(keys::alive(owned.host()))}));
+  ASSIGN_OR_RETURN(const Snapshot now, store.read({key, KeyRange::only(keys::alive(owned.host())),
+                                                   KeyRange::only(keys::migration_record(round))}));
+  const records::Migration move =
+      decode<records::Migration>(now, keys::migration_record(round)).value_or(records::Migration());
   const Result<records::Word> word = decode<records::Word>(now, key.begin);
   if (word.ok() && std::ranges::count(word->alive(), owned.name()) > 0 &&
-      now.has(keys::alive(owned.host()))) {
+      now.has(keys::alive(owned.host())) && signatures.is_word_of(owned.host(), move, *word)) {
     return error(Code::kFailedPrecondition,
                  "host {0} has said that it runs VM {1}; see `caravan vm show {1}`", owned.host(),
                  owned.name());
@@ -86,11 +103,12 @@ Result<Condition> check_unclaimed(Store& store, const records::Vm& owned,
   return Condition::not_written_since(key, now.revision);
 }
 
-Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms) {
+Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms,
+                               Signatures& signatures) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid())))) continue;
-    if (is_displaced(snapshot, vm)) continue;
+    if (is_displaced(snapshot, vm, signatures)) continue;
     const std::string key = keys::vm(vm.name());
     const Snapshot::Entry* const entry = snapshot.find(key);
     const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
@@ -211,13 +229,14 @@ Status Registry::clear_tombstones(const std::string& host, std::span<const VmId>
 }
 
 Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms) {
+  Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
     std::vector<KeyRange> ranges = own_keys(group);
     ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
     ranges.push_back(KeyRange::under(keys::displaced(self.host)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
-      return plan_reinstatement(snapshot, group);
+      return plan_reinstatement(snapshot, group, signatures);
     }));
   }
   return ok();
@@ -226,6 +245,7 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
 Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& host,
                                                           std::span<const records::Vm> vms) {
   std::vector<records::Vm> superseded;
+  Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
     ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::displaced(host))}));
@@ -233,7 +253,11 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
       const auto known = ownership.vms().find(vm.name());
       const bool elsewhere = known != ownership.vms().end() && known->second.uid() == vm.uid() &&
                              known->second.host() != host && known->second.epoch() >= vm.epoch();
-      if (elsewhere || is_displaced(marks, vm)) superseded.push_back(vm);
+      if (is_displaced(marks, vm, signatures)) {
+        superseded.push_back(vm);
+      } else if (elsewhere) {
+        superseded.push_back(known->second);
+      }
     }
   }
   return superseded;
@@ -262,11 +286,12 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
     revival.conditions.push_back(is_current(self));
     revival.reads = {{key}};
     if (recorded && recorded->host() != self.host) {
-      ASSIGN_OR_RETURN(const Condition silent, check_unclaimed(*store_, *recorded, round));
+      Signatures signatures(security_);
+      ASSIGN_OR_RETURN(const Condition silent,
+                       check_unclaimed(*store_, *recorded, round, signatures));
       revival.conditions.push_back(silent);
       // The VM's own key will not tell that host anything once the VM has been deleted.
-      revival.writes.push_back({keys::displaced(recorded->host(), std::to_string(vm.uid())),
-                                recorded->SerializeAsString()});
+      revival.writes.push_back(mark_displaced(*recorded, self.host, signatures));
     }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();

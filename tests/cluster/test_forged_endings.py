@@ -103,7 +103,6 @@ def test_a_forged_word_does_not_end_the_sources_copy(cluster, hosts):
         b.kill()
         assert put(cluster, f"/caravan/migrations/{id}/word/b", 'alive: "web-0"', "records.Word")
         wait_for_quarantine(a)
-        erase(cluster, f"migrations/{id}/word/b")
         b.start()
         cluster.cli("vm", "revive", "web-0", "--host", "a")
     writers.assert_nothing_lost()

@@ -56,6 +56,20 @@ def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts,
     cluster.assert_no_leaks()
 
 
+def test_a_second_copy_stops_when_the_host_on_its_record_says_that_it_runs_the_vm(
+    cluster, hosts, vm
+):
+    _, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    etcdctl(cluster, "operator", "del", "--prefix", "/caravan/vms-on/b~/")
+    cluster.add_host("c")
+    cluster.cli("drain", "a", "--to", "c")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    assert cluster.placement() == {("c", "running")}
+
+
 def test_the_hosts_find_a_second_copy_that_etcd_hides_from_them(cluster, hosts, vm):
     _, b = hosts
     give_up_on_b(cluster, drain_until(cluster, "confirmed"))
@@ -70,16 +84,18 @@ def test_the_hosts_find_a_second_copy_that_etcd_hides_from_them(cluster, hosts, 
 
 def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluster, hosts, vm):
     """That is what it finds after a false `abort`, and also what a forger could write."""
-    a, _ = hosts
+    a, b = hosts
     before = cluster.vms()[vm]
     id = cluster.begin_slow_drain(bandwidth="1mbit")
     cluster.cli("migration", "cancel", id)
+    b.kill_agent()  # Or it would say that it does not run the VM.
     key = f"/caravan/vms/{vm}"
     record = etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
     # Of a field that comes twice, the last counts. These are the host and the epoch.
     put(cluster, key, record + b"\x12\x01b\x20\x09", identity="operator")
     etcdctl(cluster, "operator", "del", f"/caravan/vms-on/a/{vm}")
     wait_for_quarantine(a, vm)
+    b.start()
     cluster.cli("vm", "revive", vm, "--host", "a")
     after = cluster.vms()[vm]
     assert (after["host"], after["state"], after["pid"]) == ("a", "running", before["pid"])

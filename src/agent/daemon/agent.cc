@@ -12,6 +12,7 @@
 #include "agent/daemon/native_folder.h"
 #include "agent/daemon/native_platform.h"
 #include "agent/daemon/ports.h"
+#include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
@@ -209,7 +210,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
-  Reconciler reconciler(host);
+  Reconciler reconciler(host, challenger(host, ports.tls()));
   Migrations migrations(host, [&](const api::Migration& status) {
     events.note_ending(status);
     reconciler.alert();

@@ -29,6 +29,7 @@ class Ports {
 
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
+  const TlsContext& tls() const { return tls_; }
   Monitor& monitor() { return monitor_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <atomic>
 #include <map>
 #include <set>
 #include <thread>
@@ -26,6 +28,18 @@ records::Migration claim_to(const Host& host, const auto& names) {
   return claim;
 }
 
+void stop_for(const std::string& peer, std::string_view why, Vm& vm) REQUIRES(host_lock) {
+  quarantine_resident(vm);
+  spdlog::warn(
+      "VM {0} is stopped and put in quarantine, because {1} {2}; see `caravan vm show {0}`, and "
+      "then `caravan vm discard` or `caravan vm revive`",
+      vm.name(), peer, why);
+}
+
+bool last_moved(const Vm& vm, const std::string& source, const std::string& destination) {
+  return vm.metadata().route == route_of(source, destination);
+}
+
 // Returns whether that has settled it. A copy that is busy may yet run.
 bool give_way(Host& host, const std::string& peer, const records::Migration& claim) {
   const Locked locked(host.lock);
@@ -35,14 +49,11 @@ bool give_way(Host& host, const std::string& peer, const records::Migration& cla
     if (!vm || raw(vm->metadata().id) != theirs.uid() ||
         raw(vm->metadata().epoch) >= theirs.epoch() || is_quarantined(*vm))
       continue;
+    if (!last_moved(*vm, host.name(), peer) && !last_moved(*vm, peer, host.name())) continue;
     if (!vm->idle()) {
       settled = false;
     } else if (vm->alive()) {
-      quarantine_resident(*vm);
-      spdlog::warn(
-          "VM {0} is stopped and put in quarantine, because {1} runs it too, and got it later; see "
-          "`caravan vm show {0}`, and then `caravan vm discard` or `caravan vm revive`",
-          vm->name(), peer);
+      stop_for(peer, "runs it too, and got it later", *vm);
     }
   }
   return settled;
@@ -62,21 +73,59 @@ Result<records::Migration> hear(Stream& stream) {
   return claim;
 }
 
+Result<records::Migration> exchange_claims(Host& host, const HostEntry& peer,
+                                           const std::string& occasion,
+                                           const records::Migration& ours, const TlsContext& tls) {
+  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(peer.record.data_address()));
+  wire::Hello hello;
+  hello.set_source(host.name());
+  hello.set_migration(occasion);
+  hello.set_stream(wire::Hello::TEMPLATE);
+  ASSIGN_OR_RETURN(const std::unique_ptr<Stream> stream,
+                   greet({peer.record.name(), address}, hello, tls, kSilenceLimit));
+  RETURN_IF_ERROR(say(*stream, ours));
+  return hear(*stream);
+}
+
 // Returns whether there is no need to ask again.
 Result<bool> compare(Host& host, const api::Migration& status, const TlsContext& tls) {
   const records::Migration ours = claim_to(host, status.vms());
   if (ours.vms().empty()) return true;
   ASSIGN_OR_RETURN(const HostEntry source, host.registry.host(status.source()));
-  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(source.record.data_address()));
-  wire::Hello hello;
-  hello.set_source(host.name());
-  hello.set_migration(status.id());
-  hello.set_stream(wire::Hello::TEMPLATE);
-  ASSIGN_OR_RETURN(const std::unique_ptr<Stream> stream,
-                   greet({status.source(), address}, hello, tls, kSilenceLimit));
-  RETURN_IF_ERROR(say(*stream, ours));
-  ASSIGN_OR_RETURN(const records::Migration theirs, hear(*stream));
+  ASSIGN_OR_RETURN(const records::Migration theirs,
+                   exchange_claims(host, source, status.id(), ours, tls));
   return give_way(host, status.source(), theirs) && !theirs.status().in_doubt();
+}
+
+// etcd gives `recorded` to `owner`. A host that cannot be asked is taken to run a VM if it shows
+// signs of life, or if the VM's last migration was to it. The reconciler brings up the others
+// again.
+void challenge(Host& host, const std::string& owner, const std::vector<records::Vm>& recorded,
+               const TlsContext& tls) {
+  const Result<HostEntry> peer = host.registry.host(owner);
+  std::vector<std::string> names;
+  for (const records::Vm& vm : recorded) names.push_back(vm.name());
+  const Result<records::Migration> theirs =
+      peer.ok() ? exchange_claims(host, *peer, "challenge", claim_to(host, names), tls)
+                : peer.status();
+  const Locked locked(host.lock);
+  for (const records::Vm& record : recorded) {
+    const std::shared_ptr<Vm> vm = host.hypervisor.find(record.name());
+    if (!vm || !vm->idle() || !vm->alive()) continue;
+    const auto outranks = [&](const records::Vm& other) {
+      return other.uid() == raw(vm->metadata().id) && other.epoch() >= raw(vm->metadata().epoch);
+    };
+    if (!outranks(record)) continue;
+    if (theirs.ok() && std::ranges::any_of(theirs->vms(), outranks)) {
+      stop_for(owner, "runs it too, and etcd gives it to that host", *vm);
+    } else if (!theirs.ok() &&
+               ((peer.ok() && peer->alive) || last_moved(*vm, host.name(), owner))) {
+      stop_for(owner, "does not answer, and etcd gives it to that host", *vm);
+    } else {
+      spdlog::warn("VM {} runs on: etcd gives it to {}, which has not said that it runs it",
+                   vm->name(), owner);
+    }
+  }
 }
 
 }  // namespace
@@ -104,6 +153,22 @@ void compare_with_sources(Host& host, const Migrations& migrations, const TlsCon
       each = asks && compare(host, status, tls).value_or(false) ? due.erase(each) : std::next(each);
     }
   }
+}
+
+Reconciler::Challenge challenger(Host& host, const TlsContext& tls) {
+  const auto busy = std::make_shared<std::atomic<bool>>(false);
+  return [&host, &tls, busy](const std::vector<records::Vm>& records) {
+    if (busy->exchange(true)) return;
+    std::map<std::string, std::vector<records::Vm>> by_owner;
+    for (const records::Vm& record : records) {
+      std::vector<records::Vm>& group = by_owner[record.host()];
+      if (group.size() < Registry::kMaxGroup) group.push_back(record);
+    }
+    host.platform.spawn("challenge", [&host, &tls, busy, by_owner] {
+      for (const auto& [owner, recorded] : by_owner) challenge(host, owner, recorded, tls);
+      *busy = false;
+    });
+  };
 }
 
 Status answer_comparison(Host& host, Caller& caller) {

@@ -18,6 +18,11 @@ bool at_rest(const Vm& vm) {
   return vm.metadata().standing == Standing::kResident && vm.alive() && vm.idle();
 }
 
+// Only a migration makes a second copy.
+bool may_have_rival(const Vm& vm) {
+  return vm.metadata().route != 0 || vm.metadata().epoch != Epoch{1};
+}
+
 }  // namespace
 
 void Reconciler::attend() {
@@ -119,14 +124,16 @@ Status Reconciler::reinstate_forgotten() {
     forgotten.push_back(record);
   }
   Status status;
+  std::vector<records::Vm> doubtful;
   host_.lock.unlocked([&] {
-    status = quarantine_superseded(forgotten);
+    status = quarantine_superseded(forgotten, doubtful);
     if (status.ok()) status = reinstate(forgotten);
   });
   for (const auto& vm : held) {
     if (vm->activity == Activity::kReinstating) vm->activity = Activity::kNone;
   }
   locked.unlock();
+  if (!doubtful.empty()) challenge_(std::move(doubtful));
   // One may be missing because it has been deleted since the look for those.
   return status.ok() && !held.empty() ? end_deleted() : status;
 }
@@ -142,7 +149,8 @@ Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> r
 
 // Takes them out of `records`, whose guests are held. Whoever can write to etcd may have forged
 // what this goes by, and the copy may have writes that the other lacks, so it is never freed.
-Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records) {
+Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records,
+                                         std::vector<records::Vm>& doubtful) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> superseded,
                    host_.registry.superseded_vms(host_.name(), records));
   const Locked locked(host_.lock);
@@ -150,6 +158,15 @@ Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records) {
     std::erase_if(records, [&](const records::Vm& each) { return each.uid() == record.uid(); });
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
     if (!vm || !vm->alive()) continue;
+    if (!may_have_rival(*vm)) {
+      spdlog::warn("VM {} runs on: etcd gives it to another host, but it has never left this one",
+                   vm->name());
+      continue;
+    }
+    if (challenge_ && record.host() != host_.name()) {
+      doubtful.push_back(record);
+      continue;
+    }
     quarantine_resident(*vm);
     spdlog::warn(
         "VM {0} is stopped and put in quarantine, because etcd has given it to another host; see "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -17,7 +18,13 @@ namespace caravan {
 // everything here without the lock.
 class Reconciler {
  public:
-  explicit Reconciler(Host& host) : host_(host) {}
+  // Anybody may have written a record that gives a guest to another host. This is to find out from
+  // that host, without blocking, and to stop the guest if need be. Without one, records are
+  // believed.
+  using Challenge = std::function<void(std::vector<records::Vm>)>;
+
+  explicit Reconciler(Host& host, Challenge challenge = nullptr)
+      : host_(host), challenge_(std::move(challenge)) {}
 
   // Guests that are busy are left for a later time.
   Status reconcile();
@@ -32,11 +39,13 @@ class Reconciler {
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
-  Status quarantine_superseded(std::vector<records::Vm>& records);
+  Status quarantine_superseded(std::vector<records::Vm>& records,
+                               std::vector<records::Vm>& doubtful);
   Status reinstate(const std::vector<records::Vm>& records);
   bool is_migrating() const;
 
   Host& host_;
+  const Challenge challenge_;
   Instant last_call_{};
   Instant next_look_{};
   Instant watchful_until_{};

@@ -57,7 +57,7 @@ class Answerer {
     if (committing && host_.name() == terms_.source) {
       ASSIGN_OR_RETURN(const Outcome outcome,
                        host_.registry.concede(host_.self, id_of(decide.round)));
-      return Decided{decide.round.number, outcome};
+      return checked(decide.round, outcome);
     }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
@@ -67,11 +67,7 @@ class Answerer {
                  outcome == Outcome::kCommit ? "commit" : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
     if (committing && outcome == Outcome::kCommit) fault_point("won");
-    if (committing && outcome == Outcome::kAbort && needs_signatures(decide.round)) {
-      ASSIGN_OR_RETURN(const bool genuine,
-                       host_.registry.is_abort_signed(record_of(decide.round).status()));
-      return Decided{decide.round.number, outcome, /*suspect=*/!genuine};
-    }
+    if (committing) return checked(decide.round, outcome);
     return Decided{decide.round.number, outcome};
   }
 
@@ -155,6 +151,14 @@ class Answerer {
     return !any_old;
   }
 
+  // For a host that has not asked for an `abort`.
+  Result<Event> checked(const Round& round, Outcome outcome) const {
+    if (outcome != Outcome::kAbort || !needs_signatures(round))
+      return Decided{round.number, outcome};
+    ASSIGN_OR_RETURN(const bool genuine, host_.registry.is_abort_signed(record_of(round).status()));
+    return Decided{round.number, outcome, /*suspect=*/!genuine};
+  }
+
   // Those of the guests that seem to be gone for which there is no signed tombstone or revival.
   Result<Guests> without_proof(const Round& round, Guests gone) const {
     if (gone.empty() || !needs_signatures(round)) return Guests{};
@@ -178,7 +182,7 @@ class Answerer {
 
   Result<Event> news_of(const Round& round, const Decision& decision) const {
     if (!decision.outcome) return Reachable{};
-    if (!decision.arrivals) return Decided{round.number, *decision.outcome};
+    if (!decision.arrivals) return checked(round, *decision.outcome);
     Listed listed{round.number, among(round, decision.arrivals->vms())};
     const Guests gone = among(round, decision.gone);
     ASSIGN_OR_RETURN(listed.missing, without_proof(round, gone));

@@ -198,6 +198,13 @@ Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
     note_commit(state.progress, turn);
     return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
   }
+  // This host has lost a guest, or it would have asked for that itself. Its own `Abort` would have
+  // the destination end the only copy.
+  if (decided.suspect) {
+    const Ended ending = abort(turn);
+    turn.send(Failing{ending.reason});
+    return Over{ending};
+  }
   if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
   unenrol(state.round, turn);
   state.progress.kept.clear();

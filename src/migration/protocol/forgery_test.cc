@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
+#include "migration/protocol/protocol.h"
 #include "migration/protocol/testing.h"
 
 namespace caravan::protocol {
@@ -43,6 +46,25 @@ TEST(Forgery, ADestinationEndsNothingOnASuspectAbort) {
 }
 
 // clang-format on
+
+TEST(Forgery, ASourceThatHasLostAGuestDoesNotRepeatASuspectAbort) {
+  const Terms terms{.source = "a", .destination = "b", .vms = {"x", "y"}};
+  const auto last_words = [&](bool suspect) {
+    const auto look = [](GuestIndex guest) {
+      return guest == kA ? Holding::kRunnable : Holding::kNothing;
+    };
+    SourceProtocol::State state = SourceProtocol(terms).state();
+    state.commit = source_commit::Deciding{kBothKept, kBoth, Outcome::kCommit};
+    SourceProtocol source(terms, state);
+    return std::ranges::count_if(
+        source.step(Decided{0, Outcome::kAbort, suspect}, Instant{}, look), [](const Effect& each) {
+          const auto* const send = std::get_if<Send>(&each);
+          return send != nullptr && std::holds_alternative<Abort>(send->message);
+        });
+  };
+  EXPECT_EQ(last_words(false), 1);
+  EXPECT_EQ(last_words(true), 0);
+}
 
 }  // namespace
 }  // namespace caravan::protocol

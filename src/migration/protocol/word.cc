@@ -1,5 +1,7 @@
 #include "migration/protocol/word.h"
 
+#include <algorithm>
+
 namespace caravan::protocol::word {
 namespace {
 
@@ -61,7 +63,14 @@ Next on(const State& state, const Listed& listed, Turn& turn) {
   return kStay;
 }
 
+bool is_failing(const Effect& effect) {
+  const auto* const send = std::get_if<Send>(&effect);
+  return send != nullptr && std::holds_alternative<Failing>(send->message);
+}
+
+// An end that comes with a `Failing` leaves the peer to go by etcd.
 Next on(const State& state, const Ended& end, Turn& turn) {
+  if (std::ranges::any_of(turn.effects, is_failing)) return kStay;
   if (end.verdict != Verdict::kCommitted) turn.send(Abort{end.reason, last_round(state)});
   return kStay;
 }

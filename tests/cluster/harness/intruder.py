@@ -31,6 +31,11 @@ def _encode(kind, text):
     return _protoc(f"--encode=caravan.wire.{kind}", text.encode())
 
 
+def encoded(kind, text):
+    """A message such as `records.Vm`, from protobuf's text format."""
+    return _protoc(f"--encode=caravan.{kind}", text.encode())
+
+
 def etcdctl(cluster, identity, *words, input=None):
     """Runs etcdctl with one of the cluster's identities, such as `host-a`."""
     stem = cluster.certs / identity
@@ -44,7 +49,7 @@ def etcdctl(cluster, identity, *words, input=None):
 def put(cluster, key, value, kind=None, identity="host-h1"):
     """Writes bytes, or a message of that `kind` from protobuf's text format, if etcd allows it."""
     if kind:
-        value = _protoc(f"--encode=caravan.{kind}", value.encode())
+        value = encoded(kind, value)
     done = etcdctl(cluster, identity, "put", key, input=value)
     assert done.returncode == 0 or b"permission denied" in done.stderr, done.stderr
     return done.returncode == 0
@@ -148,7 +153,7 @@ class WireStream:
         return welcome and welcome[0]
 
     def send(self, text, payload=b"", kind="Header"):
-        header = _encode(kind, text)
+        header = text if isinstance(text, bytes) else _encode(kind, text)
         self._connection.sendall(struct.pack("<II", len(header), len(payload)) + header + payload)
 
     def messages(self):

@@ -1,0 +1,92 @@
+"""The rule that stops a second copy of a VM gives a forger no way to stop the only one."""
+
+import pytest
+from harness import GuestClient, apply_herd, wait_until
+from harness.intruder import WireStream, connect, data_address, encoded, etcdctl, put, record_at
+
+VM = "web-0"
+
+
+@pytest.fixture
+def home(cluster):
+    """`b`, to which the VM has moved from `a`. The forger has the certificate of `c`."""
+    _, b, _ = (cluster.add_host(name) for name in "abc")
+    apply_herd(cluster, count=1)
+    cluster.cli("drain", "a", "--to", "b")
+    return b
+
+
+def uid_of(cluster):
+    return record_at(cluster, f"/caravan/vms/{VM}", "records.Vm")["uid"]
+
+
+def record_on(cluster, host):
+    return f'name: "{VM}" host: "{host}" uid: {uid_of(cluster)} epoch: 9 pages: 1'
+
+
+def let_look(cluster, host):
+    """Has the host compare its VMs with etcd, and asserts that the VM then still runs."""
+    etcdctl(cluster, "host-c", "del", f"/caravan/vms-on/{host.name}/{VM}")
+    host.kill_agent()
+    host.start()
+    verdicts = [f"VM {VM} {verdict}" for verdict in ("runs on", "is recorded again", "is stopped")]
+    wait_until(lambda: any(each in host.log() for each in verdicts), "the agent's verdict")
+    assert f"VM {VM} is stopped" not in host.log()
+
+
+def give_away(cluster, home, to):
+    address = cluster.vms()[VM]["address"]
+    assert put(cluster, f"/caravan/vms/{VM}", record_on(cluster, to), "records.Vm", "host-c")
+    let_look(cluster, home)
+    assert GuestClient(address)("PING")
+
+
+@pytest.mark.parametrize("to", ["a", "c", "nobody"])
+def test_a_record_stops_no_vm_unless_the_host_that_it_names_runs_it(cluster, home, to):
+    give_away(cluster, home, to)
+
+
+def test_nor_does_one_that_names_a_source_that_has_been_switched_off(cluster, home):
+    cluster.hosts["a"].kill_agent()
+    alive = ("get", "--keys-only", "/caravan/hosts/a/alive")
+    wait_until(lambda: not etcdctl(cluster, "operator", *alive).stdout, "a's lease to end")
+    give_away(cluster, home, "a")
+
+
+def test_a_mark_of_a_revival_counts_only_if_it_is_signed(cluster, home):
+    assert put(cluster, f"/caravan/vms-on/b~/{uid_of(cluster)}", b"9 a x", identity="host-c")
+    etcdctl(cluster, "host-c", "del", f"/caravan/vms/{VM}")
+    let_look(cluster, home)
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_a_third_host_cannot_simply_claim_a_vm(cluster, home):
+    with connect(data_address(cluster, "b"), cluster.certs / "host-c") as connection:
+        stream = WireStream(connection)
+        assert stream.greet("c", stream="TEMPLATE") == ""
+        stream.send(encoded("records.Migration", f"vms {{ {record_on(cluster, 'c')} }}"))
+        assert connection.recv(8), "b answers once it has dealt with the claim"
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_nothing_stops_a_vm_that_has_never_been_in_a_migration(cluster):
+    a, c = (cluster.add_host(name) for name in "ac")
+    apply_herd(cluster, count=1)
+    silence(cluster, c)
+    give_away(cluster, a, "c")
+
+
+def silence(cluster, host):
+    """It shows signs of life in etcd, and cannot be asked."""
+    host.kill_agent()
+    assert put(cluster, f"/caravan/hosts/{host.name}/alive", b"1", identity=f"host-{host.name}")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a host that is on a VM's record, and lives, cannot be told from its true owner",
+)
+def test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm(cluster, home):
+    silence(cluster, cluster.hosts["c"])
+    give_away(cluster, home, "c")

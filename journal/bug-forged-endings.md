@@ -39,7 +39,11 @@ Five of the six tests of `test_forged_endings.py` fail at 411e67d. The sixth sho
   third host, or if its agent was down for as long as the tombstone stayed. A VM that was deleted with `--force` comes back if the signer's certificate has expired or been
   revoked before its host returns.
 
-## What is left
+## Two more, mended later
 
-A source that reads a forged abort still tells the destination over the link that it has aborted, and the destination then ends its copies. A lent VM whose process on the source
-has died gets a new one, so that loses a VM only if no new process will start there.
+A source that read a forged abort told the destination over the link that it had aborted, and the destination then ended its copies. That lost a VM whose process on the source had died
+and could not be replaced. A source that has lost a VM now says only `Failing` after an abort that is not signed, so the destination keeps its copies in quarantine
+(`Forgery.ASourceThatHasLostAGuestDoesNotRepeatASuspectAbort`).
+
+A forged word made `vm revive` refuse. It now heeds only a signed one, so `test_a_forged_word_does_not_end_the_sources_copy` no longer erases the forgery first.
+The cost is that `vm revive --force` does not heed the word of an agent of 411e67d, as it did not then.

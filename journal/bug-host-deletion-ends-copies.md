@@ -14,3 +14,5 @@ If that host does not answer, the VMs of which it may have the only copies are r
 and `DeletingADeadSourceEndsAMigrationOfWhichItsDestinationHasNothing`.
 
 **Cost.** A VM that passes to a silent host keeps its name until it or that host is deleted.
+
+An independent check read the fix with either end dead, silent or returning, and found no way to end an only copy. It ran no case of its own.

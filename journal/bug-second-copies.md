@@ -16,6 +16,16 @@ A forger can hide all that from a host. So a destination also calls the source a
 
 **Cost.** One more read of etcd every 1.5 s around a migration, and one small key for each revival, which is never erased.
 Both copies run until the loser's agent next reaches etcd, and what clients wrote to the loser stays in its quarantined copy.
-Whoever can write to etcd can now stop a VM with a forged record, though `vm revive` runs it again with nothing lost.
 Each migration costs one more short connection, which an older source turns away. The destination finds the source's address in etcd, and forgets to call if its agent restarts,
-so a forger who also spoils that address, or is lucky with a restart, can still keep both copies running. Any host can stop a VM by claiming a later epoch.
+so a forger who also spoils that address, or is lucky with a restart, can still keep both copies running.
+
+## The rule let anybody stop any VM
+
+An independent check ran the fix with real processes, and found that one forged record, or one unasked claim on the data port, put any VM in quarantine. By reading, so did a forged mark.
+Now a VM that has never been in a migration is never stopped, the mark of a revival is signed, and an unasked claim counts only from the other end of the VM's last migration.
+A record only makes the host ask the host that it names. The copy stops if that one runs the VM too, or is silent and either shows signs of life or was the VM's last destination.
+`tests/cluster/test_forged_owners.py` shows it. `test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it` now kills the other agent, which would otherwise deny the forged record.
+
+That costs a short connection, and up to a few seconds more in which two copies run. If etcd has no signed mark, and the winner has no agent and was not the last destination, both run until it has one.
+A host that lies in its own name can still stop a VM that has moved, which `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` shows as an expected failure.
+Telling it from a true owner would take a chain of signed handovers that travels with each VM.

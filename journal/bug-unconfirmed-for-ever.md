@@ -12,3 +12,5 @@ ends it on a cancel once the VMs are deleted, and not before, since the destinat
 **Tests.** `Words.ANewAgentWaitsForNoWordOnVmsThatAreDeleted`, `ANewAgentKeepsToTheEndThatTheLastOneReported` and `ACancelEndsTheWaitOfAnEmptySourceOnlyOnceTheVmsAreDeleted`.
 
 **Cost.** A new agent that waits for a word reads the destination's list of VMs at each poll.
+
+An independent check read the fix, and found no record that it closes while a host may have an only copy. It ran no case of its own.

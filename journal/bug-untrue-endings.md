@@ -13,3 +13,5 @@
 `migration show` can take up to 15 s longer while a source lags behind etcd, or 3 s if that is in doubt, and an agent that denies a VM up to 250 ms, after which it answers without having noted it.
 `shared_frames_sent` and `private_pages_sent` stay in JSON when the other figures are unknown, as the least that was sent.
 A VM in quarantine after a cancel is still among `committed_vms`, as the guide says.
+
+An independent check read the fixes, looking for a VM that is remembered as `lost` while a copy lives, and found none. It ran no case of its own.

@@ -14,3 +14,5 @@ It believes that byte to be a quarantine only where a commit and a list of arriv
 
 **Cost.** One new field in a migration's record, which older agents ignore. A source that reboots with an open record of 411e67d waits for its destination to end it.
 A copy from f70948f that had seen its commit still goes into quarantine if the list gives it away, or if it was in a round of `--commit each`.
+
+An independent check read the fix against the records and marks that 411e67d leaves before leave, after it and in quarantine, and found no fault. It ran no case of its own.

@@ -11,3 +11,5 @@ Case: `guests:upgraded_agent_is_shut_out_of_etcd`.
 **Tests.** `tests/cluster/test_package_upgrade.py`. It gives the script a stand-in for such a VM, and does not install over a real e3a8a32.
 
 **Cost.** An upgrade has one more step, and a host with VMs of an older layout must be drained first.
+
+An independent check read the script, and found no fault. It ran nothing.

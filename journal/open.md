@@ -44,6 +44,11 @@ These are all that failed of a million at b284c63.
 - While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
 - If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
 
+## Second copies
+
+- A host that lies in its own name can have a VM that has ever been in a migration put in quarantine ([bug-second-copies.md](bug-second-copies.md#the-rule-let-anybody-stop-any-vm)).
+- A second copy that is itself being migrated is stopped only when that migration ends. We know that from reading alone.
+
 ## Templates, hosts and the command line
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).

@@ -57,3 +57,17 @@ def test_an_operator_can_vouch_for_a_member_whose_peer_is_gone(etcd):
     vouched.touch()
     wait_until(lambda: ask(etcd, "two", "put /key value"), "a write")
     assert not vouched.exists()
+
+
+def test_a_member_starts_while_etcd_is_full(etcd):
+    etcd.members["three"].close()
+    etcd.start_member("three", "existing", ETCD_QUOTA_BACKEND_BYTES="1")
+
+    def full():
+        ask(etcd, "three", "put /key value")
+        return "NOSPACE" in str(ask(etcd, "three", "alarm list"))
+
+    wait_until(full, "the alarm")
+    etcd.members["two"].kill()
+    etcd.members["two"].start()
+    wait_until(lambda: ask(etcd, "two", "get /key"), "the member to answer")

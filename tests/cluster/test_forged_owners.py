@@ -70,7 +70,7 @@ def test_a_third_host_cannot_simply_claim_a_vm(cluster, home):
 
 
 def test_nothing_stops_a_vm_that_has_never_been_in_a_migration(cluster):
-    a, c = (cluster.add_host(name) for name in "ac")
+    a, _, c = (cluster.add_host(name) for name in "abc")
     apply_herd(cluster, count=1)
     silence(cluster, c)
     give_away(cluster, a, "c")

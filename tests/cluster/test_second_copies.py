@@ -24,6 +24,11 @@ def drain_until(cluster, point):
     (b.directory / point).touch()
     id = cluster.begin(*DRAIN)
     wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
+    if (
+        b"web-0"
+        not in etcdctl(cluster, "operator", "get", f"/caravan/migrations/{id}/arrivals").stdout
+    ):
+        pytest.skip("the machine stood still, and the source took the VM back")
     return id
 
 

@@ -61,10 +61,10 @@ class DocumentedEtcd:
     def admit(self):
         self.follow("Turning on access control")
 
-    def start_member(self, name, state):
+    def start_member(self, name, state, **variables):
         script = commands_under("Starting a member").replace("/etc/default/etcd", "settings")
         command = ["sh", "-c", AS_DEBIANS_UNIT + script]
-        environment = self._environment | self.settings[name] | {"STATE": state}
+        environment = self._environment | self.settings[name] | {"STATE": state} | variables
         self.members[name] = Daemon(command, self._directory / name, environment)
         self.members[name].start()
 

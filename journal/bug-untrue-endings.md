@@ -11,7 +11,8 @@
 
 **Cost.** There are two new fields in a status and two new kinds of key, which need no new permission. Scripts must allow for figures that are absent.
 `migration show` can take up to 15 s longer while a source lags behind etcd, or 3 s if that is in doubt, and an agent that denies a VM up to 250 ms, after which it answers without having noted it.
-`shared_frames_sent` and `private_pages_sent` stay in JSON when the other figures are unknown, as the least that was sent.
+`shared_frames_sent`, `shared_frames_resent`, `private_pages_sent`, `faults` and `fault_requests` stay in JSON when the other figures are unknown, as lower bounds.
+Three of them were left out at first, which broke the scripts of an independent check.
 A VM in quarantine after a cancel is still among `committed_vms`, as the guide says.
 
 An independent check read the fixes, looking for a VM that is remembered as `lost` while a copy lives, and found none. It ran no case of its own.

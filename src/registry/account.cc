@@ -87,12 +87,12 @@ void Account::apply_to(api::Migration& status) const {
   }
 }
 
+// The counts of frames, pages and faults that scripts read stay, as the least that there were.
 void disown_figures(api::Migration& status) {
   status.clear_unknown_figures();
   for (const char* const field :
        {"seconds", "footprint_bytes", "linked_bytes", "destination_free_bytes",
-        "growth_bytes_per_s", "wire_bytes", "reverse_wire_bytes", "round_trip_ms",
-        "shared_frames_resent", "pages_dirtied", "faults", "fault_requests",
+        "growth_bytes_per_s", "wire_bytes", "reverse_wire_bytes", "round_trip_ms", "pages_dirtied",
         "shared_fault_requests", "checkpoints", "pages_verified", "stall_ms", "fault_ms"})
     status.add_unknown_figures(field);
 }

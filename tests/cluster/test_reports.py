@@ -194,6 +194,7 @@ def test_a_restarted_source_claims_no_figure_that_it_does_not_know(cluster, host
     wait_until(lambda: a.copies() == 0, "the copies to be freed")
     status = cluster.outcome(id)
     assert {"seconds", "stall_ms", "wire_bytes"}.isdisjoint(status)
+    assert {"shared_frames_resent", "faults", "fault_requests"} <= set(status)
     assert status["pages_verified"] * PAGE == status["unshared_bytes"] > 0
     for verb in ("show", "watch"):
         text = cluster.cli.run("migration", verb, id).stdout.decode()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import grpc
 import pytest
-from harness import FAILED, wait_until
+from harness import FAILED, GuestClient, wait_until
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.gate import Gate
@@ -28,6 +28,32 @@ def known_defect(reason, condition=True):
 def promise(kept, otherwise):
     if not kept:
         raise Defect(otherwise)
+
+
+@known_defect("nothing else leads to the VMs")
+def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty(cluster, host):
+    """A state folder at another path gives another token, as if 411e67d had chosen the first."""
+    vm = cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
+    host.kill_agent()
+    host.command[host.command.index(host.state_dir.as_posix())] += "-new"
+    cluster.etcd.close()
+    cluster.etcd.start()
+    host.start()
+    cluster.add_host("b")
+    report = cluster.cli("drain", "a", "--to", "b")
+    if report["source_empty"] and not cluster.vms():
+        promise(not GuestClient(vm["address"])("PING"), "its VM still serves there")
+
+
+@known_defect("a revocation voids the operator's tombstones")
+def test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked(cluster, host):
+    ada = cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")["certs"]
+    cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
+    host.kill_agent()
+    cluster.cli("vm", "delete", "vm", "--force", "--certs", ada)
+    cluster.cli("certs", "revoke", "--operator", "ada")
+    host.start()
+    promise(host.copies() == 0, "it is back")
 
 
 @known_defect("a silent source's files are not read")

@@ -1,0 +1,31 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "outcomes/drain.h"
+
+namespace caravan::sim {
+namespace {
+
+// Expected to fail: journal/open.md has it. Any change shuffles the timing, so it tries several.
+TEST(Trickle, KeepsNoClientWaitingForOverASecond) {
+  Drain drain{
+      .scenario =
+          load_scenario(CARAVAN_SOURCE_DIR "/scenarios/lumenfield.toml", {1.0 / 2048}).value(),
+      .limit = 40s};
+  for (GuestSet& set : drain.scenario.sets) set.count = 2;
+  drain.options.set_mode(api::MigrationOptions::POSTCOPY);
+  double worst_ms = 0;
+  for (const double back_mbit : {0.3, 0.4, 0.5, 0.6, 0.8}) {
+    drain.weather = {{30, 30}, 1ms, {{500ms, {30, back_mbit}}, {9s, {30, 30}}}};
+    const Figures figures = measure(drain).value();
+    ASSERT_EQ(figures.state, api::Migration::COMMITTED);
+    worst_ms = std::max(worst_ms, figures.worst_stall_ms);
+  }
+  EXPECT_LT(worst_ms, 5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_ms, 1000), "worst_ms");
+}
+
+}  // namespace
+}  // namespace caravan::sim

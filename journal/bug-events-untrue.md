@@ -19,3 +19,5 @@
 **The cause and the fix.** The event always named the bandwidth and nothing else. It now names what the request sets, at no cost.
 
 **Test.** `test_a_change_of_settings_names_only_what_was_changed` in `test_events.py`.
+
+An independent check read both fixes and their tests, and found no fault. It ran nothing against them.

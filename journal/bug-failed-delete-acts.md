@@ -22,3 +22,13 @@ then names the VMs that have been deleted.
 **Tests.** `ClientTest.DeletesNothingIfOneHostWouldRefuse`, `ClientTest.ADeletionThatAHostFailsAfterAllSaysWhatIsKnown`, and `test_a_deletion_that_one_host_would_refuse_deletes_nothing` in `test_vm_commands.py`.
 
 **The cost.** The API has a new call, `CheckDeletion`, and a deletion on several hosts takes one more round trip. An older agent is taken to agree.
+
+## What an independent check found
+
+It read both fixes, and staged two more faults with real processes.
+
+- `CheckDeletion` did not wait for a dry run, so a dry run on one host made a deletion on two fail. It waits now. The test is `test_a_dry_run_does_not_keep_one_of_several_hosts_from_agreeing`.
+- `vm pause` and `vm resume` had the same bug as `vm delete`: they failed for a VM that was being dumped, and changed those on other hosts. They now ask every host first, by the same call,
+  and name the VMs that they have changed if a host fails after that. That costs one more round trip, and a read of etcd on each host. The test is `test_an_order_that_one_host_would_refuse_changes_no_vm`.
+
+The host that fails between the two calls is **still open**. `test_a_deletion_that_fails_deletes_nothing` shows it, and is expected to fail.

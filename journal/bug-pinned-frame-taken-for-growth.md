@@ -10,3 +10,5 @@ landing, and when a lent VM wrote a page that the audit was hashing. With no fra
 **Tests.** `ExactFit.*` in `tests/sim`.
 
 **The cost.** On a destination with no frame to spare, such a message or write waits for one copy or hash. No format or message changed.
+
+An independent check read the fix, and looked for a page that a second attempt would skip or land twice. It found none, and ran nothing against it.

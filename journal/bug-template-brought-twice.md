@@ -18,3 +18,6 @@ Letting one party at a time bring a template was weighed too. A paused drain wou
 
 **The cost.** While two parties bring a template, it is sent twice and needs room twice, as before. A VM is stopped for the time that it takes to change 128 entries of its table,
 once for each 128 pages that are merged. Sharing that an older agent has lost does not come back. No format or message changed.
+
+An independent check read the change to the simulator's judge of P7. It excuses two frames only if the host's own index marks both as the same page of the same template, which is the merging that P7 asks for.
+So it trusts that index, and leaves a wrong mark to the judge of P1, which compares the bytes.

@@ -19,3 +19,11 @@ An independent check ran the suite of 411e67d on a very busy machine. Twelve tes
 ## What it cost
 
 Five scenarios run twice in each of five modes. The system did not change.
+
+## A reason that was read too early, and tests that skipped
+
+`test_a_migration_ends_when_either_host_is_revoked` could read the reason between the destination's `abort` in etcd and its closing of the record. A revoked source cannot be asked, so the reason then says only that
+the outcome is from the registry, which is true. The test now waits for the same words.
+
+Three tests in `test_forged_endings.py` skipped if the source had kept the VM, which a stall of the machine can cause, but so could a bug. They no longer skip. Two drain again, and fail after five such drains.
+The third holds the source's own abort back from etcd.

@@ -25,3 +25,6 @@ clock that is behind does not lose its own events either.
 
 **The cost.** The record has two new fields, and keeps the old one for older agents. A reboot or the upgrade starts the ten minutes afresh. The ports of a host that never comes back from a reboot
 stay taken, even if they were cooling down.
+
+An independent check read both fixes, and looked for one wrong clock, ahead or behind, that would erase a recent event or free a port early. It found none, and ran nothing against them.
+It found `Events.OnlyOldOnesExpire` as strict as it was: the test only has the other host's event that the sweep now needs.

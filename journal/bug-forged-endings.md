@@ -43,7 +43,7 @@ Five of the six tests of `test_forged_endings.py` fail at 411e67d. The sixth sho
 
 A source that read a forged abort told the destination over the link that it had aborted, and the destination then ended its copies. That lost a VM whose process on the source had died
 and could not be replaced. A source that has lost a VM now says only `Failing` after an abort that is not signed, so the destination keeps its copies in quarantine
-(`Forgery.ASourceThatHasLostAGuestDoesNotRepeatASuspectAbort`).
+(`Forgery.ASourceThatHasLostAGuestDoesNotRepeatASuspectAbort`). An independent check staged it with real processes: the VM was lost before, and can be revived now.
 
 A forged word made `vm revive` refuse. It now heeds only a signed one, so `test_a_forged_word_does_not_end_the_sources_copy` no longer erases the forgery first.
 The cost is that `vm revive --force` does not heed the word of an agent of 411e67d, as it did not then.

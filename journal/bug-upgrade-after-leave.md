@@ -15,4 +15,5 @@ It believes that byte to be a quarantine only where a commit and a list of arriv
 **Cost.** One new field in a migration's record, which older agents ignore. A source that reboots with an open record of 411e67d waits for its destination to end it.
 A copy from f70948f that had seen its commit still goes into quarantine if the list gives it away, or if it was in a round of `--commit each`.
 
-An independent check read the fix against the records and marks that 411e67d leaves before leave, after it and in quarantine, and found no fault. It ran no case of its own.
+An independent check read the fix against the records and marks that 411e67d leaves before leave, after it and in quarantine, and found no fault.
+It then upgraded the source, the destination or both from 411e67d with real processes, at three points of the commit and in both kinds of round. In all 18 runs each VM ran once, with no write lost.

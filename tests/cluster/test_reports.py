@@ -201,6 +201,16 @@ def test_a_restarted_source_claims_no_figure_that_it_does_not_know(cluster, host
         assert "had its figures" in text and " ms" not in text
 
 
+def test_a_source_that_is_stopped_records_the_end_that_it_has_reported(cluster):
+    a, _ = (cluster.add_host(name) for name in "ab")
+    apply_herd(cluster, count=1)
+    id = cluster.begin_slow_drain(bandwidth="1mbit")
+    a.interrupt()
+    state = cluster.cli("migration", "show", id, expect=None)["state"]
+    a.start()
+    assert state == "aborted"
+
+
 def rounds_won(host):
     return host.log().count("etcd says commit")
 

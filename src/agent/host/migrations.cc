@@ -229,6 +229,16 @@ void Migrations::cancel_all(const std::string& reason) {
             all, [](const auto& entry) { return is_final(entry.second->status()); });
       },
       kSilenceLimit + kLeaseWait);
+  // Once this agent has gone, only etcd can repeat the ends that it has reported.
+  const auto unrecorded = [&](const auto& entry) {
+    const api::Migration status = entry.second->status();
+    return is_final(status) && status.quarantined_vms().empty() && attending(entry.first);
+  };
+  host_.lock.wait_until(
+      [&]() REQUIRES(host_lock) {
+        return host_.registry_away || std::ranges::none_of(all, unrecorded);
+      },
+      kSilenceLimit);
 }
 
 void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link) {

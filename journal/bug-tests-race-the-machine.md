@@ -26,4 +26,4 @@ Five scenarios run twice in each of five modes. The system did not change.
 the outcome is from the registry, which is true. The test now waits for the same words.
 
 Three tests in `test_forged_endings.py` skipped if the source had kept the VM, which a stall of the machine can cause, but so could a bug. They no longer skip. Two drain again, and fail after five such drains.
-The third holds the source's own abort back from etcd.
+The third holds the source's own abort back from etcd. The tests of `test_second_copies.py` drain again in the same way.

@@ -39,12 +39,12 @@ def restart(host):
     host.start()
 
 
-def drain_until(cluster, point):
+def drain_until(cluster, point, resume_within="10m"):
     """If the machine stands still for a lease, the source rightly keeps the VM, and drains anew."""
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     for _ in range(5):
         (b.directory / point).touch()
-        id = cluster.begin("drain", "a", "--to", "b", "--resume-within", "10m")
+        id = cluster.begin("drain", "a", "--to", "b", "--resume-within", resume_within)
         aborted = f"migration={id} state=aborted"
         wait_until(lambda: process_state(b.pid) == "T" or aborted in a.log(), f"b to reach {point}")
         if process_state(b.pid) == "T" and (

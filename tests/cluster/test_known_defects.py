@@ -10,8 +10,10 @@ from harness import FAILED, GuestClient, wait_until
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.gate import Gate
-from harness.intruder import etcdctl, put
+from harness.intruder import data_address, etcdctl, put
+from test_forged_endings import value_of
 from test_last_copy import drain_whose_source_falls_silent, spoil_file
+from test_second_copies import drain_until, give_up_on_b, hosts, vm  # noqa
 from test_templates import host, image  # noqa
 
 # flake8: noqa: F811 (the fixtures are imported)
@@ -30,10 +32,30 @@ def promise(kept, otherwise):
         raise Defect(otherwise)
 
 
+@known_defect("the destination finds the source's address in etcd")
+def test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too(cluster, hosts, vm):
+    a, b = hosts
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    index, address = f"/caravan/vms-on/b/{vm}", "/caravan/hosts/a/record"
+    owned, record = (value_of(cluster, key.removeprefix("/caravan/")) for key in (index, address))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    true = data_address(cluster, "a").encode()
+    ip, port = true.split(b":")
+    nowhere = ip + b":" + b"1".zfill(len(port))
+    assert put(cluster, address, record[:-1].replace(true, nowhere), identity="operator")
+    assert put(cluster, index, owned[:-1], identity="operator")
+    b.thaw()
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: b.show().get("vms_set_aside"), "b to stop its copy", within_s=8)
+    running = [each for each in (a.show(), b.show()) if each["vms"] > len(each["vms_set_aside"])]
+    assert running
+    promise(len(running) == 1, "both copies run")
+
+
 @known_defect("nothing else leads to the VMs")
 def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty(cluster, host):
     """A state folder at another path gives another token, as if 411e67d had chosen the first."""
-    vm = cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
+    made = cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
     host.kill_agent()
     host.command[host.command.index(host.state_dir.as_posix())] += "-new"
     cluster.etcd.close()
@@ -42,7 +64,7 @@ def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_emp
     cluster.add_host("b")
     report = cluster.cli("drain", "a", "--to", "b")
     if report["source_empty"] and not cluster.vms():
-        promise(not GuestClient(vm["address"])("PING"), "its VM still serves there")
+        promise(not GuestClient(made["address"])("PING"), "its VM still serves there")
 
 
 @known_defect("a revocation voids the operator's tombstones")

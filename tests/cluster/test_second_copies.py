@@ -1,8 +1,8 @@
 """Whatever has made a VM run on two hosts, one of them stops it."""
 
 import pytest
+import test_forged_endings
 from harness import apply_herd, wait_until
-from harness.daemon import process_state
 from harness.intruder import etcdctl, put
 from test_amnesia import back_up
 
@@ -20,16 +20,7 @@ def vm(cluster, hosts):
 
 
 def drain_until(cluster, point):
-    b = cluster.hosts["b"]
-    (b.directory / point).touch()
-    id = cluster.begin(*DRAIN)
-    wait_until(lambda: process_state(b.pid) == "T", f"b to reach {point}")
-    if (
-        b"web-0"
-        not in etcdctl(cluster, "operator", "get", f"/caravan/migrations/{id}/arrivals").stdout
-    ):
-        pytest.skip("the machine stood still, and the source took the VM back")
-    return id
+    return test_forged_endings.drain_until(cluster, point, resume_within="30s")
 
 
 def give_up_on_b(cluster, id):
@@ -118,3 +109,15 @@ def test_an_agent_says_so_when_etcd_goes_back(cluster, tmp_path):
     cluster.etcd.start()
     wait_until(lambda: "etcd has lost data" in a.log(), "the agent to notice")
     wait_until(lambda: "etcd-lost-data" in str(cluster.cli("events", expect=None)), "the event")
+
+
+def test_a_vm_that_both_hosts_have_lost_is_lost_beside_one_in_quarantine(cluster, hosts):
+    a, b = hosts
+    apply_herd(cluster, count=2)
+    drain_until(cluster, "confirmed")
+    b.kill()
+    b.start()
+    wait_until(lambda: len(a.show()["vms_set_aside"]) == 2, "the quarantine")
+    cluster.cli("vm", "discard", "web-0", "--host", "a")
+    wait_until(lambda: cluster.vms()["web-0"]["state"] == "lost", "the VM to be called lost")
+    assert cluster.vms()["web-1"]["state"] == "unknown"

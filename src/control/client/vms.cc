@@ -149,6 +149,9 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
         !among(account.at_risk))
       continue;
     const bool at_source = sighting.record.host() == status.source();
+    // The source has said that its copy has left the quarantine, though others keep the record
+    // open.
+    if (!at_source && entry.ending && among(entry.ending->resolved_vms())) continue;
     sighting.vm.set_state(api::Vm::UNKNOWN);
     sighting.vm.set_migration(status.id());
     sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",

@@ -14,6 +14,10 @@ The exploration has the new step.
 
 **Cost.** One byte of a guest's metadata, which was padding. An earlier version's guests have zero there, and wait for etcd. So do guests whose new agent loses etcd between reading their record and aborting it.
 
+**Checked.** An independent check restarted a real source's agent twice in a row without etcd, before leave and after it. VMs without leave answered after 2.7 s, and none ran twice.
+By reading, it found that the note stayed on a guest that had come home. Had the host gone back to 411e67d, given leave, and been upgraded again, the new agent would have resumed a VM that had moved.
+A guest now loses the note as it comes home (`Hindered.AGuestThatHasComeHomeIsNotNotedAsLentWithoutLeave`).
+
 ## Still open
 
 A VM whose process dies on the destination after leave is silent for as long as neither host can settle the round in etcd, although the link is sound (seed 2003 of the independent check).

@@ -11,3 +11,6 @@ Case: `memory:staging_starves_a_resident`.
 **Test.** `Hindered.APausedMigrationKeepsNoFrameFromAResident`.
 
 **Cost.** A source that its own VMs fill can be left unable to lend, and its drain then has to stop the VMs for the commit.
+
+**Checked.** An independent check found that the frames could no longer be reclaimed once a round of `--commit each` had waited for its word without a link, although later rounds set them aside again.
+Whatever sets them aside now offers them too (`Hindered.NorDoesOneThatHasWaitedForAWordWithoutALink`). Giving them up after leave was only read: it can abort the drain, and ends no copy.

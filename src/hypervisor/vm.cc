@@ -37,6 +37,7 @@ void Vm::take_residence() {
   execution_.set_lease(kNever, kNever);
   metadata_.committed = false;
   metadata_.quarantined = false;
+  metadata_.before_leave = false;  // An earlier version would lend it, and never clear this.
   start();
 }
 

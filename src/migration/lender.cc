@@ -8,13 +8,25 @@
 #include "migration/transfer/page_readers.h"
 
 namespace caravan {
+namespace {
+
+// The host must be able to ask for them even after `close`, since more rounds may follow one whose
+// word was late.
+void set_aside(Reservation& staging, uint32_t frames, Hypervisor& host, Reclaimable& lender) {
+  if (staging.frames() == 0 && frames > 0) {
+    host.remove_reclaimable(lender);
+    host.add_reclaimable(lender);
+  }
+  staging.grow_to(frames);
+}
+
+}  // namespace
 
 void Lender::prepare() {
   for (const GuestIndex guest : group_.indexes()) audit_.prepare(guest);
   if (at_end(protocol_.state().commit) || !group_.lendable()) return;
   checkpoint_pages_ = policy::staging_pages(host_.store().room(), Lending::kMaxCheckpointPages);
-  staging_.grow_to(checkpoint_pages_);
-  host_.add_reclaimable(*this);
+  set_aside(staging_, checkpoint_pages_, host_, *this);
 }
 
 void Lender::close() {
@@ -30,7 +42,7 @@ bool Lender::spare_frames() {
 
 void Lender::lend(GuestIndex guest, uint32_t loan) {
   audit_.begin(guest, loan);
-  staging_.grow_to(checkpoint_pages_);
+  set_aside(staging_, checkpoint_pages_, host_, *this);
 }
 
 policy::Staging Lender::staging() const {
@@ -142,7 +154,7 @@ void Lender::apply_staged() {
   for (const PageNumber page : checkpoint.written)
     audit_.keep(checkpoint.guest, page, Audit::kUnknownHash);
   checkpoint.replacement->apply();
-  staging_.grow_to(checkpoint_pages_);
+  set_aside(staging_, checkpoint_pages_, host_, *this);
   wire::Applied::Checkpoint& receipt = *receipts_.add_checkpoints();
   receipt.set_guest(raw(checkpoint.guest));
   receipt.set_number(checkpoint.number);

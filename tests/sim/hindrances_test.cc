@@ -54,6 +54,33 @@ TEST_F(Hindered, APausedMigrationKeepsNoFrameFromAResident) {
   ASSERT_TRUE(cancel(*move).ok());
 }
 
+TEST_F(Hindered, NorDoesOneThatHasWaitedForAWordWithoutALink) {
+  const Names vms = make_guests(2, 0.5);
+  const std::string stays = make_guests(1).front();
+  const auto second_digests = [](const Crossing& crossing) {
+    return crossing.header.digests().guest() == 1;
+  };
+  options.set_commit_each(true);
+  held = second_digests;
+  start(vms, Options::POSTCOPY);
+  const std::string round = round_id(move->id, 1);
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, round).has_value(); }, 5s, 1us));
+  ++destination.agent().process().freezes;
+  world.scheduler.sleep(kSilenceLimit + 1s);
+  world.scheduler.thaw(destination.agent().process());
+  ASSERT_TRUE(world.await([&] { return count(second_digests) == 2; }, 10s));
+  ASSERT_TRUE(
+      source.call([&](Agent& agent) { return agent.migrations().pause(move->id, "me").status(); })
+          .ok());
+  release();
+  const FrameStore& store = source.agent().hypervisor().store();
+  ASSERT_TRUE(create_template(source, {"ballast", store.available()}).ok());
+  ASSERT_GT(store.reserved(), 0);
+
+  EXPECT_TRUE(write(stays, 0));
+  ASSERT_TRUE(cancel(*move).ok());
+}
+
 TEST_F(Hindered, ADestinationWithoutEtcdIsNamedAndTheLinkIsNot) {
   start(make_guests(1), Options::POSTCOPY);
   AWAIT(count(Kind::kReady) == 1);
@@ -91,6 +118,17 @@ TEST_F(Hindered, ButNotOneThatHadLeave) {
   EXPECT_FALSE(live_on(source, vms, 10s));
   --etcd_cuts(source);
   finish();
+}
+
+// An agent of the earlier version would lend it, give leave, and leave the note as it was.
+TEST_F(Hindered, AGuestThatHasComeHomeIsNotNotedAsLentWithoutLeave) {
+  const Names vms = make_guests(1, 0.5);
+  held = every(Kind::kDigests);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  ASSERT_TRUE(cancel(*move).ok());
+  ASSERT_TRUE(live_on(source, vms, 2s));
+  EXPECT_FALSE(copy(vms[0], source).metadata().before_leave);
 }
 
 // Expected to fail: journal/open.md has it.

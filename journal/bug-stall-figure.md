@@ -19,6 +19,11 @@ While the source is in doubt or unconfirmed, it counts the stop as going on, alt
 
 **Cost.** Three fields of the wire protocol have given way to `Waits`. Between this version and 411e67d, the figure is not to be relied on.
 
+**Checked.** An independent check found that a migration which ended with a copy in quarantine counted the whole wait as a stall, although the VM might have been running on the destination.
+The figure is now not given then (`Stall.IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun`). With a real agent of 411e67d at either end, it was up to 8 s too high.
+
 ## Still open
 
-Of 85 fresh draws from the range, one had a wrong stall: seed 9083, as a post-copy, reported 1,051 ms where a client waited 1,690. The cause has not been looked for.
+Of 85 fresh draws from the range, one had a wrong stall: seed 9083, as a post-copy, reported 1,051 ms where a client waited 1,690. The cause is not known, and since 42842d5 that draw passes, with a longest wait of 1,004 ms.
+
+The figure that grows while the source is in doubt is shown by `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns`, which is expected to fail.

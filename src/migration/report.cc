@@ -273,10 +273,11 @@ void Report::describe_guests(Migration& status) const {
   }
 }
 
+// A guest whose copy here is in quarantine may have been running there all along.
 void Report::describe_stalls(Migration& status) const {
   const auto runs_there = [&](GuestIndex guest) {
     const auto* const gone = std::get_if<Gone>(&protocol_.loan(guest));
-    return gone != nullptr && gone->moved && !source_.group()[guest]->metadata().quarantined;
+    return gone != nullptr && gone->moved;
   };
   stalls_.describe(status, ended_at_.value_or(source_.now()),
                    /*on_lease=*/!ended_at_ && source_.now() < state_.facts.lease_end, runs_there);

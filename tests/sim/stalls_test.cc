@@ -1,5 +1,7 @@
 // What a report says of the guests' longest stop.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -30,6 +32,38 @@ TEST_F(Stall, IsNotGivenIfOnlyEtcdSaysThatTheGuestHasMoved) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
   EXPECT_FALSE(move->ending->has_stall_ms());
   cut_link(0);
+}
+
+TEST_F(Stall, IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun) {
+  held = every(Kind::kWord);
+  start(vms, Options::POSTCOPY);
+  destination.on_unlock = [&] {
+    if (!move->committed.empty() && copy(vms[0], destination).is(Standing::kResident))
+      etcd_cuts(destination) = 1;
+  };
+  AWAIT(etcd_cuts(destination) == 1);
+  destination.on_unlock = nullptr;
+  cut_link(1);
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(cancel(*move).ok());
+  finish();
+  ASSERT_THAT(move->ending->quarantined_vms(), testing::ElementsAre(vms[0]));
+  EXPECT_FALSE(move->ending->has_stall_ms()) << move->ending->stall_ms().max();
+  --etcd_cuts(destination);
+  cut_link(0);
+}
+
+// Expected to fail: journal/open.md has it.
+TEST_F(Stall, DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns) {
+  commit_unheard();
+  cut_link(1);
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(report().in_doubt());
+  const double stall_ms = report().stall_ms().max();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_ms, 1000), "stall_ms");
+  --etcd_cuts(source);
+  cut_link(0);
+  finish();
 }
 
 TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {

@@ -17,3 +17,5 @@ The simulator's judge now allows a second leave for a guest once etcd has aborte
 and the earlier version read. We did not risk a copy for that. No VM or write is lost, and the operator drains again, or uses `--commit each`. `Retries.AWholeGroupThatACutAbortsIsTriedAgain` shows it, and is expected to fail.
 
 **The cost.** `Accept` has a new field, `retries_rounds`. A destination of the earlier version would take those leases, so without that field an `abort` ends the migration as before.
+
+**Checked.** An independent check held and isolated a real destination at the commit of a round, once with a stopped process too. The round was tried again, an agent of 411e67d at either end made the drain abort as before, and no write was lost.

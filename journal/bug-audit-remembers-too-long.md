@@ -13,3 +13,5 @@ Both commit without the fix.
 
 **The cost.** Processor time on both hosts. VMs that are handed over together still share one hash of a frame, but in a relay each VM's
 shared pages are hashed anew. We have not measured that at full size. No format or message changed.
+
+**Checked.** An independent check only read the fix, and found no way to break it.

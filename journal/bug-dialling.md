@@ -16,3 +16,5 @@ which measured it. No test guards it, since only a timed one could.
 
 **The cost.** A drain to a host that is alive in etcd, and behind a firewall that drops packets, is refused after `--resume-within` and not after 3 s.
 `Hello` has a new field, `first_link`. A destination of the earlier version ignores it, and turns a repeated first call down unless it heard the very first.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

@@ -13,3 +13,5 @@ Declining the leave would have lent and recalled the VMs over and over, and ende
 **The test.** `Waiting.NoLeaveIsGivenToADestinationThatKnowsEtcdToBeAway` failed before the fix.
 
 **The cost.** `Heartbeat` has a new field, which an agent of the earlier version ignores. A leave that crosses the first such heartbeat is still taken.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

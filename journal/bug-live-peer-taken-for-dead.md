@@ -12,3 +12,5 @@ A host even took its own closing of the old link for a reset.
 **The tests.** `Waiting.ADialThatHalfSucceedsIsNotTheSourcesDeath` and `Waiting.NorIsALinkThatIsClosedJustBeforeTheNextComes` failed before the fix.
 
 **The cost.** A dead peer is given up no sooner than 3 s after its reset. One that dies before its first message on a new link is waited for until `--resume-within` has passed or its agent has restarted. The VMs run at home meanwhile.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

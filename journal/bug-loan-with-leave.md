@@ -12,3 +12,5 @@ It does so only once the leave has stood for most of a lease, with leases coming
 **Test.** `Stopped.AGuestWithLeaveWhoseCheckpointsAreLostGoesHomeThoughHeartbeatsPass`.
 
 **Cost.** Such a drain aborts, where it might have committed after a longer silence.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

@@ -17,3 +17,5 @@ Cases: `clients:a_source_without_an_agent_names_an_address_that_is_gone`, `clien
 
 **Cost.** A client waits where it used to be sent round. If a commit comes over seven minutes after the source last heard the destination, the old address answers `MOVED` for less than a minute, or not at all.
 The control block has a new field, in which zero means no end, and an offer says whether guests commit each. A process that was started by 411e67d ignores the field, and so redirects as before until its VM has moved once.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

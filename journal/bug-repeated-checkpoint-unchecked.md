@@ -13,3 +13,5 @@ left it. A page that is only sent again must have the hash that it had the first
 
 **The cost.** The destination hashes every page of every checkpoint, while the VM is paused for the copy. `Checkpoints` has a new field, which an
 older agent ignores, so between an old agent and a new one a repeat is still unchecked.
+
+**Checked.** An independent check only read the fix, and found no way to break it.

@@ -22,3 +22,6 @@ A trial no longer lets the victim of `freeze-destination-guest` be silent, and l
 
 **Cost.** The audit and the commit each wait for one wake-up of every guest, and idle lent guests are woken up to 5,000 times a second in all.
 A client that is connected to the stopped process waits until that runs again or is ended. The control block has a new byte, which is zero in an earlier version's, and a tally has a new field.
+
+**Checked.** An independent check stopped real processes at `proposing`, `won` and `confirming`. At the first two the VMs went home, within 0.7 s for a whole group and 2.2 s with `--commit each`, where the command exits with 5 before they are back.
+At `confirming` the stopped process was committed, which `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted` shows and is expected to fail on. To refuse such a guest would end what may be the only copy, so we left it.

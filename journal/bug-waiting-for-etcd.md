@@ -10,3 +10,5 @@ Cases: `endings:slowed_to_a_halt_while_waiting_for_etcd`, `endings:link_is_blame
 | `caravan_migrations_in_doubt` was 0 on a destination that could not list its arrivals. | Only the wait for the outcome counted as doubt. | The wait for the list counts too. | `ADestinationThatCannotList…` |
 
 **Cost.** While a drain waits for etcd its copy falls behind, and has to converge again afterwards.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

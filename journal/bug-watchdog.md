@@ -14,3 +14,5 @@ The rate is measured over at least 200 pages. Guests are still not slowed while 
 `LinkGauge.TakesNoBurstOnASlowLinkForAChange` have the rules. We have not run the circling drain again with real processes.
 
 **The cost.** The answer to an offer has a minute in all, and so has the survey of any one VM. `Heartbeat` has a new field, `guests_booted`.
+
+**Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.

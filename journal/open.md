@@ -93,6 +93,8 @@ These are all that failed of a million at b284c63.
 
 ## Endings
 
+- A process that is stopped on the destination after its last sign of life, while the list of arrivals is on its way, is committed ([bug-stopped-process.md](bug-stopped-process.md)). It loses nothing, and answers once it is continued.
+- While a source is in doubt or unconfirmed, `stall_ms` goes on growing, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md)).
 - Lending 1.03 times what the way back carries costs `wan` its goal for the work kept: 91 to 94%, where 0.88 keeps 95 to 98% ([endings.md](endings.md#what-was-taken-out-of-the-planner)).
 - Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.
 - A cut that strikes the commit of a whole group can abort the drain, where it should only suspend it ([bug-aborted-rounds.md](bug-aborted-rounds.md)). No VM is lost.

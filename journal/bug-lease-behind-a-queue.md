@@ -11,6 +11,6 @@ So a longer round trip is believed once it has been a floor for 15 s: none was o
 
 **The tests.** They are in `src/migration/liveness_test.cc`. The case held, with a longest silence of 0.99 s on a busy machine.
 
-**The cost.** After a path has become much longer, handovers wait for at least 15 s. A queue that holds perfectly steady for that long is still taken for a path.
+**The cost.** After a path has become much longer, leases stay too short for it for at least 15 s. Meanwhile VMs either wait at home, or are lent and recalled in vain: an independent check saw eleven stops of 0.73 s in 10 s. A queue that holds perfectly steady for that long is still taken for a path.
 
 **Checked.** An independent check only read the fix, and found no way to break it.

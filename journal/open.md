@@ -94,6 +94,7 @@ These are all that failed of a million at b284c63.
 ## Endings
 
 - A process that is stopped on the destination after its last sign of life, while the list of arrivals is on its way, is committed ([bug-stopped-process.md](bug-stopped-process.md)). It loses nothing, and answers once it is continued.
+- When a path grew by 500 ms and VMs were lent and recalled again and again, `stall_ms` was 2.65 s where the longest silence was 1.40 s. It seems to join two stops between which the VM answered at home (`stalls.cc`). No test shows it.
 - While a source is in doubt or unconfirmed, `stall_ms` goes on growing, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md)).
 - Lending 1.03 times what the way back carries costs `wan` its goal for the work kept: 91 to 94%, where 0.88 keeps 95 to 98% ([endings.md](endings.md#what-was-taken-out-of-the-planner)).
 - Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.

@@ -14,3 +14,5 @@ A roll keeps the list across retries, and across a `fleet accept` of any other f
 **Cost.** After its commit, `caravan drain` waits while the source reads the files of its imported templates, and a roll does so before and after each hook. No VM waits for that, and generated templates cost one page each.
 If the source's agent does not answer after the commit, the drain cannot look at its files. It goes by what that agent last published (`test_a_silent_source_is_taken_at_its_last_word_about_its_files`),
 which misses damage in the middle of a file, and any that is only seconds old. That is **still open**: `test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged` is expected to fail.
+
+**Check.** An independent check read the fix for a way to lose a last copy or to misuse a name, and found no further one. It also ran these cases.

@@ -14,3 +14,5 @@ The write to etcd still depends on that holder's record, so of two that delete a
 
 **Cost.** Each deletion has another host read its whole file, unless the template is generated, and waits three seconds for each holder that is silent. The request for a template and its reply have new fields, which an older agent ignores.
 So during an upgrade a new agent does not count an older one's copy, and an older agent deletes by the old rule. A command takes an older agent at its word.
+
+**Check.** An independent check read the fix for a way to count a copy that is not there, and found none. It also ran the first case.

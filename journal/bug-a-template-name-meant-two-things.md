@@ -12,3 +12,5 @@ and fetches the fleet's. After a write to etcd that failed, it repeats its recor
 **Tests.** `test_a_template_in_memory_is_set_aside_once_its_name_means_other_bytes` in `tests/cluster/test_last_copy.py`, and `LastCopy.ADeletionWhoseAnswerIsLostKeepsTheName` in the simulator.
 
 **Cost.** `vm create` reads etcd once more.
+
+**Check.** An independent check read the fix for a way to lose a last copy or to misuse a name, and found none. It also ran these cases.

@@ -13,3 +13,5 @@ Cases: `fleet:failed_fetch_takes_the_last_copy_with_it` and `fleet:failed_vm_cre
 `test_a_scenario_that_fails_leaves_a_copy_of_what_the_fleet_had` in `tests/cluster/test_last_copy.py`.
 
 **Cost.** A command that fails may leave a copy behind, if no other host vouches for one.
+
+**Check.** An independent check read the fix for a way to lose a last copy or to misuse a name, and found none. It also ran these cases.

@@ -9,3 +9,5 @@
 **Test.** `tests/cluster/test_switching_off.py`.
 
 **Cost.** A new key in etcd, which agents of 411e67d need not know. An interrupted host cannot be uncordoned until it is retried or accepted, or its roll is cancelled. The field `was_cordoned` has left a roll's JSON.
+
+**Check.** An independent check read the code for a way to lift a cordon under a hook, or to have a roll lift an operator's, and found none. It also ran the four cases.

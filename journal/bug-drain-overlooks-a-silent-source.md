@@ -9,3 +9,5 @@
 **Test.** `test_a_host_is_not_empty_while_a_silent_source_may_yet_send_to_it`.
 
 **Cost.** A drain exits with code 1 for as long as a dead source's migration to that host is open. The agent's `CheckHost` has a new field, which an agent of 411e67d leaves empty.
+
+**Check.** An independent check read the drain's last look and ran the case, and found no way for a VM to arrive after it.

@@ -9,3 +9,5 @@
 **Test.** `tests/cluster/test_forged_rolls.py`. In `test_forged_records.py`, a runner that finds a host's step forged now stops, where it failed only that host, so that test looks for another message.
 
 **Cost.** One signature for each write of a roll, and one more request when it is read. A roll that 411e67d has written can only be cancelled, so end it before the command line is upgraded. Whoever can write to etcd can still stop a roll, and one damaged record now stops the whole of it. A restored snapshot is not noticed ([bug-restored-roll.md](bug-restored-roll.md)).
+
+**Check.** An independent check read the signing and the changed tests, and ran those of `test_forged_rolls.py` and `RollStore`. It found no forgery that runs a hook. The changed test still demands that the forged host gets none, but no test now reaches the runner's own refusal of a host that it did not drain.

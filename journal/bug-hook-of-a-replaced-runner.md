@@ -9,3 +9,5 @@
 **Test.** `test_a_runner_that_was_replaced_starts_no_hook`.
 
 **Cost.** A few more requests for each hook. A process that is stopped within the few system calls between that look and the hook's start still starts it, and the host is then `interrupted` and held until an operator says otherwise.
+
+**Check.** An independent check read the code, and found no other gap. No look can close the one that is left, since the hook itself can stand still before it reaches its host. That is why an interrupted host stays held.

@@ -9,3 +9,5 @@
 **Test.** `test_the_guides_restore_leaves_no_roll_to_go_on_with`.
 
 **Cost.** The list of past rolls is lost in a restore. A restore that leaves out the guide's command is not noticed.
+
+**Check.** An independent check put etcd's old files back, left out the guide's command, and saw `fleet resume` run a hook again. Only etcd knows how far a roll got, so that stays open, and `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again` is expected to fail.

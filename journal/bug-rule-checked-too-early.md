@@ -8,4 +8,11 @@
 
 **Test.** `tests/cluster/test_command_races.py`.
 
-**Cost.** With rules, a migration makes a few more requests, and may wait for a `vm create` on its source. A `vm create` that is killed before it has labelled such a VM leaves it paused. Agents still know nothing of rules, so a command that is stopped between its last look and its call is not caught.
+**Cost.** With rules, a migration makes a few more requests, and may wait for a `vm create` on its source. A `vm create` that is killed before it has labelled such a VM leaves it paused.
+
+**Check.** An independent check ran two more races, and both broke a rule. A `vm label` or `rule create` that came after a drain had read the rules was not heeded. Both now change a key that a migration's last look reads,
+and wait up to five seconds for the turns that are taken. A command that stood still with its call on its way lost its turn to another, and the two brought VMs together. It now cancels that migration when it goes on, and asks again.
+The tests are `test_a_drain_heeds_what_is_changed_after_it_has_read_the_rules` and `test_a_command_takes_back_a_call_that_has_outlasted_its_turn`. With rules, a migration makes two or three more requests.
+
+**Still open.** If that command does not go on before the migration commits, the rule is broken, because agents know nothing of turns. `test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule` is expected to fail.
+While there is no rule at all, a migration takes no turn, so the first `rule create` does not wait for one that is just starting.

@@ -16,6 +16,9 @@ An independent check ran the suite of 411e67d on a very busy machine. Twelve tes
 
 `_check_unknowns` had let a VM that was killed on the destination be `unknown` at any time. It now allows that only until the source has served the VM again, and `test_history.py` tests that judge.
 
+An independent check read these changes, and found the harness and the fault tests as strict as before, but for one gap. `tests/outcomes` did not have `lineage` or `splitting`, so nothing held those two to their own caps at full growth.
+`Scenarios.CommitWithinTheirOwnCapsAtFullGrowth` now does.
+
 ## What it cost
 
 Five scenarios run twice in each of five modes. The system did not change.

@@ -14,6 +14,9 @@
 
 - A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
 - Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label.
+- A command that stands still for five seconds with its call to an agent on its way, and until that migration has committed, can break a rule ([bug-rule-checked-too-early.md](bug-rule-checked-too-early.md)).
+- Without systemd, `--expect-restart` can take an agent's crash for the reboot ([bug-upgrade-taken-for-reboot.md](bug-upgrade-taken-for-reboot.md)).
+- A restore of etcd that leaves out the guide's deletions brings back a roll, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
 - A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end.
 - A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
 - Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading.

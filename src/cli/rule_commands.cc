@@ -59,6 +59,7 @@ Result<Report> create(const Client& client, const RuleFlags& flags) {
   RETURN_IF_ERROR(add_rule(client.store(), rule));
   record(client, {"create-rule", fmt::format("rule {}: {} {}", rule.name(), format_labels(selector),
                                              enum_name(rule.kind()))});
+  RETURN_IF_ERROR(put_in_force(client.store()));
   ASSIGN_OR_RETURN(const RuleMap map, read_rule_map(client));
   rule = map.describe(rule);
   warn_if_broken(rule);
@@ -90,6 +91,7 @@ Result<Report> label(const Client& client, const LabelFlags& flags) {
   if (!flags.change.set.empty()) what += " " + format_labels(flags.change.set);
   if (!flags.change.removed.empty()) what += " without " + absl::StrJoin(flags.change.removed, ",");
   record(client, {"label", what});
+  RETURN_IF_ERROR(put_in_force(client.store()));
 
   ASSIGN_OR_RETURN(const Rules rules, describe_rules(client));
   for (const api::Rule& rule : rules) {

@@ -3,9 +3,11 @@
 import contextlib
 import os
 import signal
+import socket
+from pathlib import Path
 
 import pytest
-from harness import DONE, FAILED, REFUSED, wait_until
+from harness import DONE, FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
 
@@ -86,6 +88,82 @@ def test_a_drain_that_has_waited_for_its_turn_reads_the_rules_again(cluster, sta
         cluster.cli("rule", "create", "dongle", "--stay", "role=db")
         etcdctl(cluster, "operator", "del", "/caravan/placing/b")
         assert ending_of(drain) == REFUSED
+
+
+@pytest.mark.parametrize(
+    "change",
+    [("vm", "label", "old", "licence=usb"), ("rule", "create", "pinned", "--stay", "role=db")],
+    ids=["label", "rule"],
+)
+def test_a_drain_heeds_what_is_changed_after_it_has_read_the_rules(cluster, start, change):
+    def edition():
+        return etcdctl(cluster, "operator", "get", "/caravan/rules/~edition").stdout
+
+    cluster.cli("rule", "create", "db", "--apart", "role=db")
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    cluster.cli(*create("old", "a", "role=db"))
+    before = edition()
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/open/b/")  # It has read what binds the source's VMs.
+        drain = start("drain", "a", "--to", "b", "--etcd", gate.url)
+        gate.wait_until_closed()
+        changing = start(*change)
+        wait_until(lambda: edition() != before or not changing.running(), "the change")
+        gate.open()
+        assert ending_of(drain) != DONE and ending_of(changing) == DONE
+    assert cluster.vms()["old"]["host"] == "a"
+
+
+def unread_bytes(host):
+    """What has reached its agent's API, and has not been read."""
+    ip, port = host.address.split(":")
+    address = f"{socket.inet_aton(ip)[::-1].hex().upper()}:{int(port):04X}"
+    tables = (Path("/proc/net", table).read_text() for table in ("tcp", "tcp6"))
+    rows = (line.split() for table in tables for line in table.splitlines()[1:])
+    return sum(int(row[4].partition(":")[2], 16) for row in rows if row[1].endswith(address))
+
+
+def overtake_a_call(cluster, start):
+    """A command stands still with its call to move `old` on its way, and another uses its turn."""
+    ping_bytes = 64
+    a = cluster.hosts["a"]
+    cluster.add_host("c")
+    cluster.cli("rule", "create", "db", "--apart", "role=db")
+    cluster.cli(*create("old", "a", "role=db"))
+    cluster.cli(*create("other", "c", "role=db"))
+    etcdctl(cluster, "operator", "put", "/caravan/placing/b", "taken")
+    first = start("migrate", "old", "--to", "b", "--mode", "precopy", "--bandwidth", "1mbit")
+    wait_until(lambda: b"placing/a" in turns(cluster), "the command to wait for its turn")
+    a.freeze_agent()
+    before = unread_bytes(a)
+    etcdctl(cluster, "operator", "del", "/caravan/placing/b")
+    wait_until(lambda: unread_bytes(a) > before + ping_bytes, "its call")
+    first.freeze()
+    cluster.cli("migrate", "other", "--to", "b")
+    a.thaw()
+    return first
+
+
+def moves_of_old(cluster):
+    return [each for each in cluster.cli("migration", "list") if each["source"] == "a"]
+
+
+def test_a_command_takes_back_a_call_that_has_outlasted_its_turn(cluster, start):
+    first = overtake_a_call(cluster, start)
+    wait_until(lambda: moves_of_old(cluster), "the call to be served")
+    first.thaw()
+    # If it stood still with a ping on its way, it may give the agent up before it reads the answer.
+    if (code := ending_of(first)) != UNSETTLED:
+        assert code == REFUSED and cluster.vms()["old"]["host"] == "a"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents know nothing of turns")
+def test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule(cluster, start):
+    overtake_a_call(cluster, start)
+    answers = wait_until(
+        lambda: {each["state"] for each in moves_of_old(cluster)} - {"admitting"}, "an answer"
+    )
+    assert answers == {"refused"}
 
 
 def test_a_drain_that_is_interrupted_as_it_waits_starts_nothing(cluster, start):

@@ -3,7 +3,9 @@
 import base64
 import json
 import re
+import shutil
 
+import pytest
 from harness import FAILED, ROOT, wait_until
 from harness.intruder import etcdctl, put
 
@@ -90,3 +92,22 @@ def test_the_guides_restore_leaves_no_roll_to_go_on_with(cluster, fleet):
     for keys in re.search(r"^for keys in (.*?);", guide, re.M)[1].split():
         etcdctl(cluster, "operator", "del", "--prefix", f"/caravan/{keys}/")
     assert fleet.status()["state"] == "none"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd knows how far a roll got")
+def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fleet):
+    roll_that_stands_after_one_host(cluster, fleet)
+    etcd, saved = cluster.etcd, cluster.directory / "saved"
+    etcd.kill()
+    shutil.copytree(etcd.directory, saved, ignore=shutil.ignore_patterns("peers:*"))
+    etcd.start()
+    cluster.cli("fleet", "resume")
+
+    for each in (etcd, *cluster.hosts.values()):
+        each.kill()
+    shutil.rmtree(etcd.directory)
+    saved.rename(etcd.directory)
+    for each in (etcd, *cluster.hosts.values()):
+        each.start()
+    cluster.cli("fleet", "resume", expect=None)
+    assert fleet.hooked() == ["oslo0", "oslo1"]

@@ -77,7 +77,7 @@ def test_an_agent_that_the_hook_has_restarted_is_not_taken_for_the_reboot(cluste
     held = fleet.hold("oslo0")
     fleet.roll("--expect-restart", "--return-timeout", "1s")
     wait_until(fleet.hooked, "the hook")
-    cluster.hosts["oslo0"].kill_agent()
+    cluster.hosts["oslo0"].kill_agent(signal.SIGTERM)
     cluster.hosts["oslo0"].start()
     held.unlink()
     wait_until(lambda: fleet.status()["ended_unix_ms"], "the roll to end")

@@ -182,7 +182,7 @@ def test_of_deletes_at_once_one_is_refused_the_last_copy(cluster):
 def roll(cluster, service, *flags):
     """Rolls the fleet with a hook that waits for `service(host)`, and returns the last status."""
     hook = 'cd "%s/$1"; touch due; while test -e due; do sleep 0.02; done' % cluster.directory
-    words = ("fleet", "roll", "--exec", hook, "--max-failures", 9, *flags)
+    words = ("fleet", "roll", "--exec", hook, "--expect-restart", "--max-failures", 9, *flags)
     with cluster.cli.daemon(cluster.directory / "runner", *words) as runner:
 
         def over():

@@ -88,6 +88,15 @@ TEST_P(Outcome, IsWithinItsLimits) {
 INSTANTIATE_TEST_SUITE_P(Drains, Outcome, testing::ValuesIn(cases()),
                          [](const auto& each) { return each.param.name; });
 
+// Those that no case above has.
+TEST(Scenarios, CommitWithinTheirOwnCapsAtFullGrowth) {
+  for (const char* scenario : {"lineage", "splitting"}) {
+    const Result<Figures> figures = measure(drain_of(scenario, 1.0 / 512));
+    ASSERT_TRUE(figures.ok()) << scenario << ": " << figures.status();
+    EXPECT_EQ(figures->state, api::Migration::COMMITTED) << scenario;
+  }
+}
+
 class Default : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(Default, IsNoWorseThanTheBestFixedMode) {

@@ -14,6 +14,7 @@
 #include "agent/daemon/ports.h"
 #include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
+#include "agent/daemon/uptime.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "base/process.h"
@@ -182,7 +183,8 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 }
 
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
-                       EventLog& events, std::atomic<bool>& setback, const sigset_t& endings) {
+                       EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
+                       const sigset_t& endings) {
   constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
                                .tv_nsec = (Registry::kAliveInterval % 1s).count()};
   while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
@@ -194,6 +196,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
     if (alive.ok()) reconciler.attend();
   }
   spdlog::info("stopping; the VMs run on");
+  uptime.note_stopped();
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
   events.note({"agent-stopped", "its VMs run on"});
   events.flush();
@@ -205,7 +208,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 // Settles what the last agent left, and only then takes commands and migrations.
 [[noreturn]] void serve(const AgentOptions& options, Host& host, Ports& ports,
                         GuestPorts& guest_ports, Orphans& orphans, EventLog& events,
-                        NoticeReader& notices, std::atomic<bool>& setback,
+                        NoticeReader& notices, const Uptime& uptime, std::atomic<bool>& setback,
                         const sigset_t& endings) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
@@ -235,11 +238,12 @@ void report_setback(EventLog& events, Revision from, Revision to) {
     keep_house(host, templates, migrations, guest_ports, options.history);
   }).detach();
   Cached<api::Census> census = census_of(host);
+  uptime.note_running();
   ports.open(host, templates, migrations, census);
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().capacity()));
-  live(host, migrations, reconciler, ports.monitor(), events, setback, endings);
+  live(host, migrations, reconciler, ports.monitor(), events, uptime, setback, endings);
 }
 
 }  // namespace
@@ -259,7 +263,8 @@ Status run_agent(const AgentOptions& options) {
   };
   Registry registry(watch_revisions(etcd, on_setback), options.security);
   NoticeReader notices(options, registry, events);
-  Ports ports(options, tls, events, notices);
+  const Uptime uptime(options);
+  Ports ports(options, tls, events, notices, uptime);
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
@@ -293,7 +298,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok()) quit(self.status());
   Host host{platform, lock,           hypervisor,         registry,
             *self,    options.labels, guest_log(options), options.security};
-  serve(options, host, ports, guest_ports, orphans, events, notices, setback, endings);
+  serve(options, host, ports, guest_ports, orphans, events, notices, uptime, setback, endings);
 }
 
 }  // namespace caravan

@@ -17,10 +17,11 @@ namespace caravan {
 class Ports {
  public:
   // All must outlive it.
-  Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events, NoticeReader& notices)
+  Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events, NoticeReader& notices,
+        const Uptime& uptime)
       : options_(options),
         tls_(tls),
-        service_(options.security, events, notices),
+        service_(options.security, events, notices, uptime),
         monitor_(events, notices) {}
 
   Status listen();

@@ -1,42 +1,19 @@
 #include "agent/daemon/service.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
-
-#include <ctime>
-#include <fstream>
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
-#include "base/number.h"
 #include "hypervisor/recount.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
 
 namespace caravan {
 namespace {
-
-Duration since_boot() noexcept {
-  timespec now{};
-  ::clock_gettime(CLOCK_BOOTTIME, &now);
-  return std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec);
-}
-
-// When the kernel made this process, which may be well before it was loaded.
-Duration process_began() {
-  constexpr size_t kStartTime = 20;  // Fields after the name, in proc(5).
-  std::string line;
-  std::getline(std::ifstream("/proc/self/stat"), line);
-  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
-  const int64_t ticks =
-      fields.size() > kStartTime ? parse_number<int64_t>(fields[kStartTime]).value_or(0) : 0;
-  return ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
-}
 
 std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
   return "VMs " + absl::StrJoin(vms, ",");
@@ -159,8 +136,8 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
       if (migration.destination() == host_->name() && !is_final(migration))
         check.add_inbound_migrations(migration.id());
     }
-    check.set_agent_age_ms((since_boot() - process_began()) / 1ms + 1);
-    check.set_machine_age_ms(since_boot() / 1ms + 1);
+    check.set_agent_age_ms(uptime_.of_host() / 1ms + 1);
+    check.set_machine_age_ms(uptime_.of_machine() / 1ms + 1);
     check.set_frames_used(host_->store().used());
     check.set_frames_reserved(host_->store().reserved());
     check.set_frames_mapped(recount.mapped);

@@ -8,6 +8,7 @@
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/template_exchange.h"
+#include "agent/daemon/uptime.h"
 #include "agent/host/losses.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
@@ -20,8 +21,8 @@ namespace caravan {
 // The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  Service(Security security, EventLog& events, NoticeReader& notices)
-      : security_(std::move(security)), events_(events), notices_(notices) {}
+  Service(Security security, EventLog& events, NoticeReader& notices, const Uptime& uptime)
+      : security_(std::move(security)), events_(events), notices_(notices), uptime_(uptime) {}
 
   // Those that change nothing, and show nothing of a VM's memory.
   static std::set<std::string> calls_for_viewers();
@@ -74,6 +75,7 @@ class Service final : public api::Agent::Service {
   const Security security_;
   EventLog& events_;
   NoticeReader& notices_;
+  const Uptime& uptime_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;

@@ -132,6 +132,12 @@ Result<Migration> await_answer(const Client& client, const Migration& started,
   });
 }
 
+Result<Migration> await_end(const Client& client, const Migration& started,
+                            const GivenUp& given_up) {
+  return watch_migration(client, started,
+                         [&](const Migration&) { return check_not_given_up(given_up).ok(); });
+}
+
 // All groups start before any is followed, so that none depends on the caller staying.
 Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
                     std::vector<Migration>& started) {
@@ -296,10 +302,20 @@ Result<Migration> start_migration(const Client& client, const std::string& sourc
                          : ask_clearance(client, source, movers, request.destination(), given_up));
     if (!clearance.obstacle.empty())
       return refuse_by_rule(client, source, request, clearance.obstacle);
+    const Instant looked_at = Clock::now();
+    ASSIGN_OR_RETURN(const bool current, clearance.is_current(client.store()));
     ASSIGN_OR_RETURN(const bool stands, clearance.stands());
     RETURN_IF_ERROR(check_not_given_up(given_up));
-    if (!stands) continue;
+    if (!current || !stands) continue;
     ASSIGN_OR_RETURN(const Migration started, agent.start_migration(request));
+    // This process may have stood still since that look, while another acted in its turn.
+    if (Clock::now() - looked_at > LeasedKey::kLife / 2 && !request.options().dry_run() &&
+        !clearance.stands().value_or(true) && agent.cancel_migration(started.id()).ok()) {
+      clearance = {};
+      ASSIGN_OR_RETURN(Migration ended, await_end(client, started, given_up));
+      if (ended.state() == Migration::ABORTED) continue;
+      return ended;
+    }
     clearance.source_turn.reset();  // The agent has chosen the group.
     return clearance.turn ? await_answer(client, started, given_up) : started;
   }

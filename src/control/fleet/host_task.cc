@@ -66,12 +66,18 @@ Status check_templates_survive(const Client& client, const std::string& roll,
                fmt::join(lost, ", "));
 }
 
-// A hook that upgrades the agent restarts it too, and may order a reboot after that. So a new agent
-// counts only if it began after the hook's end, or its machine did after the hook's start.
+// A hook that upgrades the agent restarts it too, and may order a reboot after that. An agent that
+// is stopped in order hands its age on to the next. One that died during the hook may have lost its
+// power, or only have crashed, so a reboot that is still to come is given the time to begin.
 bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64_t asked_ms) {
+  constexpr int64_t kRebootBeginsMs = 10'000;
   if (host.hook_ended_unix_ms() == 0 || check.agent_age_ms() == 0) return true;  // Not known.
-  return std::cmp_less_equal(check.agent_age_ms(), asked_ms - host.hook_ended_unix_ms()) ||
-         std::cmp_less_equal(check.machine_age_ms(), asked_ms - host.hook_began_unix_ms());
+  const int64_t since_end = asked_ms - host.hook_ended_unix_ms();
+  const int64_t since_start =
+      host.hook_began_unix_ms() != 0 ? asked_ms - host.hook_began_unix_ms() : since_end;
+  return std::cmp_less_equal(check.machine_age_ms(), since_start) ||
+         std::cmp_less_equal(check.agent_age_ms(),
+                             since_end < kRebootBeginsMs ? since_end : since_start);
 }
 
 }  // namespace
@@ -252,8 +258,9 @@ Status HostTask::await_return() const {
       }
     }
     if (Clock::now() > deadline) {
-      return error(Code::kDeadlineExceeded, "its agent has not {} after {}",
-                   answers ? "restarted" : "returned", format_duration(limit));
+      return error(Code::kDeadlineExceeded, "{} after {}",
+                   answers ? "the host has not restarted" : "its agent has not returned",
+                   format_duration(limit));
     }
   }
   return called_off();

@@ -47,8 +47,11 @@ void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t n
     host.set_cordoned(false);
   } else if (!result.ok()) {
     fail_attempt(roll.options(), host, message_of(result), now_ms);
+  } else if (roll.options().exec().empty()) {
+    host.set_step(RollHost::RETURNING);
+    host.set_hook_ended_unix_ms(now_ms);  // A restart that is expected counts from here.
   } else {
-    host.set_step(roll.options().exec().empty() ? RollHost::RETURNING : RollHost::SERVICING);
+    host.set_step(RollHost::SERVICING);
   }
 }
 

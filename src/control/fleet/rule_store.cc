@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 
@@ -13,6 +14,13 @@ namespace {
 // Rewritten by each deletion, so that a late copy of the write that added a rule cannot bring it
 // back. No rule can have its name.
 constexpr const char* kDeletions = "/caravan/rules/~deletions";
+// Has a new value after each new rule or change of labels.
+constexpr const char* kEdition = "/caravan/rules/~edition";
+
+Result<std::string> read_edition(Store& store) {
+  ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(kEdition)}));
+  return found.value_of(kEdition);
+}
 
 Status validate_rule(const api::Rule& rule, const std::string& key) {
   if (key != keys::rule(rule.name())) return invalid("it is the record of '{}'", rule.name());
@@ -90,6 +98,24 @@ Status delete_rule(Store& store, const std::string& name) {
   return store.transact({{same}, {Write::erase(keys::rule(name)), {kDeletions, name}}}).status();
 }
 
+// Whoever keeps a turn for longer than its life is waiting for something, and has yet to take the
+// last look, which will find the new edition.
+Status put_in_force(Store& store) {
+  const KeyRange turns = KeyRange::under(keys::placing(""));
+  RETURN_IF_ERROR(store.transact({.writes = {{kEdition, std::to_string(fresh_seed())}}}).status());
+  ASSIGN_OR_RETURN(Snapshot earlier, store.read({turns}));
+  for (const Instant began = Clock::now();
+       !earlier.entries.empty() && Clock::now() - began < LeasedKey::kLife;) {
+    std::this_thread::sleep_for(20ms);
+    ASSIGN_OR_RETURN(const Snapshot now, store.read({turns}));
+    std::erase_if(earlier.entries, [&](const auto& turn) {
+      const Snapshot::Entry* const held = now.find(turn.first);
+      return held == nullptr || held->lease != turn.second.lease;
+    });
+  }
+  return ok();
+}
+
 Result<std::vector<api::Rule>> read_rules(Store& store) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read({KeyRange::under(keys::rule())}));
   std::vector<api::Rule> rules;
@@ -118,6 +144,12 @@ Result<bool> Clearance::stands() const {
   return true;
 }
 
+Result<bool> Clearance::is_current(Store& store) const {
+  if (!edition) return true;
+  ASSIGN_OR_RETURN(const std::string now, read_edition(store));
+  return now == *edition;
+}
+
 Status check_not_given_up(const GivenUp& given_up) {
   if (!given_up || !given_up()) return ok();
   return error(Code::kCancelled, "it was interrupted, or ran out of time, before it could start");
@@ -139,6 +171,7 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
     if (both && destination > source) {
       ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
     }
+    ASSIGN_OR_RETURN(clearance.edition, read_edition(store));
     ASSIGN_OR_RETURN(const RuleMap here, read_rule_map(client, source));
     const Bindings group = movers(here.on(source));
     clearance.obstacle = why_held(group);

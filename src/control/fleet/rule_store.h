@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ namespace caravan {
 Status add_rule(Store& store, const api::Rule& rule);
 Status delete_rule(Store& store, const std::string& name);
 Result<std::vector<api::Rule>> read_rules(Store& store);
+// Follows a new rule, or a change of labels. Once it returns, a command that had read the earlier
+// ones has started its migration, or will read them again.
+Status put_in_force(Store& store);
 
 // Of the whole fleet, to plan by. Without rules, this and the next cost one small read.
 Result<RuleMap> read_rule_map(const Client& client);
@@ -31,9 +35,12 @@ struct Clearance {
   std::string obstacle;                    // Empty if they may.
   std::unique_ptr<LeasedKey> turn;         // At the host that they come to.
   std::unique_ptr<LeasedKey> source_turn;  // At the one that they leave.
+  std::optional<std::string> edition;      // Of the rules and labels that a migration has read.
 
   // False if this process has stood still for long enough to lose a turn. Then ask again.
   Result<bool> stands() const;
+  // False if rules or labels have been put in force since. Then ask again too.
+  Result<bool> is_current(Store& store) const;
 };
 
 // Says whether the caller has stopped waiting. It may be empty.

@@ -39,6 +39,11 @@ These are all that failed of a million at b284c63.
 - 300049344 and 300797002: a destination asks twice for one frame. 300454296: a source sends a share twice.
   One cause of asking twice has been mended since: a request that was still unsent when its guest went home. These seeds now take other paths, so we do not know that it was theirs.
 
+Of 19,000 fresh seeds at 42842d5 and 7e97e48, two failed. Neither lost a copy or ran one twice, and in both the judge seems too strict.
+
+- 920000661: the word came through etcd a millisecond before it came over the link, so the report gives no stall, and the judge wants one.
+- 920010793: a resident waits for memory while the list of arrivals is held back for a stopped guest, and the source has just crashed. The wait ends with the link, but the judge allows for it only if a guest has died.
+
 ## Reports and records around the commit
 
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in

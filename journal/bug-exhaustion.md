@@ -25,3 +25,5 @@ The tests are in `test_exhaustion.py`, unless they say otherwise.
 Whoever has a certificate can still flood the API. In a trial with three connections the agent grew by 512 MiB at most, and an operator's call failed just after the flood.
 
 etcd 3.4.23 does not check nested transactions, so a viewer who sends those can still fill it. Only a mended etcd stops that.
+
+An independent check read the limits against the code and against the largest honest requests, and ran nothing. It found no honest use that meets them but the cost of the tables, which is given above.

@@ -12,3 +12,5 @@ which does not ask, are cancelled. A refused call is neither logged nor recorded
 **The test** is `test_no_header_ends_an_agent` in `test_hostile_input.py`. `test_every_call_of_the_api_refuses_all_but_an_operator` shows that no method forgets to ask.
 
 **What it cost.** A refused call's request is now received and decoded before the refusal. [bug-exhaustion.md](bug-exhaustion.md) has the limits on that.
+
+An independent check sent a running agent 28 names of headers with 17 values each, and five malformed bodies for every method. The agent lived, and went on answering.

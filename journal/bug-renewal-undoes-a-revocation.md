@@ -16,3 +16,5 @@ first take in etcd's list. A process keeps the sum of all lists that it has seen
 **Cost.** The format grows, and earlier releases still read it. The generation is the part of the serial number above 64 bits, so all earlier certificates are of generation 0. A lineage is one more entry in `ca.crl`.
 etcd and agents of earlier releases go only by serial numbers, and the latter count lineages as certificates. Once a name has been revoked, agents refuse a new certificate for it that an earlier release makes,
 or that comes from a copy of the folder which does not know of the revocation. While etcd is down, `certs renew` waits for one more request to time out.
+
+An independent check only read the code that lists, merges and hands out revocations, and found no way round the fix.

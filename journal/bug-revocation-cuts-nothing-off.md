@@ -12,3 +12,6 @@ Cases: `security:vms_stay_with_a_revoked_destination`, `security:migration_from_
 **Tests.** `test_a_migration_ends_when_either_host_is_revoked` and `test_a_dump_is_cut_off_when_its_reader_is_revoked` in `tests/cluster/test_revocation.py`.
 
 **Cost.** Each read and write of a stream takes a lock and looks in two sets, which was not measured. An agent has one more thread. Revoking a host to replace its key aborts its migrations.
+
+An independent check revoked each end of a real migration at three points after the leave. Each time one host ended up with the VM. It also saw `migration cancel` say of a revoked source that the migration
+might not have been cancelled, just as the destination was ending it. The command now waits up to 10 s for that, if the source has ever been revoked (`test_a_cancel_waits_for_the_destination_of_a_revoked_source`).

@@ -14,3 +14,6 @@ and `test_a_renewal_that_an_agent_passes_over_is_not_said_to_be_in_force` in `te
 
 **Cost.** The API has one more call, and the command connects to every agent. An agent of an earlier release lacks the call, and is asked for its count instead.
 A host that was retired without being revoked is named as unreachable. Somebody who can write to etcd can still make a host look unreachable; the command then names it and exits with 0, as for a host that is down.
+
+An independent check only read the fix, and found no way to a false confirmation. The command knows a host's address and its sign of life from etcd alone, so once a forger has spoilt both, it sees exactly what it sees of a host that is switched off.
+It cannot tell the two apart. It could only fail for both, and then it would always fail in a large fleet.

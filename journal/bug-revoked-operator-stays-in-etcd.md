@@ -13,3 +13,5 @@ A revoked person's program no longer renews leases.
 `test_a_revoked_operators_runner_lets_go_of_its_roll` in `tests/cluster/test_certificates.py`.
 
 **Cost.** None was seen. Earlier releases read only the names in the ledger.
+
+An independent check only read the code that lists, merges and hands out revocations, and found no way round the fix.

@@ -11,3 +11,5 @@ Case: `security:starting_agent_obeys_a_revoked_operator`.
 **Test.** `test_a_call_that_waits_for_an_agent_to_start_is_checked_against_the_list` in `tests/cluster/test_revocation.py`.
 
 **Cost.** Each call parses its caller's certificate once more.
+
+An independent check only read the code that vets a call and starts an agent, and found no way round the fix.

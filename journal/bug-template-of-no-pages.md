@@ -12,3 +12,5 @@ Case: `security:forged_template_keeps_every_agent_from_starting`.
 A search for other well-formed records that end an agent found none. `test_no_shape_of_a_migrations_record_keeps_an_agent_from_starting` keeps the shapes that were tried.
 
 **What it cost.** Nothing. The layout of the index is the same.
+
+An independent check restarted an agent after forging its template's digest, and after filling the records of its VM, its template and its ports with rubbish. It started each time, and its VM ran on.

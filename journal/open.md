@@ -67,6 +67,7 @@ Of 19,000 fresh seeds at 42842d5 and 7e97e48, two failed. Neither lost a copy or
 
 ## Certificates and events
 
+- A destination takes its VMs' uids from etcd, and an abort's signature does not name the VMs. [With luck, a forger can end a VM by either](bug-real-signatures-misused.md#what-is-left).
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
 - On etcd 3.4.23 a viewer, like a host, can write any key through a nested transaction.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.

@@ -284,6 +284,12 @@ Result<Report> watch(const Client& client, const std::string& id) {
   return report_outcome(follow(client, status));
 }
 
+// At any time, whether or not it has a new certificate by now.
+bool has_been_revoked(const Client& client, const std::string& host) {
+  return client.security() &&
+         client.security()->revocations().generation_for({Principal::Role::kHost, host}) > 0;
+}
+
 // It is done once the VMs are known to stay where they were.
 Result<Report> cancel(const Client& client, const std::string& id) {
   ASSIGN_OR_RETURN(Migration status, show_migration(client, id));
@@ -293,7 +299,11 @@ Result<Report> cancel(const Client& client, const std::string& id) {
         source.ok() ? source->cancel_migration(status.id()) : source.status();
     if (asked.ok()) {
       status = follow(client, *asked, Clock::now() + kAbortPatience, kAbortPatience);
-    } else {
+    } else if (has_been_revoked(client, status.source())) {
+      // The destination gives it up by itself, and then waits a little before it closes the record.
+      status = follow(client, status, Clock::now() + 2 * kAbortPatience, kAbortPatience);
+    }
+    if (!asked.ok() && !is_final(status)) {
       status.set_reason(
           fmt::format("it may not have been cancelled: {}", message_of(asked.status())));
     }

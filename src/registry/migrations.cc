@@ -225,7 +225,7 @@ Status Registry::record_leave(const Incarnation& self, const std::string& id) {
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, security_));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, nullptr));
   return *outcome_in(after, id);
 }
 
@@ -266,7 +266,7 @@ Status Registry::record_ending(const Incarnation& source, const api::Migration& 
 Status Registry::close_migration(const api::Migration& status, bool overwrite) {
   const std::string& id = status.id();
   RETURN_IF_ERROR(check_name("migration", id));
-  Transaction decision = abort_of(id, security_);
+  Transaction decision = abort_of(id, nullptr);
   decision.reads = {{KeyRange::only(keys::migration_record(id))},
                     {KeyRange::only(keys::moving(id))}};
   ASSIGN_OR_RETURN(const auto decided, store_->transact(decision));

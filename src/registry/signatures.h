@@ -3,15 +3,15 @@
 // Whoever can reach etcd may have written any key, so nothing that is read there ends a copy of a
 // VM unless somebody who is entitled to order that has signed it. There are four such orders.
 //
-//   order      ends                         is signed over            by
-//   tombstone  a deleted VM                 its host, uid and name    that host or an operator
-//   word       the other host's copies      the move, and the word    the host that gives it
-//   revival    the other host's copy        the move's id and the VM  the host that revives
-//   abort      the destination's copies     the move's id             either end or an operator
+//   order      ends                      is signed over                 by
+//   tombstone  a deleted VM              its host, uid, name and epoch  that host or an operator
+//   word       the other host's copies   the move, and the word         the host that gives it
+//   revival    the other host's copy     the move's id and the VM       the host that revives
+//   abort      the destination's copies  the move's id                  a source that has every VM
 //
-// None of them ever ceases to be true, so it does no harm to replay one.
+// None of them ever ceases to be true, so it does no harm to replay one. A forger can choose what a
+// host reads, so a host signs only what it knows from its own guests.
 
-#include <initializer_list>
 #include <optional>
 #include <string>
 
@@ -27,7 +27,8 @@ class Signatures {
     if (security) notary_.emplace(*security);
   }
 
-  // The value of the tombstone's key.
+  // The value of the tombstone's key. It does not hold for a later epoch, which is that of a copy
+  // that has been revived elsewhere and has come back.
   std::string tombstone(const records::Vm& vm);
   bool is_tombstone(std::string_view value, const records::Vm& vm);
 
@@ -46,8 +47,8 @@ class Signatures {
   enum class Operators { kToo, kNot };
 
   std::string sign(const std::string& text) { return notary_ ? notary_->sign(text) : ""; }
-  bool signed_by(std::initializer_list<std::string_view> hosts, Operators operators,
-                 const std::string& text, std::string_view signature);
+  bool signed_by(const std::string& host, Operators operators, const std::string& text,
+                 std::string_view signature);
 
   std::optional<Notary> notary_;
 };

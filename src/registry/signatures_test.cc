@@ -66,6 +66,15 @@ TEST_F(SignaturesTest, ATombstoneIsForOneHostUidAndName) {
   }
 }
 
+TEST_F(SignaturesTest, ATombstoneDoesNotEndACopyOfALaterEpoch) {
+  const std::string tombstone = Signatures(operator_).tombstone(vms_[0]);
+  records::Vm later = vms_[0];
+  later.set_epoch(later.epoch() + 3);
+  EXPECT_TRUE(ends(Signatures(operator_).tombstone(later)));
+  EXPECT_FALSE(Signatures(a_).is_tombstone(tombstone, later));
+  EXPECT_FALSE(Signatures(a_).is_tombstone("vm0\n9" + tombstone.substr(4), later));
+}
+
 TEST_F(SignaturesTest, NoPartOfASignatureIsOne) {
   const std::string whole = Signatures(a_).tombstone(vms_[0]);
   for (size_t size = 0; size < whole.size(); size += 7) EXPECT_FALSE(ends(whole.substr(0, size)));
@@ -108,19 +117,24 @@ TEST_F(SignaturesTest, ARevivalCountsOnlyFromThePeer) {
   EXPECT_THAT(must(on_a_.revived_on("b", "m1", vms_)), SizeIs(1));
 }
 
-TEST_F(SignaturesTest, AnAbortIsSignedByTheEndThatMeansIt) {
-  must(on_a_.decide(self_, "m1", Outcome::kAbort));
+TEST_F(SignaturesTest, AnAbortIsSignedByTheSource) {
+  must(on_a_.settle_doubt(self_, "m1", Outcome::kAbort));
   EXPECT_TRUE(must(Registry(store_, b_).is_abort_signed(move_.status())));
 }
 
-TEST_F(SignaturesTest, ButNotByAThirdHost) {
-  must(Registry(store_, c_).decide({"c", 1}, "m1", Outcome::kAbort));
+TEST_F(SignaturesTest, ButByNobodyElse) {
+  for (const Security& other : {b_, c_, operator_})
+    EXPECT_FALSE(Signatures(b_).is_abort(Signatures(other).abort("m1"), move_.status()));
+}
+
+TEST_F(SignaturesTest, NorByTheClosingOfARecord) {
+  must(on_a_.close_migration(move_.status(), /*overwrite=*/true));
   EXPECT_FALSE(must(Registry(store_, b_).is_abort_signed(move_.status())));
 }
 
 TEST_F(SignaturesTest, NorByADestinationWhoseCommitIsRefused) {
   Registry on_b(store_, b_);
-  EXPECT_EQ(must(on_b.decide({"b", 7}, "m1", Outcome::kCommit)), Outcome::kAbort);
+  EXPECT_EQ(must(on_b.settle_doubt({"b", 7}, "m1", Outcome::kCommit)), Outcome::kAbort);
   EXPECT_FALSE(must(on_b.is_abort_signed(move_.status())));
 }
 

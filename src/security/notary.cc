@@ -31,20 +31,36 @@ Status forged() { return error(Code::kPermissionDenied, "it bears no signature o
 
 }  // namespace
 
+std::string signature_of(std::string_view message, EVP_PKEY& key) {
+  auto size = static_cast<size_t>(EVP_PKEY_get_size(&key));
+  std::string bytes(size, '\0');
+  const Context context = new_context();
+  CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, &key) == 1);
+  CHECK(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(bytes.data()), &size,
+                       bytes_of(message), message.size()) == 1);
+  bytes.resize(size);
+  return bytes;
+}
+
+bool is_signature_of(std::string_view message, std::string_view signature,
+                     const X509& certificate) {
+  const Context context = new_context();
+  const bool genuine = EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                            X509_get0_pubkey(&certificate)) == 1 &&
+                       EVP_DigestVerify(context.get(), bytes_of(signature), signature.size(),
+                                        bytes_of(message), message.size()) == 1;
+  ERR_clear_error();
+  return genuine;
+}
+
 std::string Notary::sign(std::string_view text) {
   if (!key_) {
     const std::shared_ptr<const Credentials> own = keyring_.credentials();
     key_ = parse_key(own->key);
     certificate_der_ = to_der(*parse_certificate(own->certificate));
   }
-  const std::string message = std::string(kPreamble).append(text);
-  auto size = static_cast<size_t>(EVP_PKEY_get_size(key_.get()));
-  std::string bytes(size, '\0');
-  const Context context = new_context();
-  CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, key_.get()) == 1);
-  CHECK(EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(bytes.data()), &size,
-                       bytes_of(message), message.size()) == 1);
-  bytes.resize(size);
+  const std::string bytes = signature_of(std::string(kPreamble).append(text), *key_);
+  const size_t size = bytes.size();
   return std::string{static_cast<char>(size >> 8), static_cast<char>(size)} + bytes +
          certificate_der_;
 }
@@ -62,13 +78,7 @@ Result<Principal> Notary::signer_of(std::string_view text, std::string_view sign
   RETURN_IF_ERROR(signer.status());
 
   const std::string message = std::string(kPreamble).append(text);
-  const Context context = new_context();
-  const bool genuine = EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
-                                            X509_get0_pubkey(signer->certificate.get())) == 1 &&
-                       EVP_DigestVerify(context.get(), bytes_of(signature), size, bytes_of(message),
-                                        message.size()) == 1;
-  ERR_clear_error();
-  if (!genuine) return forged();
+  if (!is_signature_of(message, signature.substr(0, size), *signer->certificate)) return forged();
   return signer->holder;
 }
 

@@ -11,6 +11,10 @@
 
 namespace caravan {
 
+// A bare signature, which says nothing of who made it or whether they are trusted.
+std::string signature_of(std::string_view message, EVP_PKEY& key);
+bool is_signature_of(std::string_view message, std::string_view signature, const X509& certificate);
+
 // Makes and checks signatures with a keyring as it stands. It keeps the keys that it has parsed, so
 // make one for each batch of work. Not thread-safe.
 class Notary {

@@ -114,6 +114,15 @@ def test_a_migration_ends_when_either_host_is_revoked(cluster, revoked, other):
         wait_until(lambda: cluster.placement() == {("a", "running")}, "the VMs to be at rest")
 
 
+def test_a_cancel_waits_for_the_destination_of_a_revoked_source(cluster):
+    for name in "ab":
+        add_host(cluster, name)
+    apply_herd(cluster)
+    id = cluster.begin_slow_drain("--mode", "precopy", "--resume-within", "1h")
+    cluster.cli("certs", "revoke", "--host", "a")
+    assert cluster.cli("migration", "cancel", id)["state"] == "aborted"
+
+
 def test_a_dump_is_cut_off_when_its_reader_is_revoked(cluster):
     add_host(cluster, "a")
     issue(cluster, "operator", "ada")

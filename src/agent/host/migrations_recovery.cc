@@ -14,8 +14,9 @@ namespace caravan {
 namespace {
 
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
-bool has_forgotten(const MigrationEntry& entry, const Vm& member) {
-  return entry.record.vms().empty() || is_between_other_hosts(entry.record.status(), member) ||
+bool has_forgotten(const Host& host, const MigrationEntry& entry, const Vm& member) {
+  return entry.record.vms().empty() ||
+         is_between_other_hosts(host, entry.record.status(), member) ||
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
 }
 
@@ -32,7 +33,7 @@ void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(ho
     if (metadata.migration.str() != status.id()) continue;
     any_lent = true;
     const bool listed = entry.arrivals && std::ranges::count(entry.arrivals->vms(), vm->name()) > 0;
-    if (!metadata.quarantined || has_forgotten(entry, *vm) || listed ||
+    if (!metadata.quarantined || has_forgotten(host, entry, *vm) || listed ||
         (metadata.committed && recorded))
       continue;
     metadata.quarantined = false;
@@ -88,7 +89,8 @@ void Migrations::take_up(std::vector<MigrationEntry> entries) {
   for (const MigrationEntry& entry : entries) {
     const std::string& id = entry.record.status().id();
     for (const auto& vm : copies_left_by(host_, id)) {
-      if (vm->metadata().migration.str() == id && has_forgotten(entry, *vm)) forgotten.insert(id);
+      if (vm->metadata().migration.str() == id && has_forgotten(host_, entry, *vm))
+        forgotten.insert(id);
     }
   }
   std::erase_if(entries, [&](const MigrationEntry& entry) {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "agent/host/fault_points.h"
+#include "migration/custody.h"
 #include "registry/signatures.h"
 
 namespace caravan {
@@ -61,8 +62,7 @@ class Answerer {
     }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
-    ASSIGN_OR_RETURN(const Outcome outcome,
-                     host_.registry.settle_doubt(host_.self, id_of(decide.round), decide.proposal));
+    ASSIGN_OR_RETURN(const Outcome outcome, propose(decide));
     spdlog::info("migration={} etcd says {} after {:.1f} ms", id_of(decide.round),
                  outcome == Outcome::kCommit ? "commit" : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
@@ -133,6 +133,31 @@ class Answerer {
       return std::ranges::find(names, terms_.name(guest)) == names.end();
     });
     return guests;
+  }
+
+  // A signed abort lets the destination end its copies, so only a source that has its own signs.
+  Result<Outcome> propose(const Decide& decide) const {
+    const std::string id = id_of(decide.round);
+    if (!host_.security || decide.proposal == Outcome::kCommit || keeps_all(decide.round))
+      return host_.registry.settle_doubt(host_.self, id, decide.proposal);
+    ASSIGN_OR_RETURN(const Outcome outcome, host_.registry.decide(host_.self, id, Outcome::kAbort));
+    // This fails if etcd has forgotten the migration, and perhaps a commit with it.
+    if (outcome == Outcome::kAbort)
+      RETURN_IF_ERROR(host_.registry.decision(host_.self, record_of(decide.round)).status());
+    return outcome;
+  }
+
+  // They must be copies that this migration has left, since a forger can put others in its record.
+  bool keeps_all(const Round& round) const {
+    if (host_.name() != terms_.source || round.guests.empty()) return false;
+    const Locked locked(host_.lock);
+    for (const GuestIndex guest : round.guests) {
+      const std::shared_ptr<Vm> vm = host_.hypervisor.find(terms_.name(guest));
+      if (!vm || holding_of(*vm) != Holding::kRunnable ||
+          migration_of(vm->metadata().migration.str()) != migration_of(id_of(round)))
+        return false;
+    }
+    return true;
   }
 
   // They are not asked for only where the copies that wait were left by an agent that knew of none,

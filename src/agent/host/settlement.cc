@@ -46,11 +46,14 @@ bool awaits_outcome(const Vm& vm) {
   return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
 }
 
-bool is_between_other_hosts(const api::Migration& status, const Vm& vm) {
+// A forger can find two names that have the same route, but not once one of them is given.
+bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm) {
   const uint32_t route = vm.metadata().route;
+  const std::string& own_end =
+      vm.metadata().standing == Standing::kLent ? status.source() : status.destination();
   return awaits_outcome(vm) && route != 0 &&
          migration_of(vm.metadata().migration.str()) == migration_of(status.id()) &&
-         route != route_of(status.source(), status.destination());
+         (own_end != host.name() || route != route_of(status.source(), status.destination()));
 }
 
 std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id) {
@@ -100,11 +103,11 @@ std::shared_ptr<Vm> Settlement<Protocol>::copy_of(GuestIndex guest) const {
   const records::Vm& record = record_.vms(static_cast<int>(raw(guest)));
   std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
   if (!vm || raw(vm->metadata().id) != record.uid()) return nullptr;
-  if (is_between_other_hosts(record_.status(), *vm)) return nullptr;
-  // What a later migration has put in quarantine is none of this one's business.
+  if (is_between_other_hosts(host_, record_.status(), *vm)) return nullptr;
+  // What another migration has left in quarantine is none of this one's business.
   const bool ours =
       migration_of(vm->metadata().migration.str()) == migration_of(record_.status().id());
-  return ours || !vm->metadata().quarantined ? vm : nullptr;
+  return ours || !(vm->metadata().quarantined || is_quarantined(*vm)) ? vm : nullptr;
 }
 
 template <typename Protocol>

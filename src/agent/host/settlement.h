@@ -62,6 +62,6 @@ std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::str
     REQUIRES(host_lock);
 bool awaits_outcome(const Vm& vm);
 // Whether this record of the migration that the copy waits for names other ends than it had.
-bool is_between_other_hosts(const api::Migration& status, const Vm& vm);
+bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm);
 
 }  // namespace caravan

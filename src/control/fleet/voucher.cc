@@ -2,21 +2,16 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <openssl/err.h>
-#include <openssl/evp.h>
 
 #include <memory>
 
-#include "base/check.h"
 #include "base/number.h"
 #include "control/fleet/hook.h"
 #include "registry/access.h"
-#include "security/x509.h"
+#include "security/notary.h"
 
 namespace caravan {
 namespace {
-
-using Digest = std::unique_ptr<EVP_MD_CTX, decltype(&::EVP_MD_CTX_free)>;
 
 constexpr const char* kPinned = "pinned";
 
@@ -36,22 +31,6 @@ std::string statement(api::Roll roll, Revision pinned) {
   return fmt::format("caravan roll\n{}\n{}", static_cast<int64_t>(pinned), bytes_of(roll));
 }
 
-const unsigned char* data_of(const std::string& text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-
-std::string signature_of(const std::string& text, const Credentials& signer) {
-  const OpenSsl<EVP_PKEY> key = parse_key(signer.key);
-  const Digest digest(::EVP_MD_CTX_new(), ::EVP_MD_CTX_free);
-  size_t size = ::EVP_PKEY_get_size(key.get());
-  std::string signature(size, '\0');
-  CHECK(::EVP_DigestSignInit(digest.get(), nullptr, ::EVP_sha256(), nullptr, key.get()) == 1);
-  CHECK(::EVP_DigestSign(digest.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
-                         data_of(text), text.size()) == 1);
-  signature.resize(size);
-  return signature;
-}
-
 // One's own key is trusted under any of its certificates, since a roll may outlast a renewal.
 bool is_signed_by_an_operator(const std::string& text, const std::string& signature,
                               const std::string& pem, const Keyring& keyring) {
@@ -61,14 +40,8 @@ bool is_signed_by_an_operator(const std::string& text, const std::string& signat
     return false;
   const Result<Principal> signer =
       is_key_of(*parse_key(own->key), *certificate) ? keyring.holder() : keyring.vet(pem);
-  if (!signer.ok() || signer->role != Principal::Role::kOperator) return false;
-  const Digest digest(::EVP_MD_CTX_new(), ::EVP_MD_CTX_free);
-  const bool sound = ::EVP_DigestVerifyInit(digest.get(), nullptr, ::EVP_sha256(), nullptr,
-                                            ::X509_get0_pubkey(certificate.get())) == 1 &&
-                     ::EVP_DigestVerify(digest.get(), data_of(signature), signature.size(),
-                                        data_of(text), text.size()) == 1;
-  ::ERR_clear_error();
-  return sound;
+  return signer.ok() && signer->role == Principal::Role::kOperator &&
+         is_signature_of(text, signature, *certificate);
 }
 
 }  // namespace
@@ -81,7 +54,8 @@ std::vector<Write> void_vouchers(const std::string& id) {
 
 std::vector<Write> vouch_for(const api::Roll& roll, Revision before, const Keyring& keyring) {
   const std::shared_ptr<const Credentials> signer = keyring.credentials();
-  const std::string signature = absl::Base64Escape(signature_of(statement(roll, before), *signer));
+  const std::string signature =
+      absl::Base64Escape(signature_of(statement(roll, before), *parse_key(signer->key)));
   return {{voucher_key(roll.id()),
            fmt::format("{}\n{}\n{}", static_cast<int64_t>(before), signature, signer->certificate)},
           {pin_key(roll.id(), roll.writes() - 1), kPinned}};

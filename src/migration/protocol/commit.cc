@@ -384,7 +384,7 @@ Next on_suspect_abort(const Proposing& state, Turn& turn) {
       turn.raise(Unvouched{guest});
     return Over{abort(turn)};
   }
-  if (!turn.facts.trouble) turn.give_up("etcd has an abort that neither host has signed");
+  if (!turn.facts.trouble) turn.give_up("etcd has an abort that the source has not signed");
   return kStay;
 }
 

@@ -32,3 +32,10 @@ If two VMs that matter conflict so, the agent does not start, and names both pro
 
 `/proc` is read twice at each start. An agent waits up to 30 s for a process that it cannot account for and then exits, and meanwhile a VM that needs a frame waits too.
 A guest has one more descriptor. A local user can hold one of the locks and so keep an agent from starting, as by taking its port.
+
+## An independent check
+
+It killed an agent 100 times at random moments of `vm create`, `clone` and `delete`, with and without a store file, and every next agent started and passed `host check`. It started agents in other namespaces of
+mounts, of users and of processes. One in new namespaces of both users and processes saw neither the guests nor their locks, and called a living VM lost. So a guest now locks its byte of the state folder too, where it
+can (`test_nor_is_one_in_other_namespaces_of_users_and_processes`). That costs it one more descriptor, and keeps the folder's file system busy. With another state folder as well, such an agent has nothing in common with the guests.
+The packaged unit's sandbox was only read.

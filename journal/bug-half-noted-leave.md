@@ -10,3 +10,5 @@ It completes the round rather than refusing it, since these may be the only copi
 **Test.** `Adoption.ALeaveThatWasHalfNotedIsForTheWholeRound`. It covers the adoption. The order of the two passes is covered only by the case above, since the simulator cannot stop an agent between two stores.
 
 **What it cost.** If the agent dies in the first pass, the copies that it has reached wait for the next agent, as copies with leave do, and do not end after 3 s.
+
+**An independent check** only read the code, together with that of retried rounds, and found no hole: the round that bears the migration's own name is always the whole group, and is never retried once the destination has taken leave.

@@ -10,3 +10,5 @@ a destination gets as far as saying `cannot start`. gRPC still turns a call away
 **Tests.** `tests/cluster/test_process_limit.py`.
 
 **What it cost.** An agent has 36 more threads, which sleep, and which count towards its limit.
+
+**An independent check** only read the fix, and found no hole.

@@ -9,3 +9,5 @@
 **Test.** `Process.ForgetsASocketThatSomebodyElseStillHas`.
 
 **What it cost.** One system call for each connection.
+
+**An independent check** only read the fix, and found no hole.

@@ -9,3 +9,5 @@
 **Test.** `test_a_local_user_cannot_pass_a_process_off_as_a_vm`.
 
 **What it cost.** Nothing.
+
+**An independent check** only read the fix, and found no hole.

@@ -9,3 +9,5 @@
 **Test.** `FreeList.GapsBetweenFramesInUseGoOutOnlyAfterWholeBlocks`.
 
 **What it cost.** The frames in use may be spread over more of the arena. They take no more memory.
+
+**An independent check** read the fix, and staged what remains in `test_gaps.py`, which measured 584 and 701 MiB a second, and is expected to fail. The kernel gives back one run of frames a call, so a cure would have to move the residents' frames together, or make the arena larger than its cap.

@@ -9,3 +9,5 @@
 **Test.** `test_a_host_does_not_deny_a_vm_that_it_is_creating`.
 
 **What it cost.** A lost VM is `unknown` for as long as somebody tries to create another of its name on its host.
+
+**An independent check** only read the fix, and found no hole.

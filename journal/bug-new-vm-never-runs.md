@@ -9,3 +9,5 @@
 **Test.** `Adoption.AVmThatHadYetToEnterServiceDoesSo`.
 
 **What it cost.** Nothing.
+
+**An independent check** only read the fix, and found no hole.

@@ -9,3 +9,5 @@
 **Test.** `test_the_page_map_of_a_vm_that_goes_meanwhile_is_an_error`.
 
 **What it cost.** Nothing.
+
+**An independent check** only read the fix, and found no hole.

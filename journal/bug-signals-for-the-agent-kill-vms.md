@@ -10,3 +10,5 @@ and the agent is dead or dying. `SIGTERM` still ends a guest that gets it, but i
 **Tests.** `tests/cluster/test_signals.py`.
 
 **What it cost.** One more small process on a host that has adopted VMs.
+
+**An independent check** only read the fix, and found no hole.

@@ -6,8 +6,11 @@
 **The cause.** Only the agent could lift either. A guest notices the death of its first agent alone, and the limit on a dump was for each chunk.
 
 **The fix.** Both now end by themselves, as a lease does. A dirty limit lapses 2 s after it was last set, unless the guest is on loan, where the lease ends the wait. A dump's stop lapses after 5 s: the guest opens its own
-gate, which any later pause forbids atomically. The agent checks after copying each chunk that the guest is still stopped, and otherwise fails the dump. The short stop of a VM that is being cloned does not lapse.
+gate, which any later pause forbids atomically. The agent checks after copying each chunk that the guest is still stopped, and otherwise fails the dump.
+The stop of a VM that is being cloned lapses in the same way, but the agent renews it as it works, and fails the clone if the parent has run meanwhile.
 
 **Tests.** `test_lapses.py`, `Guest.IsSlowedOnlyWhileItsAgentRenewsTheLimitUnlessItIsOnLoan` and `Guest.EndsAPauseItselfUnlessItWasPausedAgain`.
 
 **What it cost.** A running VM that cannot be dumped in 5 s must be paused first. The control block has two new fields, where zero means never. A guest that 411e67d started ignores them until it is moved.
+
+**An independent check** read the gate, and found no way to a torn dump or to a paused VM that runs. It killed and froze an agent during a clone, which left the parent stopped for good, and mended that (`test_a_vm_that_is_being_cloned_goes_on_without_its_agent`).

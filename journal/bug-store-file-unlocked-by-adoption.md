@@ -10,3 +10,5 @@ the agent also asks for a lease, which the kernel refuses while anybody else has
 **Test.** `test_a_store_file_stays_locked_through_an_adoption`.
 
 **What it cost.** An agent with no VMs exits if any other program has its store file open just then.
+
+**An independent check** killed an agent with a store file 50 times at random moments, and no next agent was kept from its file.

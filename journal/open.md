@@ -2,7 +2,9 @@
 
 ## Copies without an agent
 
-- While a host has no agent, the frames of copies that have ended stay in its arena if any VM is left there, or if the arena is in a file. P5 says so.
+- Only a copy that ends by itself starts a sweeper. If all were killed with their agent, or none had a process yet, their frames stay until the next agent starts (`test_the_frames_go_if_the_copies_are_killed_too`).
+- Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says (`test_gaps.py`).
+- A token that 411e67d chose is not found again if both its copies are lost and the VMs' log could not be opened when they were started. No test shows that.
 
 ## A thousand hosts
 

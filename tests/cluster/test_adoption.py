@@ -123,6 +123,26 @@ def test_a_vm_that_proc_does_not_show_is_not_taken_for_dead(cluster):
     assert_intact(cluster, *vms)
 
 
+@needs_root
+def test_nor_is_one_in_other_namespaces_of_users_and_processes(cluster):
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    a.kill_agent()
+    usual = a.command
+    apart = ("--user", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child")
+    if subprocess.run(["unshare", *apart, "true"]).returncode != 0:
+        pytest.skip("it needs the right to make a user namespace")
+    a.command = ["unshare", *apart, *usual]
+    assert waits_or_serves(a), "the agent overlooked a process that holds its memory"
+    assert "holds this host's memory" in a.log()
+    (inner,) = a.children()
+    a.kill_agent()
+    wait_until(lambda: process_state(inner) in (None, "Z"), "the agent to end")
+    a.command = usual
+    a.start()
+    assert_intact(cluster, vm)
+
+
 @pytest.mark.parametrize("residents", [[], ["old"]], ids=["empty", "in-use"])
 def test_an_agent_that_waits_for_its_turn_finds_the_vms_made_meanwhile(
     cluster, tmp_path, residents
@@ -234,6 +254,21 @@ def test_vms_are_found_when_both_copies_of_the_token_are_lost(cluster):
     vm = create(cluster, "x")
     a.kill_agent()
     shutil.rmtree(a.state_dir)
+    cluster.etcd.close()
+    cluster.etcd.start()
+    a.start()
+    assert_intact(cluster, vm)
+
+
+@pytest.mark.parametrize("lost", ["file", "folder"])
+def test_so_are_those_of_a_host_whose_token_an_earlier_version_chose(cluster, lost):
+    """The token of a folder that has since been moved stands in for a random one."""
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    a.kill_agent()
+    a.state_dir = a.state_dir.rename(a.state_dir.with_name("moved"))
+    set_flag(a, "--state-dir", a.state_dir)
+    (a.state_dir / "a.token").unlink() if lost == "file" else shutil.rmtree(a.state_dir)
     cluster.etcd.close()
     cluster.etcd.start()
     a.start()

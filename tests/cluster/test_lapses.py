@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import pytest
+import redis
 from harness import BIN, DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
 
 
@@ -67,6 +68,31 @@ def test_a_dumped_vm_goes_on_without_its_agent(cluster, large, ending):
         a.thaw()
         dump.communicate()
         assert dump.returncode != DONE
+
+
+def is_stopped(vm):
+    with contextlib.suppress(redis.TimeoutError):
+        return not GuestClient(vm["address"], timeout_s=0.03)("PING")
+    return True
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_vm_that_is_being_cloned_goes_on_without_its_agent(cluster, ending):
+    """If the signal misses the stop, this shows nothing, and passes."""
+    a = cluster.add_host("a")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "16GiB", "--zero-fraction", 1)
+    flags = ("--template", "t", "--private-fraction", 0, "--writes-per-s", 0)
+    vm = cluster.cli("vm", "create", "x", "--host", "a", *flags)
+    with command(cluster, "vm", "clone", "x", "y") as clone:
+        while clone.poll() is None and not is_stopped(vm):
+            pass
+        a.freeze_agent() if ending == signal.SIGSTOP else a.kill_agent()
+        assert GuestClient(vm["address"], timeout_s=20)("PING")
+        a.thaw()
+    if not a.running():
+        a.start()
+    assert GuestClient(vm["address"])("SET", 0, "saved")
+    assert cluster.vms()["x"]["state"] == "running"
 
 
 def test_a_slow_reader_does_not_keep_a_dumped_vm_stopped(cluster, large):

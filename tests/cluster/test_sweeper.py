@@ -1,6 +1,7 @@
 """A destination gives back a migration's memory even if its agent stays down."""
 
 import os
+import signal
 
 import pytest
 from harness import MIB, GuestClient, apply_herd, wait_until
@@ -8,7 +9,7 @@ from harness import MIB, GuestClient, apply_herd, wait_until
 
 @pytest.fixture
 def resident(cluster):
-    """A VM on b, whose agent is then killed while several MiB have arrived from a."""
+    """A VM on b, where several MiB have arrived from a."""
     _, b = cluster.add_hosts("a", "b")
     apply_herd(cluster, size="32MiB", count=2)
     cluster.cli("template", "create", "small", "--host", "b", "--size", "1MiB")
@@ -24,14 +25,40 @@ def resident(cluster):
     cluster.begin_slow_drain("--mode", "precopy", bandwidth="8mbit")
     wait_until(lambda: len(b.followers()) == 3, "every copy to have a process")
     wait_until(lambda: vm["arena_bytes"]() > vm["before"] + 2 * MIB, "frames to arrive")
-    b.kill_agent()
     return vm
 
 
 def test_the_frames_go_and_a_resident_keeps_its_own(cluster, resident):
+    cluster.hosts["b"].kill_agent()
     wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=30)
     assert resident["is_intact"]()
     cluster.hosts["b"].start()
     assert resident["is_intact"]()
     cluster.cli("host", "check", "b")
     assert cluster.cli("vm", "create", "new", "--host", "b", "--template", "small")
+
+
+def test_a_store_file_is_emptied_with_the_last_copy(cluster, tmp_path):
+    store = tmp_path / "frames"
+    cluster.add_host("a")
+    b = cluster.add_host("b", flags=("--store-file", store))
+    apply_herd(cluster, size="32MiB", count=2)
+    cluster.begin_slow_drain("--mode", "precopy", bandwidth="8mbit")
+    wait_until(lambda: len(b.followers()) == 2, "every copy to have a process")
+    wait_until(lambda: store.stat().st_blocks * 512 > 2 * MIB, "frames to arrive")
+    b.kill_agent()
+    wait_until(lambda: store.stat().st_blocks * 512 < MIB, "the space", within_s=30)
+    b.start()
+    cluster.cli("host", "check", "b")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a copy that ends by itself starts a sweeper"
+)
+def test_the_frames_go_if_the_copies_are_killed_too(cluster, resident):
+    b = cluster.hosts["b"]
+    b.freeze_agent()
+    for pid in b.followers() - {resident["pid"]}:
+        os.kill(pid, signal.SIGKILL)
+    b.kill_agent()
+    wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=10)

@@ -79,6 +79,7 @@ Search search_for(const AgentOptions& options, const sigset_t& endings) {
     const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
     return ::sigtimedwait(&endings, nullptr, &pause) < 0;
   }};
+  search.state_folder = options.state_dir;
   if (struct stat folder{}; ::stat(options.state_dir.c_str(), &folder) == 0)
     search.other_user = folder.st_uid;
   return search;
@@ -105,10 +106,6 @@ Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orph
     spdlog::warn("the cap stays at {} while the host has VMs", format_frames(left->capacity()));
   }
   return FrameStore::adopt(*std::move(left));
-}
-
-std::filesystem::path guest_log(const AgentOptions& options) {
-  return options.state_dir / "guests.log";
 }
 
 // Lent guests stay stopped until an agent runs, so a bad disk must not keep one from starting.
@@ -147,7 +144,7 @@ Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
                                const sigset_t& endings) {
   const auto attempt = [&]() -> Result<Incarnation> {
     RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
-    if (!has_guests) RETURN_IF_ERROR(confirm_machine(registry, options, record.token()));
+    if (!has_guests) RETURN_IF_ERROR(confirm_machine(registry, options));
     return registry.register_host(record);
   };
   Result<Incarnation> self;

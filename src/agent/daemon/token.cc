@@ -1,6 +1,7 @@
 #include "agent/daemon/token.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -16,7 +17,23 @@ std::filesystem::path token_file(const AgentOptions& options) {
   return options.state_dir / (options.name + ".token");
 }
 
+// Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
+std::string derived_token(const AgentOptions& options) {
+  std::error_code unknown;
+  const std::filesystem::path folder =
+      (std::filesystem::absolute(options.state_dir, unknown) / "").lexically_normal();
+  const std::string authority = options.security ? options.security->credentials()->authority : "";
+  struct stat network {};
+  ::stat("/proc/thread-self/ns/net", &network);
+  return fmt::format("{}-{:016x}", options.name,
+                     hash_text(fmt::format("{}{}{}", authority, folder.string(), network.st_ino)));
+}
+
 }  // namespace
+
+std::filesystem::path guest_log(const AgentOptions& options) {
+  return options.state_dir / "guests.log";
+}
 
 std::optional<std::string> remembered_token(const AgentOptions& options) {
   std::string token;
@@ -36,11 +53,7 @@ Result<std::string> recorded_token(Registry& registry, const AgentOptions& optio
   const Result<HostEntry> known = registry.host(options.name);
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
-  std::error_code unknown;
-  const std::filesystem::path folder =
-      (std::filesystem::absolute(options.state_dir, unknown) / "").lexically_normal();
-  const std::string authority = options.security ? options.security->credentials()->authority : "";
-  return fmt::format("{}-{:016x}", options.name, hash_text(authority + folder.string()));
+  return token_by_log(options.name, guest_log(options)).value_or(derived_token(options));
 }
 
 Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
@@ -62,7 +75,7 @@ Whereabouts whereabouts_of(Endpoint agent) {
                                     : Whereabouts::kSilentElsewhere;
 }
 
-Status confirm_machine(Registry& registry, const AgentOptions& options, const std::string& token,
+Status confirm_machine(Registry& registry, const AgentOptions& options,
                        const std::function<Whereabouts(Endpoint)>& locate) {
   const Result<HostEntry> known = registry.host(options.name);
   if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status())) return ok();
@@ -76,14 +89,13 @@ Status confirm_machine(Registry& registry, const AgentOptions& options, const st
                  "agent, or if another host has that address now, run `caravan host delete {0}`",
                  options.name, last->to_string());
   }
-  if (remembered_token(options) == token) return ok();
   ASSIGN_OR_RETURN(const auto vms, registry.vms_on(options.name));
   ASSIGN_OR_RETURN(const auto migrations, registry.open_migrations_of(options.name));
   if (vms.empty() && migrations.empty()) return ok();
   return error(
       Code::kAlreadyExists,
       "host '{0}' is another machine, at {1}, where its VMs may be running; choose another "
-      "name, or if that machine is gone, run `caravan host delete --force {0}`",
+      "name, or if that machine is gone or is this one, run `caravan host delete --force {0}`",
       options.name, last->ip());
 }
 

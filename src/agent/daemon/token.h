@@ -16,12 +16,16 @@ namespace caravan {
 
 struct Search;
 
+// Where the host's guests print.
+std::filesystem::path guest_log(const AgentOptions& options);
+
 std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
-// That of the host's earlier agents. If etcd knows of none, it follows from the host's name, its
-// authority and the path of its state folder, so that it is the same when both copies are lost.
+// That of the host's earlier agents. If etcd knows of none, it is that of the guests which write to
+// this state folder. Failing those, it follows from the host's name, authority and network and the
+// folder's path, so that it is the same when both copies are lost.
 Result<std::string> recorded_token(Registry& registry, const AgentOptions& options);
 
 // Fails if etcd's token for the host is not `token`, and marks guests on this machine. An agent can
@@ -34,8 +38,8 @@ Whereabouts whereabouts_of(Endpoint agent);
 
 // That this machine has no guests says nothing of a host that is another machine. Fails if the
 // host's last agent had an address that is not this machine's, and either still answers there, or
-// has left VMs or migrations while our state folder knows nothing of the host.
-Status confirm_machine(Registry& registry, const AgentOptions& options, const std::string& token,
+// has left VMs or migrations. The state folder is no evidence, since it may have been copied.
+Status confirm_machine(Registry& registry, const AgentOptions& options,
                        const std::function<Whereabouts(Endpoint)>& locate = whereabouts_of);
 
 }  // namespace caravan

@@ -1,5 +1,9 @@
 #include "agent/daemon/token.h"
 
+#include <sched.h>
+
+#include <thread>
+
 #include "base/testing.h"
 #include "registry/memory_store.h"
 #include "registry/registry_testing.h"
@@ -10,7 +14,7 @@ namespace {
 class Namesake : public testing::Test {
  protected:
   Status starts(Whereabouts last_agent) {
-    return confirm_machine(registry_, options_, "token", [&](Endpoint) { return last_agent; });
+    return confirm_machine(registry_, options_, [&](Endpoint) { return last_agent; });
   }
 
   const ScratchFolder folder_;
@@ -32,11 +36,30 @@ TEST_F(Namesake, CanTakeASilentHostOnlyIfThatIsEmpty) {
               FailsWith(Code::kAlreadyExists, "is another machine"));
 }
 
-TEST_F(Namesake, IsNoneIfItHasTheHostsAddressOrItsStateFolder) {
+TEST_F(Namesake, IsNoneIfItHasTheHostsAddress) {
   must(registry_.add_vms(a_, group_on(a_, 1)));
   must(starts(whereabouts_of(must(Endpoint::parse("127.0.0.1:7400")))));
+}
+
+TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {
+  records::Host record = host_at("a", "192.0.2.1:7400");
+  record.set_token("token");
+  const Incarnation a = must(registry_.register_host(record));
+  must(registry_.add_vms(a, group_on(a, 1)));
   remember_token(options_, "token");
-  must(starts(Whereabouts::kSilentElsewhere));
+  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere),
+              FailsWith(Code::kAlreadyExists, "is another machine"));
+}
+
+TEST(Token, DiffersBetweenContainersThatAgreeInAllElse) {
+  Registry registry(std::make_shared<MemoryStore>());
+  const AgentOptions options{.name = "a", .state_dir = "/var/lib/caravan"};
+  std::optional<std::string> other;
+  std::thread([&] {
+    if (::unshare(CLONE_NEWNET) == 0) other = must(recorded_token(registry, options));
+  }).join();
+  if (!other) GTEST_SKIP() << "it needs the right to make a network namespace";
+  EXPECT_NE(must(recorded_token(registry, options)), *other);
 }
 
 }  // namespace

@@ -77,8 +77,21 @@ class VmBatch {
   Status fork_parent() REQUIRES(host_lock) {
     return with_vm_stopped(
         host_, request_.clone_of(), Activity::kCloning, [&](Vm& parent) REQUIRES(host_lock) {
-          return add(parent.memory().pages(),
-                     [&](PageNumber page) { return parent.memory().share(page); });
+          Instant lapses_at = prolong_stop(host_, parent);
+          const auto renew = [&]() REQUIRES(host_lock) {
+            if (host_.lock.now() >= lapses_at || !parent.stopped()) {
+              return error(Code::kAborted, "VM {} ran on while it was being cloned; try again",
+                           parent.name());
+            }
+            lapses_at = prolong_stop(host_, parent);
+            return ok();
+          };
+          const auto share = [&](PageNumber page) REQUIRES(host_lock) -> Result<FrameId> {
+            if (raw(page) % kSliceEntries == 0) RETURN_IF_ERROR(renew());
+            return parent.memory().share(page);
+          };
+          RETURN_IF_ERROR(add(parent.memory().pages(), share));
+          return renew();
         });
   }
 

@@ -19,8 +19,8 @@ namespace {
 constexpr Duration kStopLimit = 5s;
 // How long a running guest stays stopped for a reader that takes nothing, such as a pager.
 constexpr Duration kReaderPatience = 3s;
-// And for the whole of a dump.
-constexpr Duration kLongestDump = 5s;
+// And for the whole of a dump, or for an agent that has died or is frozen.
+constexpr Duration kLongestStop = 5s;
 
 Status wait_until_stopped(Host& host, const Vm& vm) REQUIRES(host_lock) {
   if (host.lock.wait_until([&] { return vm.inert(); }, kStopLimit) && vm.stopped()) return ok();
@@ -72,6 +72,14 @@ Result<Doomed> find_doomed(Host& host, const api::Names& names,
 
 }  // namespace
 
+Instant prolong_stop(Host& host, const Vm& vm) {
+  if (vm.paused() || vm.metadata().quarantined || vm.metadata().standing != Standing::kResident)
+    return kNever;
+  const Instant end = host.lock.now() + kLongestStop;
+  vm.execution().end_pause_at(end);
+  return end;
+}
+
 Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) {
   // Those that only stop it for a while can simply take turns.
@@ -85,6 +93,7 @@ Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
   vm->activity = activity;
   const absl::Cleanup done = [&] { vm->activity = Activity::kNone; };
   const Vm::Stop stop(*vm);
+  prolong_stop(host, *vm);
   RETURN_IF_ERROR(wait_until_stopped(host, *vm));
   return work(*vm);
 }
@@ -145,8 +154,7 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
   const Locked locked(host.lock);
 
   return with_vm_stopped(host, name, Activity::kDumping, [&](const Vm& vm) REQUIRES(host_lock) {
-    const Instant deadline = vm.paused() ? kNever : host.lock.now() + kLongestDump;
-    if (deadline != kNever) vm.execution().end_pause_at(deadline);
+    const Instant deadline = prolong_stop(host, vm);
     const auto incomplete = [&](const std::string& why) {
       return error(Code::kAborted,
                    "the dump is incomplete: {0}, so VM {1} runs again; dump it to a file, or run "
@@ -154,7 +162,7 @@ Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {
                    why, name);
     };
     const auto too_long = [&] {
-      return incomplete(fmt::format("it took more than {}", format_duration(kLongestDump)));
+      return incomplete(fmt::format("it took more than {}", format_duration(kLongestStop)));
     };
     const auto send = [&](api::Chunk chunk) {
       // The guest goes on by itself, so this is what shows that the chunk is of one moment.

@@ -21,9 +21,13 @@ using ChunkWriter = std::function<bool(const api::Chunk&)>;
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write);
 Status dump_page_map(Host& host, const std::string& name, const ChunkWriter& write);
 
+// Within `with_vm_stopped`: gives the stop a few seconds from now, and returns when it lapses.
+Instant prolong_stop(Host& host, const Vm& vm) REQUIRES(host_lock);
+
 // These release the lock meanwhile.
 
-// Runs `work` with the VM stopped, and marked with `activity` so that nobody else changes it.
+// Runs `work` with the VM stopped, and marked with `activity` so that nobody else changes it. The
+// stop lapses unless it is prolonged, so `work` must see that it has held after reading the VM.
 Status with_vm_stopped(Host& host, const std::string& name, Activity activity,
                        const std::function<Status(Vm&)>& work) REQUIRES(host_lock);
 // Returns once the frames of the VMs that were destroyed are free.

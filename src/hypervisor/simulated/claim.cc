@@ -14,6 +14,10 @@ constexpr uint64_t kHosts = uint64_t{1} << 30;
 // Each opening has locks of its own.
 Result<Fd> open_common_file() { return open_file("/proc/self/ns/user", O_RDONLY); }
 
+Result<Fd> open_folder(const std::filesystem::path& path) {
+  return open_file(path, O_RDONLY | O_DIRECTORY);
+}
+
 // The file cannot be written, so all locks are shared. One who needs to be alone takes the lock
 // first, and then looks for others.
 Status lock(const Fd& file, int64_t byte) {
@@ -35,8 +39,9 @@ Result<bool> locked_by_others(const Fd& file, int64_t first, int64_t end) {
 
 }  // namespace
 
-HostClaim::HostClaim(std::string token, Fd file)
+HostClaim::HostClaim(std::string token, std::filesystem::path folder, Fd file)
     : token_(std::move(token)),
+      folder_(std::move(folder)),
       file_(std::move(file)),
       agents_byte_(static_cast<int64_t>(hash_text(token_) % kHosts) * (1 + kPlaces)) {}
 
@@ -46,9 +51,9 @@ Result<HostClaim::Place> HostClaim::place_of(int region_file) {
   return static_cast<Place>(status.st_ino);
 }
 
-Result<HostClaim> HostClaim::take(const std::string& token) {
+Result<HostClaim> HostClaim::take(const std::string& token, const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(Fd file, open_common_file());
-  HostClaim claim(token, std::move(file));
+  HostClaim claim(token, folder, std::move(file));
   const int64_t byte = claim.agents_byte_;
   RETURN_IF_ERROR(lock(claim.file_, byte));
   ASSIGN_OR_RETURN(const bool taken, locked_by_others(claim.file_, byte, byte + 1));
@@ -56,22 +61,33 @@ Result<HostClaim> HostClaim::take(const std::string& token) {
   return claim;
 }
 
-Result<Fd> HostClaim::share_for(int region_file) const {
+Result<std::vector<Fd>> HostClaim::share_for(int region_file) const {
   ASSIGN_OR_RETURN(const Place place, place_of(region_file));
   ASSIGN_OR_RETURN(Fd file, open_common_file());
-  RETURN_IF_ERROR(lock(file, agents_byte_ + 1 + place));
-  return file;
+  const int64_t byte = agents_byte_ + 1 + place;
+  RETURN_IF_ERROR(lock(file, byte));
+  std::vector<Fd> share;
+  share.push_back(std::move(file));
+  if (Result<Fd> folder = open_folder(folder_); folder.ok() && lock(*folder, byte).ok())
+    share.push_back(*std::move(folder));
+  return share;
 }
 
 Result<bool> HostClaim::shared_beyond(const std::set<Place>& known) const {
+  const Result<Fd> folder = open_folder(folder_);
+  if (folder.ok() && shared_beyond(known, *folder).value_or(false)) return true;
+  return shared_beyond(known, file_);
+}
+
+Result<bool> HostClaim::shared_beyond(const std::set<Place>& known, const Fd& file) const {
   const int64_t places = agents_byte_ + 1;
   int64_t first = places;
   for (const Place place : known) {
-    ASSIGN_OR_RETURN(const bool shared, locked_by_others(file_, first, places + place));
+    ASSIGN_OR_RETURN(const bool shared, locked_by_others(file, first, places + place));
     if (shared) return true;
     first = places + place + 1;
   }
-  return locked_by_others(file_, first, places + kPlaces);
+  return locked_by_others(file, first, places + kPlaces);
 }
 
 Status another_agent() {

@@ -6,10 +6,15 @@
 // nobody can remove or replace: the one that stands for their user namespace. The agent locks the
 // first byte. Before it starts a guest it locks another, which the process inherits and holds until
 // it has exited. So a process counts from before it can be recognised until after its last write.
+//
+// A guest locks the same byte of the state folder too, where it can, for the sake of an agent that
+// is started in another user namespace.
 
 #include <cstdint>
+#include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -24,18 +29,20 @@ class HostClaim {
   static Result<Place> place_of(int region_file);
 
   // ALREADY_EXISTS while another agent has it, however frozen that is.
-  static Result<HostClaim> take(const std::string& token);
+  static Result<HostClaim> take(const std::string& token, const std::filesystem::path& folder);
 
   const std::string& token() const { return token_; }
-  // The descriptor that a guest's process must inherit.
-  Result<Fd> share_for(int region_file) const;
+  // The descriptors that a guest's process must inherit.
+  Result<std::vector<Fd>> share_for(int region_file) const;
   // Whether any process holds a share for another place than these.
   Result<bool> shared_beyond(const std::set<Place>& known) const;
 
  private:
-  HostClaim(std::string token, Fd file);
+  HostClaim(std::string token, std::filesystem::path folder, Fd file);
+  Result<bool> shared_beyond(const std::set<Place>& known, const Fd& file) const;
 
   std::string token_;
+  std::filesystem::path folder_;
   Fd file_;
   int64_t agents_byte_;
 };

@@ -75,13 +75,18 @@ Result<GuestHandles> GuestProcesses::spawn(const Vm& vm, const Fd& listener) con
   ASSIGN_OR_RETURN(Doorbell from_guest, Doorbell::create());
   ASSIGN_OR_RETURN(const ProcessHandle agent, ProcessHandle::open(::getpid()));
   const int region = SimulatedGuest::of(vm).region().fd();
-  ASSIGN_OR_RETURN(const Fd share, spawner_.claim.share_for(region));
+  ASSIGN_OR_RETURN(const std::vector<Fd> share, spawner_.claim.share_for(region));
   // In the order of GuestFd.
-  ASSIGN_OR_RETURN(
-      ProcessHandle process,
-      spawner_.spawn({"--vm", vm.name()},
-                     {arena_.frames_file().fd(), arena_.ledger_file().fd(), region, to_guest.fd(),
-                      from_guest.fd(), listener.get(), agent.fd(), share.get()}));
+  std::vector<int> descriptors = {arena_.frames_file().fd(),
+                                  arena_.ledger_file().fd(),
+                                  region,
+                                  to_guest.fd(),
+                                  from_guest.fd(),
+                                  listener.get(),
+                                  agent.fd()};
+  for (const Fd& part : share) descriptors.push_back(part.get());
+  ASSIGN_OR_RETURN(ProcessHandle process,
+                   spawner_.spawn({"--vm", vm.name()}, std::move(descriptors)));
   return GuestHandles{std::move(process), std::move(to_guest), std::move(from_guest)};
 }
 

@@ -54,10 +54,14 @@ Result<std::string> read_about(pid_t pid, std::string_view name) {
   return os_error("cannot read {}", path);
 }
 
+Result<std::vector<std::string>> command_of(pid_t pid) {
+  ASSIGN_OR_RETURN(const std::string command, read_about(pid, "cmdline"));
+  return std::vector<std::string>(absl::StrSplit(command, '\0'));
+}
+
 // The flag that follows the token on the process's command line. Empty if it is not this host's.
 Result<std::string> role_of(pid_t pid, const std::string& token) {
-  ASSIGN_OR_RETURN(const std::string command, read_about(pid, "cmdline"));
-  const std::vector<std::string> words = absl::StrSplit(command, '\0');
+  ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
   return words.size() > 3 && words[1] == "--agent" && words[2] == token ? words[3] : "";
 }
 
@@ -73,6 +77,12 @@ Result<std::optional<uid_t>> user_of(pid_t pid) {
     return error(Code::kInternal, "cannot tell whose process {} is", pid);
   }
   return real == effective ? std::optional(real) : std::nullopt;
+}
+
+bool in_our_network(pid_t pid) {
+  std::error_code none;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", pid), none) ==
+         std::filesystem::read_symlink("/proc/self/ns/net", none);
 }
 
 const Metadata& metadata_of(const Orphans::Guest& guest) {
@@ -255,7 +265,7 @@ void kill_sweepers(const std::string& token) {
 }
 
 Result<Orphans> look_once(const std::string& token, const Search& search) {
-  Result<HostClaim> taken = HostClaim::take(token);
+  Result<HostClaim> taken = HostClaim::take(token, search.state_folder);
   if (!taken.ok()) kill_sweepers(token);
   ASSIGN_OR_RETURN(HostClaim claim, std::move(taken));
   // An agent of an earlier version can make guests until its arena is locked. So a look counts only
@@ -294,6 +304,24 @@ Status confirm_no_orphans(const HostClaim& claim, const Search& search) {
     return error(Code::kFailedPrecondition,
                  "the last agent made VMs while this one was starting; start the agent again");
   });
+}
+
+std::optional<std::string> token_by_log(const std::string& host, const std::filesystem::path& log) {
+  std::error_code none;
+  const std::string path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(log, none), none);
+  for (const pid_t pid : all_processes()) {
+    const std::string output =
+        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", pid), none);
+    if (output.empty() || (output != path && output != path + " (deleted)")) continue;
+    const std::vector<std::string> words = command_of(pid).value_or(std::vector<std::string>());
+    if (words.size() < 4 || words[1] != "--agent" || words[3] != "--vm") continue;
+    const Result<struct stat> region = status_of(pid, kRegionFd);
+    if (words[2].substr(0, words[2].rfind('-')) == host && region.ok() &&
+        region->st_uid == ::geteuid() && in_our_network(pid))
+      return words[2];
+  }
+  return std::nullopt;
 }
 
 void Orphans::end_strays() {

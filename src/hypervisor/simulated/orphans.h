@@ -11,6 +11,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -47,6 +48,7 @@ struct Search {
   // Another user whose processes may be this host's. They cannot be adopted, and must not be
   // overlooked. The same goes for root. Anybody else can only be pretending.
   std::optional<uid_t> other_user;
+  std::filesystem::path state_folder;  // Empty if it is not known.
   // Waits so long, and says whether to go on.
   std::function<bool(Duration)> pause;
 };
@@ -57,6 +59,10 @@ Result<Orphans> find_orphans(const std::string& token, const Search& search);
 // For an agent that has found no guest: fails if there are some now. An agent of an earlier version
 // knows no claim, so it can make guests until etcd has replaced it.
 Status confirm_no_orphans(const HostClaim& claim, const Search& search);
+
+// The token of a guest of this user that prints to `log`, or did until that was deleted, and whose
+// token is of a host of this name.
+std::optional<std::string> token_by_log(const std::string& host, const std::filesystem::path& log);
 
 // A process cannot change to a group of another session. So guests that are adopted stay in their
 // first agent's group, and a forwarder process passes on the signals that ours is sent.

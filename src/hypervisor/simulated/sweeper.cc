@@ -1,6 +1,7 @@
 #include "hypervisor/simulated/sweeper.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <thread>
 
 #include "hypervisor/simulated/agent_area.h"
@@ -13,10 +14,22 @@ namespace {
 // For the other copies to end. One that is frozen keeps its frames.
 constexpr Duration kPatience = 5s;
 
+// With no guest left, nobody needs what a store file holds. It is wiped as a new agent would wipe
+// it, which fails while anybody uses it.
+Status wipe_store_file() {
+  const std::filesystem::path inherited = "/proc/self/fd/4";
+  std::error_code none;
+  if (!std::filesystem::is_regular_file(inherited, none)) return ok();
+  return FrameStore::create(1, inherited).status();
+}
+
 // Returns whether more copies are about to end.
 Result<bool> sweep_once(const std::string& token) {
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(token, {.pause = [](Duration) { return false; }}));
-  if (!orphans.arena) return false;
+  if (!orphans.arena) {
+    RETURN_IF_ERROR(wipe_store_file());
+    return false;
+  }
   ASSIGN_OR_RETURN(const auto store, FrameStore::adopt(*std::move(orphans.arena)));
   bool more = false;
   for (const Orphans::Guest& guest : orphans.guests) {

@@ -13,7 +13,7 @@
 
 namespace caravan {
 
-// ALREADY_EXISTS if the host has an agent.
+// ALREADY_EXISTS if the host has an agent. Descriptor 4 leads to its store file, or to /dev/null.
 Status sweep_host(const std::string& token);
 
 }  // namespace caravan

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -176,8 +177,14 @@ Status start_sweeper(const std::string& token) {
     .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1
   };
   if (::fcntl(ledger.get(), F_OFD_SETLK, &first_byte) != 0) return ok();
-  const SpawnOptions options{
-      {SpawnOptions::kDevNull, SpawnOptions::kDevNull, STDERR_FILENO, ledger.get()}};
+  // Only its place, which keeps no agent from using it.
+  struct stat frames {};
+  const bool named = ::fstat(kFramesFd, &frames) == 0 && frames.st_nlink > 0;
+  ASSIGN_OR_RETURN(
+      const Fd store_file,
+      open_file(named ? fmt::format("/proc/self/fd/{}", int{kFramesFd}) : "/dev/null", O_PATH));
+  const SpawnOptions options{{SpawnOptions::kDevNull, SpawnOptions::kDevNull, STDERR_FILENO,
+                              ledger.get(), store_file.get()}};
   return spawn({own_program().replace_filename("caravan"), "--agent", token, "--sweep"}, options)
       .status();
 }

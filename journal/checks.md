@@ -191,7 +191,7 @@ Cuts, trickles, outages of etcd, and freezes and restarts of the destination cam
 | P10 | The longest silence before leave, and whether the drain ends with a reason. | The longest was 4.8 s, or 6.9 s with `--max-stall 7s`. Every abort had a reason, but 36 drains outlasted the wait. |
 
 The wait was 170 s, and most of the 36 had a way back of 0.3 Mbit/s or less. Nine slow drains were run with over ten minutes to finish. Two committed, five aborted with a reason after 203 to 634 s, one was still getting nearer,
-and one was going round in circles. [open.md](open.md#from-the-independent-check-at-c9126b2) has that and the other findings.
+and one was going round in circles. [open.md](open.md) has the findings that are still open.
 
 **F8 stays mended.** The destination's agent was killed at six points of its takeover in 21 trials, and the source's at four points of its own in 8, which the first check had not managed. No write was lost.
 

@@ -92,4 +92,4 @@ We ran 2,991 fresh draws in all four modes, on separate machines, with the polic
 | The default is over 2% slower than a fixed mode | 22 |
 | The reported stall is too high, or too low | 71, 46 |
 
-Of 144,000 fresh seeds of the same code, 22 failed, and none lost a copy. Fifteen showed the wrong report that 9ca6dd8 mends, and [open.md](open.md#endings) has the others.
+Of 144,000 fresh seeds of the same code, 22 failed, and none lost a copy. Fifteen showed the wrong report that 9ca6dd8 mends, and [open.md](open.md#seen-before-and-not-since) has the others.

@@ -1,137 +1,188 @@
 # Known defects, and what was left alone
 
-## Copies without an agent
+## Defects
 
-- Only a copy that ends by itself starts a sweeper. If all were killed with their agent, or none had a process yet, their frames stay until the next agent starts (`test_the_frames_go_if_the_copies_are_killed_too`).
-- Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says (`test_gaps.py`).
-- A token that 411e67d chose is not found again if both its copies are lost and the VMs' log could not be opened when they were started. No test shows that.
+Each of these breaks a [promise](../docs/promises.md), and the worst come first. A test that is named here shows the defect and is expected to fail, so it tells whoever mends the defect to change it.
+Those whose names begin with `test_` are in `tests/cluster`, and the others in `tests/sim` or `tests/outcomes`.
 
-## A thousand hosts
+### Something can be lost, run twice, or done against an order
 
-- A roll of 1,000 hosts takes 101 to 105 s where the goal is 100 s, its drains are 84 to 86% busy where the goal is 90%, and its commits' p99 reaches 155 ms ([fleet.md](fleet.md#with-access-control)).
-- No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
-- In three of five rolls a few drains stalled a guest for half a second. Where we looked, they shared a machine and a moment; we did not find the cause.
+1. **Somebody who can write to etcd can, with luck, end a VM.** A destination takes its VMs' uids from etcd, so a forger can have a VM arrive under the uid of an earlier one whose tombstone they have saved. And an abort's signature does not name the VMs
+   ([bug-real-signatures-misused.md](bug-real-signatures-misused.md#what-is-left)). The test of the first step is `test_a_vm_does_not_arrive_under_a_forged_uid`. The rest is known from reading alone, and has no test yet.
+1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
+   or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
+   `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. The restart and the migration are known from reading alone, and have no test yet.
+1. **A host that has lost its token is called empty while its VMs serve.** etcd and the state folder must both have lost it, the VMs' log must not lead to them, and it must be one that the agent cannot work out again: that of 411e67d, or of a folder at another path
+   ([bug-host-mistaken-for-empty.md](bug-host-mistaken-for-empty.md)). The test is `test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty`.
+1. **A drain whose source's agent falls silent at the end cannot read its templates' files.** It goes by what the agent last published, so it can call the host empty while the fleet's last file of a template is damaged.
+   The test is `test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged`.
+1. **Without systemd, `fleet roll --expect-restart` can take an agent's crash for the reboot**, and give VMs to a host that is about to go down ([bug-upgrade-taken-for-reboot.md](bug-upgrade-taken-for-reboot.md)).
+   The test is `test_without_systemd_a_crash_is_not_taken_for_the_reboot`.
+1. **A restore of etcd that leaves out the guide's deletions brings back a roll**, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
+   The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`.
+1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and make an agent exit or keep it from starting. Only a later etcd mends that
+   ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
+1. **A host that lies in its own name can have a VM stopped and put in quarantine**, if that VM has ever been in a migration. `vm revive` runs it again with nothing lost.
+   The test is `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm`.
+1. **A VM that was deleted with `--force` comes back**, if the deleting operator's certificate expires or is revoked before the VM's host returns.
+   The test is `test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked`.
+1. **A command on VMs of several hosts can fail and still act on some.** `vm delete`, `vm pause` and `vm resume` ask every host first, but one can fail after that. The error names the VMs that were changed
+   ([bug-failed-delete-acts.md](bug-failed-delete-acts.md)). The test is `test_a_deletion_that_fails_deletes_nothing`.
+1. **A command can break a rule** if it stands still for five seconds with its call to an agent on its way, and until that migration has committed ([bug-rule-checked-too-early.md](bug-rule-checked-too-early.md)).
+   The test is `test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule`.
 
-## Rolls and rules
+### A VM is silent for too long, or a group is parted
 
-- A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
-- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label.
-- A command that stands still for five seconds with its call to an agent on its way, and until that migration has committed, can break a rule ([bug-rule-checked-too-early.md](bug-rule-checked-too-early.md)).
-- Without systemd, `--expect-restart` can take an agent's crash for the reboot ([bug-upgrade-taken-for-reboot.md](bug-upgrade-taken-for-reboot.md)).
-- A restore of etcd that leaves out the guide's deletions brings back a roll, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
-- A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end.
-- A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
-- Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading.
+1. **A VM whose process dies on the destination after leave stays silent while either host has no etcd**, where P4 allows 5 s ([bug-lent-without-leave.md](bug-lent-without-leave.md#still-open)).
+   The test is `Hindered.AGuestThatDiesAfterLeaveDoesNotWaitForEtcd`.
+1. **A process that is stopped on the destination after its last sign of life is committed**, if the list of arrivals is on its way. It loses nothing, and answers once it is continued ([bug-stopped-process.md](bug-stopped-process.md)).
+   The test is `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted`.
+1. **A VM whose process dies while the list of arrivals is on its way parts its group**, against P8. It runs on the source again, and the others on the destination.
+   The test is `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup`.
+1. **A way back that falls to a few hundred kbit/s keeps a lent VM's clients waiting for over the 1 s of P4.** The simulator gave 1.45 s, and real processes once gave 1.7 s. The test is `Trickle.KeepsNoClientWaitingForOverASecond`.
 
-## What the exploration shows of the commit
+### A drain ends that should go on
 
-- Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
-- One single fault parts a group: a guest's death while the list is on its way.
-- The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
-  even after a source that lost guests has proposed `commit`.
+1. **A cut or a lapsed lease at the commit of a whole group aborts the drain**, where it should only suspend it. On a slow link a lease can lapse there with no fault. No VM is lost, and `--commit each` tries again
+   ([bug-aborted-rounds.md](bug-aborted-rounds.md)). The test is `Retries.AWholeGroupThatACutAbortsIsTriedAgain`.
+1. **An offer that the path needs over 3 s to carry loses the link**, since heartbeats wait behind it. The drain aborts, and its reason blames the MTU or a frozen agent. An offer has some 400 bytes for each VM, and 32 KiB for each GiB of its templates
+   ([bug-large-messages.md](bug-large-messages.md)). The test is `KnownDefects.AnOfferThatIsLongOnItsWayDoesNotLoseTheLink`.
+
+### An agent or a host is burdened
+
+1. **A host can forge open migrations of another, whose next agent starts a thread for each**, with no bound. The test is `test_forged_records_do_not_each_get_a_thread`.
+1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper.
+   The test is `test_the_frames_go_if_the_copies_are_killed_too`.
+1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
+
+### A report is untrue
+
+1. **While a source is in doubt or unconfirmed, `stall_ms` goes on growing**, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md#still-open)).
+   The test is `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns`.
+1. **`stall_ms` can be too long.** When a path grew by 500 ms and VMs were lent and recalled again and again, it was 2.65 s where the longest silence was 1.40 s.
+   It seems to join two stops between which the VM answered at home (`stalls.cc`). This has no test yet.
+1. **`stall_ms` can be too short.** It once said 1,051 ms where a client waited 1,690 ([bug-stall-figure.md](bug-stall-figure.md#still-open)). That draw, 9083, no longer shows it, and we never found the cause, so it has no test yet.
+1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
+   This is known from reading alone, and has no test yet.
+1. **`vm pause` succeeds after its wait even if the VM's process has yet to stop**, so a process that was frozen may still finish a step. This has no test yet.
 
 ## Seeds that fail
-
-These are all that failed of a million at b284c63.
-
-- 300020378: the judge takes a word for false when a lent copy's second process is killed just after it has come home, while it is still held. The word is true:
-  the guest gets a third process and runs.
-- 300781858: a guest without a loan stays stopped for over 5 s on a source that has neither a link nor etcd. The source seems to be rightly in doubt, with a leave
-  that never reached the wire, which the judge does not count. That has not been confirmed.
-- 300049344 and 300797002: a destination asks twice for one frame. 300454296: a source sends a share twice.
-  One cause of asking twice has been mended since: a request that was still unsent when its guest went home. These seeds now take other paths, so we do not know that it was theirs.
 
 Of 19,000 fresh seeds at 42842d5 and 7e97e48, two failed. Neither lost a copy or ran one twice, and in both the judge seems too strict.
 
 - 920000661: the word came through etcd a millisecond before it came over the link, so the report gives no stall, and the judge wants one.
 - 920010793: a resident waits for memory while the list of arrivals is held back for a stopped guest, and the source has just crashed. The wait ends with the link, but the judge allows for it only if a guest has died.
 
-## Reports and records around the commit
+## Seen before, and not since
 
-- The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
-  `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. It does not model `vm revive` either.
+Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
+
+- At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
+  In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice.
+- Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
+
+These were found in the work that ended with 09f7980, from which several of our fixes come. We have not tried them on this code.
+
+- A guest that takes only a few steps a second took none for 5.0 s, and a post-copy with a round trip of 490 ms kept a client waiting for 5.1 s.
+- `stall_ms` was up to four times too high when loans lapsed one after another on a long path, and too low when the destination was frozen whole.
+- A guest without a loan that waited 2 s after its leave ended the drain, and the reason blamed etcd even if it was the link. A path with a round trip of 1.45 s or more was blamed on the MTU.
+- If the destination restarted before the first link while the source was frozen, the migration was shown as `aborted` and then as `refused`.
+- Of 57 drains whose way back carried 20 to 300 kbit/s, 32 aborted, and 15 were still going after two minutes. On such a way back the link was lost again and again with no fault.
+
+## Limits
+
+These are how Caravan is, and could be better.
+
+### The commit
+
+- Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
-- While one VM of a migration is in quarantine, another that both hosts have lost is `unknown`, and not `lost`.
-- If either host has no etcd, a VM whose process died on the destination after leave can stay silent until it has.
+- `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do.
+- After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd.
+- A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can.
+- The answer to an offer has a minute in all, and so has the survey of any one VM.
+- The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
+  `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them.
 
-## Second copies
+### Rolls and rules
 
-- A host that lies in its own name can have a VM that has ever been in a migration put in quarantine ([bug-second-copies.md](bug-second-copies.md#the-rule-let-anybody-stop-any-vm)).
-- A second copy that is itself being migrated is stopped only when that migration ends. We know that from reading alone.
+- A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
+- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label.
+- A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end.
+- A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
+- Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading.
+- `fleet roll` on a roll that has halted changes its options, but it takes `fleet resume` to go on. `fleet roll --dry-run` always plans a new roll, even where the same command would take one over.
 
-## Templates, hosts and the command line
+### Templates, hosts and clients
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
-- `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. Its figure in `bench/fleet.md` predates the rosters.
+- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home ([bug-redirects.md](bug-redirects.md)).
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
-- Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.
+- `template prune --force` cannot see the VMs of a host that is down, and in a fleet of over 64 hosts it goes by published figures to tell whether VMs elsewhere map a template.
+- A selector that matches no host is an error for `fleet roll`, but `template prune` prunes nothing and exits with 0.
 
-## Certificates and events
+### Certificates and events
 
-- A destination takes its VMs' uids from etcd, and an abort's signature does not name the VMs. [With luck, a forger can end a VM by either](bug-real-signatures-misused.md#what-is-left).
+- Whoever has a certificate can flood an agent's API. In one trial the agent grew by 512 MiB, and an operator's call failed just afterwards ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
+  Caravan [does not promise service against that](../docs/security.md#what-is-not-protected). No test shows it, since which call fails is a matter of chance.
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
-- On etcd 3.4.23 a viewer, like a host, can write any key through a nested transaction.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.
-- A host whose certificate has expired needs its files copied by hand.
+- etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it.
+- A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key.
 - An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable.
+- Events expire only by the clocks of two hosts, so in a fleet of one host they never do ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)).
+- The events of `vm label` name no host, so `events --host` leaves them out.
 - The page filters only what it has: the last 200 migrations and 1,000 events.
-- The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 
-## Slower than e3a8a32
+## Speed
 
-- At ebef43e `heavy` takes 15% longer than at e3a8a32, `wan` 5% and `storm` 4%, and lumenfield's worst stall is 21 to 28 ms against 12 to 16.
+These were measured before the fixes that followed 411e67d.
+
+### A thousand hosts
+
+- A roll of 1,000 hosts takes 101 to 105 s where the goal is 100 s, its drains are 84 to 86% busy where the goal is 90%, and its commits' p99 reaches 155 ms ([fleet.md](fleet.md#with-access-control)).
+- In three of five rolls a few drains stalled a guest for half a second. Where we looked, they shared a machine and a moment; we did not find the cause.
+- `vm list` at 40,000 VMs was timed against planted keys, and not on a real fleet. Its figure in `bench/fleet.md` predates the rosters.
+
+### Slower than e3a8a32
+
+- At ebef43e `heavy` takes 15% longer than at e3a8a32, `wan` 5% and `storm` 4%, and lumenfield's worst stall is 21 to 28 ms against 12 to 16. `10g` and `25g` take some 2% longer.
   The causes are not known. [The benchmarks](../bench/README.md#what-is-still-slower-than-e3a8a32) list all that is slower, and the cases that were not run.
 
-## Processor time
+### Processor time
 
-- `10g` and `25g` take some 2% longer than at e3a8a32, and the cause is not known.
 - Pages are still copied into a message and out of one, and checkpoints still carry sets of read pages, which only simulated guests can give.
 - On an unshaped link eight bulk streams were quicker than sixteen, and used a quarter less of the destination's processors. That was not tried with TLS, so the limit stays.
 - A drain takes some 0.2 s to reach its first frame, and as long again to reach full speed. That is a third of an unshaped drain at scale 1/16.
 
-## Bad links
+### Bad links
 
 - A cut of 5 s costs 1.5 s more than its length, against a goal of 1 s. That is what the guests [wrote meanwhile](bad-links.md#what-a-cut-costs).
 - With `--resume-within` under 3 s, a link that is cut off is not replaced, so it may sleep for a second after the cut.
 - At 12 ms with 1% loss, guests stall for 160 ms, since checkpoints have one stream. A path that only reorders is not taken for lossy, and we have not measured one.
-- The simulated wire has neither acknowledgements nor TCP's back-off.
+- With round trips of 370 to 700 ms, real drains took 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). One likely cause [has been mended](bug-dialling.md), and we have not timed them again.
+- A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
 
-## The whole range
+### Endings
 
-- With round trips of 370 to 700 ms, real drains take 55 to 75 s where the floor is at most 15 s (`bench/range`, seeds 11, 17 and 23). We have not looked for the cause.
-- No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
-
-## Endings
-
-- A process that is stopped on the destination after its last sign of life, while the list of arrivals is on its way, is committed ([bug-stopped-process.md](bug-stopped-process.md)). It loses nothing, and answers once it is continued.
-- When a path grew by 500 ms and VMs were lent and recalled again and again, `stall_ms` was 2.65 s where the longest silence was 1.40 s. It seems to join two stops between which the VM answered at home (`stalls.cc`). No test shows it.
-- While a source is in doubt or unconfirmed, `stall_ms` goes on growing, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md)).
 - Lending 1.03 times what the way back carries costs `wan` its goal for the work kept: 91 to 94%, where 0.88 keeps 95 to 98% ([endings.md](endings.md#what-was-taken-out-of-the-planner)).
-- Of [2,991 draws from the range](endings.md#the-whole-range), 144 fail some verdict. In 71 `stall_ms` is higher than clients saw by more than the judge allows, and in 46 it is lower.
-- A cut that strikes the commit of a whole group can abort the drain, where it should only suspend it ([bug-aborted-rounds.md](bug-aborted-rounds.md)). No VM is lost.
-- Seeds 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 report too short a stall, and in 400091605 a guest that is paused as its host freezes is not as the operator was told. They were run just before ebef43e, and have not been looked into.
+- In 22 of [2,991 draws from the range](endings.md#the-whole-range) the default was over 2% slower than a fixed mode.
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
-- `Lent::standing_until` serves for three different waits, and would read better as two fields.
-- The planner is not much smaller than it was ([endings.md](endings.md)).
+- The planner is not much smaller than it was ([endings.md](endings.md)). `Lent::standing_until` serves for three different waits, and would read better as two fields.
 
-## Seen in the whole suite on a busy machine
+## Gaps in the tests
 
-- A trial holds an agent at its fault point while it strikes. On such a machine one strike took 0.77 s, which is longer than a lease, so
-  the drain was rightly aborted and the trial failed with "nothing stood in its way". The search for the victim's process now reads less, but the race is still there.
-
-## From the independent check at c9126b2
-
-None of these loses data. [checks.md](checks.md#after-the-last-fixes-at-cba40f1-and-c9126b2) says how the check was run.
-
-- A way back of 0.1 Mbit/s holds the way there to about a tenth of 5 Mbit/s.
-- In 26 of 602 drains on shaped links, a lease ran out just as the VMs were to commit, and the drain aborted where it could have tried again. At least two had no fault at all: 2 Mbit/s with 0.3 back and 400 ms, and with 0.5 back, 40 ms and 3% loss.
-- At 2af1c95 a destination counted its quarantined copies in `vms_in_doubt` and `vms_arriving`, and a status named a deleted VM in `committed_vms`. Neither has been tried since.
-- The same reading found that `_check_unknowns` in `faults/trial.py` lets a VM that was killed on the destination be `unknown` at any time, and not only until it is taken back.
+- The exploration has no `vm revive`, and no later migration of the same VM. It takes the copies of a destination that has not taken leave to be spare,
+  even after a source that lost guests has proposed `commit`.
+- Fetching a template is not in the simulation, and no fuzzer plays a hostile holder. Real processes test a holder that dies or has wrong bytes, and a hostile fetcher.
+- The simulated wire has neither acknowledgements nor TCP's back-off.
+- No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.
-
-## Checks that changed since f70948f
-
-- `UniformOnALongLink` must now keep 95% of the work, where it had to keep 97%, and take 1.30 times its floor, where it could take 1.49. That is the goal that was set for it.
+- No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
+- The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
+- A trial holds an agent at its fault point while it strikes. If that takes longer than a lease, the drain is rightly aborted, and the trial fails with "nothing stood in its way".
+  A strike is now [much quicker](bug-tests-race-the-machine.md), but the race is still there.
+- Since f70948f, `UniformOnALongLink` must keep 95% of the work, where it had to keep 97%, and take 1.30 times its floor, where it could take 1.49. That is the goal that was set for it.
 - The planted bugs `confirmed-unanswered` and `confirmation-not-repeated` went with the pings and the confirmation that they were in. The nearest ones now are `stale-word` and `word-only-on-the-link`.

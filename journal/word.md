@@ -81,7 +81,7 @@ The judge was wrong in five places. None of them concerns what may end a copy.
 - It took a cut stream of a new link for the cut of the last link's stream going on.
 - It judged a copy by its guest's latest migration, when a host that had stood still was only just taking the leave of an earlier one.
 
-With those changes, at b284c63, 5 of the million seeds from 300,000,000 failed. None of them shows a lost copy, and [open.md](open.md#seeds-that-fail) lists them.
+With those changes, at b284c63, 5 of the million seeds from 300,000,000 failed. None of them shows a lost copy, and [open.md](open.md#seen-before-and-not-since) lists them.
 The run used the code of that commit but for one `this->`.
 
 ## Size

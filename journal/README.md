@@ -51,4 +51,6 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [fuzzing.md](fuzzing.md) | How hostile peers and hostile input are tried |
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the independent checks ran, and what they found |
-| [bugs.md](bugs.md) | Each bug that was found |
+| [refused-work.md](refused-work.md) | The work on QEMU guests and on speed that was taken out again |
+| [bugs.md](bugs.md) | Each bug that was found up to 411e67d |
+| `bug-*.md` | One file for each later bug: how it showed, its cause, its fix, its test, and what the fix cost |

@@ -10,6 +10,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include <deque>
+#include <utility>
 
 #include "base/socket.h"
 #include "security/grpc_security.h"
@@ -143,13 +144,19 @@ EtcdMembers::Channels EtcdMembers::channels() {
 
 Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
                          bool urgent) {
-  const Instant deadline = Clock::now() + kPatience;
+  Instant deadline = Clock::now() + kPatience;
+  // A process that has stood still past its deadline has not been listening, so it waits once more.
+  auto waits_on = [&, renewed = false]() mutable {
+    const Instant now = Clock::now();
+    if (now > deadline + kSilence && !std::exchange(renewed, true)) deadline = now + kPatience;
+    return now < deadline;
+  };
   const size_t first = preferred_;
   const Channels to_members = channels();
   const size_t count = to_members.size();
   Race race(method, request, response);
   grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
-  for (Instant next_start = Clock::now(); Clock::now() < deadline;) {
+  for (Instant next_start = Clock::now(); waits_on();) {
     if (Clock::now() >= next_start) {
       const size_t member = (first + race.started()) % count;
       race.start(member, to_members[member]);

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -68,6 +69,19 @@ def test_a_command_that_has_lost_its_turn_brings_no_vms_together(cluster, start)
     with made_but_not_labelled(cluster, start, *create("new", "b", "role=db")) as command:
         cluster.cli("migrate", "old", "--to", "b")
     assert command.exit_code() == FAILED and list(cluster.vms()) == ["old"]
+
+
+def test_a_command_that_has_stood_still_does_not_blame_etcd(cluster, start):
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/rules/")
+        command = start("rule", "list", "--etcd", gate.url)
+        gate.wait_until_closed()
+        command.freeze()
+        time.sleep(4.5)  # Its patience with etcd is 3.5 s.
+        command.thaw()
+        time.sleep(0.2)
+        gate.open()
+        assert ending_of(command) == DONE, command.log()
 
 
 def wait_for_a_turn_at_b(cluster, start, gate):

@@ -1,0 +1,12 @@
+# A process that had stood still said that etcd had not answered
+
+**How it showed.** `test_a_command_that_has_lost_its_turn_brings_no_vms_together` failed once on a busy machine. The command was stopped for 5 s with a request on its way.
+When it ran again it said that etcd had not answered, although etcd had, and so it left a half-made VM behind.
+
+**Cause.** `EtcdMembers::call` looked at its deadline before it looked for the answer, and the deadline had passed while the process was stopped.
+
+**Fix.** A call that finds its deadline over half a second in the past waits once more.
+
+**Test.** `test_a_command_that_has_stood_still_does_not_blame_etcd`.
+
+**Cost.** If etcd really is away, a process that has stood still says so up to 3.5 s later.

@@ -202,3 +202,35 @@ Three trials did that damage. One drain committed the sound copy. In two the VM 
 **Alarms that were the check's own.** In 14 early trials the source had no free frame, so a client's first write waited for memory, which P10 excepts. Once the clients' pages were written before the source was filled, that did not recur.
 Four more differences from `stall_ms` were left out: two VMs had already committed to a host that was then frozen, one was stopped by a signal, and one silence was mostly the client's own pause.
 One trial took the processes that answer `MOVED` for strays. The machine was heavily loaded, so each trial timed its own lateness, which was under 0.12 s where `stall_ms` is quoted.
+
+## Against the frozen list of promises, from `e849332` to `f956688`
+
+An independent check held the system to the promises of `411e67d`, with a judge that was not changed. Each trial had three agents and three members of etcd, as processes in namespaces of their own.
+The machine was very busy, but the judge put no finding down to lateness.
+
+| at | trials on fresh seeds | migrations | faults | requests |
+| --- | ---: | ---: | ---: | ---: |
+| `e849332` | 63 | 475 | 559 | 10.7 million |
+| `a019162` | 24 | 191 | 212 | 4.6 million |
+| `739626a` | 44 | 319 | 380 | 8.4 million |
+
+No acknowledged write was lost, no page was wrong, no VM ran twice, and none was lost without cause. These promises were broken.
+
+| promise | trials | what it found | what became of it |
+| --- | ---: | --- | --- |
+| P8 | 8 | A process that dies on the destination while the list is on its way parts the group. | It is open. |
+| P4 | 2 | A VM whose process dies after the commit has won is silent for as long as either host lacks etcd. | It is open. |
+| P4 | 1 | With `--resume-within 0` and no etcd, a destination that never heard the leave aborted during a cut. The source dialled again, [did not believe its answer](bug-strangers-last-word.md), and kept its VMs stopped until etcd was back. | It is open. |
+| P4, 1 s | 1 | VMs of a full source, which have no loan, stood for 2.8 s while one connection was cut. | It is open. |
+| P9 | 1 | On a path that had grown by 500 ms, `stall_ms` said 2.65 s where clients saw 1.40 s. | It is open. |
+| P9 | 1 | After a cut of 3.8 s from etcd, a host was listed as ready, and then as unreachable for a moment. | It is open. |
+| P9 | 1 | An agent that was stopped reported an abort that it had not recorded, so a list said `admitting` for 2 s more. | `846bd1a` mends it, and a replay was clean. |
+| P9 | 22 and 2 | At `e849332`, reports gave zeros for unknown figures, and took back final statuses. | `7e97e48` mends them, and neither came again. |
+| Fields of JSON | 19 | `7e97e48` left out counts that scripts read, which stopped the judge. Its other parts were run on those records one by one. | `739626a` mends it. |
+
+One alarm was the judge's own. A destination was killed just after it had given its word, while it was held at a fault point of another migration, and P9 excepts that.
+
+Nine seeds were known to fail at `411e67d`. At `f956688` six of them were clean, and the other three showed the first two rows above.
+
+Of the 145 reproductions of known bugs, 143 held at `a019162`. `endings:cut_at_the_commit_aborts` fails every time, and is [open](bug-aborted-rounds.md).
+`endings:lease_grows_on_a_trickling_link` allows 1 s, and is unsteady on a busy machine: four runs gave 0.62, 0.89, 1.07 and 1.16 s.

@@ -20,4 +20,5 @@ A destination with leave and without a link now keeps its copies in quarantine a
 A forger changed a uid in a migration's record before the destination had read it, and the destination took the VM under that uid. In that trial both copies ended in quarantine. By reading, a forger who also rewrites the index gets
 the VM through, and can then end it with the saved tombstone of an earlier VM of that name on that host. `test_a_vm_does_not_arrive_under_a_forged_uid` is expected to fail. The source should send a digest of the record in its greeting.
 
-By reading, a forger can still get a signed abort from a source that has lost some of its VMs while it had no agent, by leaving those out of the record. The signature should cover the VMs.
+A forger can still get a signed abort from a source that has lost some of its VMs while it had no agent, by leaving those out of the record. The destination then ends the only copies.
+`test_nor_does_one_whose_record_leaves_the_lost_vm_out` is expected to fail. The signature should cover the VMs.

@@ -28,7 +28,7 @@
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
 //   migrations/ID/leave       there before the source gives leave for the whole group
 //   migrations/ID/outcome     "commit" or "abort", written once
-//   migrations/ID/aborted     the signature of whoever wrote "abort"
+//   migrations/ID/aborted     the source's signature of an "abort" that it wrote
 //   migrations/ID/arrivals    records::Arrivals, written once after a commit
 //   migrations/ID/word/HOST   records::Word, written once after those
 //   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM

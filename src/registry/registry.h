@@ -133,8 +133,8 @@ class Registry {
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
-  // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. A uid is
-  // never used again, so a tombstone is true however late it is read.
+  // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. It holds
+  // for that uid up to that epoch, and so is true however late it is read.
   Status tombstone_vms(std::span<const records::Vm> vms);
   // Forgeries among them.
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
@@ -182,9 +182,9 @@ class Registry {
   // commit that is not allowed is taken as a proposal to abort.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
   // The same for a host that holds guests of the migration, and so knows that it had a record.
-  // DATA_LOSS if there is none: a commit may have been lost with it.
+  // DATA_LOSS if there is none: a commit may have been lost with it. Only this signs an `abort`.
   Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal);
-  // Whether a migration's `abort` was written by one of its ends, or by an operator.
+  // Whether a migration's `abort` bears its source's signature.
   Result<bool> is_abort_signed(const api::Migration& status);
   // As `settle_doubt`, for a source that has given leave and then lost some of the VMs: it proposes
   // `commit`.

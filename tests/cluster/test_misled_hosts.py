@@ -38,9 +38,9 @@ def signed_by_h1(cluster, text):
     return len(signature).to_bytes(2, "big") + signature + certificate
 
 
-def put_record(cluster, id, source, destination, uid):
-    status = f'id: "{id}" source: "{source}" destination: "{destination}" vms: "web-0"'
-    vm = f'name: "web-0" host: "{source}" uid: {uid} epoch: 1'
+def put_record(cluster, id, source, destination, uid, name="web-0"):
+    status = f'id: "{id}" source: "{source}" destination: "{destination}" vms: "{name}"'
+    vm = f'name: "{name}" host: "{source}" uid: {uid} epoch: 1'
     record = f"status {{ {status} }} vms {{ {vm} }} records_leave: true"
     assert put(cluster, f"/caravan/migrations/{id}/record", record, "records.Migration")
 
@@ -83,22 +83,47 @@ def test_a_record_whose_hosts_have_the_same_hash_does_not_make_the_forger_a_peer
     wait_for_quarantine(b)
 
 
-def test_a_source_that_has_lost_its_copy_signs_no_abort(cluster, hosts):
-    a, b = hosts
+def restart_source_before_the_commit(cluster, mishap):
+    """`mishap` befalls `a` after it has given leave. Returns once `b` has read the next abort."""
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
     plain = a.command
     with Gate(cluster) as gate:
         a.command = [*plain, "--etcd", gate.url]
         restart(a)
         gate.close_at(rb"/aborted")  # However long the first agent lives, it does not abort.
         id = drain_until(cluster, "proposing")
-        a.kill()
-        erase(cluster, f"migrations/{id}/leave")
+        mishap(id)
         a.command = plain
         a.start()
         wait_until(lambda: value_of(cluster, f"migrations/{id}/outcome"), "a to abort")
     os.kill(b.pid, signal.SIGCONT)
     wait_until(lambda: f"migration={id} state=aborted" in b.log(), "b to abort")
+
+
+def test_a_source_that_has_lost_its_copy_signs_no_abort(cluster, hosts):
+    a, b = hosts
+
+    def lose_power_and_the_leave(id):
+        a.kill()
+        erase(cluster, f"migrations/{id}/leave")
+
+    restart_source_before_the_commit(cluster, lose_power_and_the_leave)
     wait_for_quarantine(b)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an abort does not name its VMs")
+def test_nor_does_one_whose_record_leaves_the_lost_vm_out(cluster, hosts):
+    a, b = hosts
+    cluster.cli("vm", "create", "other", "--host", "a", "--template", "web")
+    pid, uid = cluster.vms()["web-0"]["pid"], uid_of(cluster, "other")
+
+    def lose_one_vm(id):
+        a.kill_agent()
+        os.kill(pid, signal.SIGKILL)
+        put_record(cluster, id, "a", "b", uid, "other")
+
+    restart_source_before_the_commit(cluster, lose_one_vm)
+    assert "VM web-0 is put in quarantine" in b.log()
 
 
 @contextmanager

@@ -38,7 +38,9 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A process that is stopped on the destination after its last sign of life is committed**, if the list of arrivals is on its way. It loses nothing, and answers once it is continued ([bug-stopped-process.md](bug-stopped-process.md)).
    The test is `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted`.
 1. **A VM whose process dies while the list of arrivals is on its way parts its group**, against P8. It runs on the source again, and the others on the destination.
-   The test is `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup`.
+   A fix was tried and left out ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). The test is `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup`.
+1. **VMs that a full source has handed over without a loan stand still for about 3 s if one stream stalls**, where P4 allows 1 s ([bug-standing-without-a-loan.md](bug-standing-without-a-loan.md)).
+   The test is `WithoutLoan.GuestsGoOnWithinASecondIfAStreamStalls`.
 1. **A way back that falls to a few hundred kbit/s keeps a lent VM's clients waiting for over the 1 s of P4.** The simulator gave 1.45 s, and real processes once gave 1.7 s. The test is `Trickle.KeepsNoClientWaitingForOverASecond`.
 
 ### A drain ends that should go on

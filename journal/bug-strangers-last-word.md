@@ -22,5 +22,6 @@ The seeds now have paths that flap: a dial may be slow or fail half way, its gre
 2 of the first 2,000 seeds showed the bug. It is planted as `stranger-has-the-last-word`.
 
 **The cost.** The messages are as they were. If a destination gives up just before the offer reaches it, the source waits up to 3 s for a last word that does not come. Its VMs run meanwhile.
+A source in doubt without etcd keeps its VMs stopped if the destination has ended the migration during a cut, since only a stranger is then left to answer.
 
 **Checked.** An independent check read the rule against retried rounds and repeated first dials, ran fresh seeds, and cut a real source off from its peer and from etcd at the commit, with an agent of 411e67d at either end. No VM ran twice.

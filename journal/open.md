@@ -8,7 +8,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 ### Something can be lost, run twice, or done against an order
 
 1. **Somebody who can write to etcd can, with luck, end a VM.** A destination takes its VMs' uids from etcd, so a forger can have a VM arrive under the uid of an earlier one whose tombstone they have saved. And an abort's signature does not name the VMs
-   ([bug-real-signatures-misused.md](bug-real-signatures-misused.md#what-is-left)). The test of the first step is `test_a_vm_does_not_arrive_under_a_forged_uid`. The rest is known from reading alone, and has no test yet.
+   ([bug-real-signatures-misused.md](bug-real-signatures-misused.md#what-is-left)). The tests are `test_a_vm_does_not_arrive_under_a_forged_uid`, which shows the first step of the one way, and
+   `test_nor_does_one_whose_record_leaves_the_lost_vm_out`.
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
    or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
    `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. The restart and the migration are known from reading alone, and have no test yet.

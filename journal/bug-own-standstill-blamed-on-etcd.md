@@ -10,3 +10,5 @@ When it ran again it said that etcd had not answered, although etcd had, and so 
 **Test.** `test_a_command_that_has_stood_still_does_not_blame_etcd`.
 
 **Cost.** If etcd really is away, a process that has stood still says so up to 3.5 s later.
+
+**Checked.** An independent check read the fix, without running it, and found that a call can still blame etcd with the answer unread if its process wakes less than half a second after the deadline, or stands still past the second deadline too.

@@ -114,9 +114,9 @@ Transaction proposal_of(const std::string& id, const char* outcome) {
           .reads = {{key}, {KeyRange::only(keys::group(id))}}};
 }
 
-Transaction abort_of(const std::string& id, const Security& signer) {
+Transaction abort_of(const std::string& id, const std::string& signature = "") {
   Transaction abort = proposal_of(id, keys::kAbort);
-  if (signer) abort.writes.push_back({keys::aborted(id), Signatures(signer).abort(id)});
+  if (!signature.empty()) abort.writes.push_back({keys::aborted(id), signature});
   return abort;
 }
 
@@ -137,16 +137,14 @@ Status forgotten(const Incarnation& self, const std::string& id) {
 
 // The reply has an outcome.
 Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::string& id,
-                             Outcome proposal, const Security& security) {
+                             Outcome proposal, const std::string& signature = "") {
   RETURN_IF_ERROR(check_name("migration", id));
   if (proposal == Outcome::kCommit) {
     ASSIGN_OR_RETURN(const auto after, store.transact(commit_by(self, keys::kDestination, id)));
     if (outcome_in(after, id)) return after;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
-  // It is signed only if it was meant, because a forger can have any commit refused.
-  ASSIGN_OR_RETURN(const auto after,
-                   store.transact(abort_of(id, proposal == Outcome::kAbort ? security : nullptr)));
+  ASSIGN_OR_RETURN(const auto after, store.transact(abort_of(id, signature)));
   if (outcome_in(after, id)) return after;
   return error(Code::kDataLoss, "etcd did not keep the outcome of migration {}", id);
 }
@@ -225,22 +223,22 @@ Status Registry::record_leave(const Incarnation& self, const std::string& id) {
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, nullptr));
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal));
   return *outcome_in(after, id);
 }
 
 Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
-                                       Outcome proposal) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, security_));
+                                       Outcome proposal, const std::string& signature) {
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, signature));
   if (after.has(keys::group(id))) return *outcome_in(after, id);
   return forgotten(self, id);
 }
 
-Result<bool> Registry::is_abort_signed(const api::Migration& status) {
+Result<bool> Registry::is_abort_signed(const records::Migration& move) {
   if (!security_) return true;
-  const std::string key = keys::aborted(status.id());
+  const std::string key = keys::aborted(move.status().id());
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::only(key)}));
-  return Signatures(security_).is_abort(snapshot.value_of(key), status);
+  return Signatures(security_).is_abort(snapshot.value_of(key), move);
 }
 
 Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id) {
@@ -266,7 +264,7 @@ Status Registry::record_ending(const Incarnation& source, const api::Migration& 
 Status Registry::close_migration(const api::Migration& status, bool overwrite) {
   const std::string& id = status.id();
   RETURN_IF_ERROR(check_name("migration", id));
-  Transaction decision = abort_of(id, nullptr);
+  Transaction decision = abort_of(id);
   decision.reads = {{KeyRange::only(keys::migration_record(id))},
                     {KeyRange::only(keys::moving(id))}};
   ASSIGN_OR_RETURN(const auto decided, store_->transact(decision));

@@ -182,10 +182,12 @@ class Registry {
   // commit that is not allowed is taken as a proposal to abort.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
   // The same for a host that holds guests of the migration, and so knows that it had a record.
-  // DATA_LOSS if there is none: a commit may have been lost with it. Only this signs an `abort`.
-  Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal);
-  // Whether a migration's `abort` bears its source's signature.
-  Result<bool> is_abort_signed(const api::Migration& status);
+  // DATA_LOSS if there is none: a commit may have been lost with it. If this call writes `abort`,
+  // any `signature` goes with that.
+  Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal,
+                               const std::string& signature = "");
+  // Whether the source has signed the migration's `abort`, and so has all of its VMs.
+  Result<bool> is_abort_signed(const records::Migration& move);
   // As `settle_doubt`, for a source that has given leave and then lost some of the VMs: it proposes
   // `commit`.
   Result<Outcome> concede(const Incarnation& self, const std::string& id);

@@ -1,8 +1,10 @@
 #include "registry/signatures.h"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/number.h"
 
@@ -32,7 +34,7 @@ std::string text_of_revival(const std::string& id, const records::Vm& vm) {
   return fmt::format("revival {} {} {}", id, vm.uid(), vm.name());
 }
 
-std::string text_of_abort(const std::string& id) { return "abort " + id; }
+std::string text_of_abort(const records::Migration& move) { return "abort " + text_of_move(move); }
 
 }  // namespace
 
@@ -72,10 +74,17 @@ bool Signatures::is_revival_by(const std::string& host, const std::string& id,
   return signed_by(host, Operators::kNot, text_of_revival(id, vm), signature);
 }
 
-std::string Signatures::abort(const std::string& id) { return sign(text_of_abort(id)); }
+std::string Signatures::abort(const records::Migration& move) { return sign(text_of_abort(move)); }
 
-bool Signatures::is_abort(std::string_view signature, const api::Migration& status) {
-  return signed_by(status.source(), Operators::kNot, text_of_abort(status.id()), signature);
+bool Signatures::is_abort(std::string_view signature, const records::Migration& move) {
+  return signed_by(move.status().source(), Operators::kNot, text_of_abort(move), signature);
+}
+
+std::string Signatures::digest(const records::Migration& move) {
+  const std::string text = text_of_move(move);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data());
+  return {hash.begin(), hash.end()};
 }
 
 bool Signatures::signed_by(const std::string& host, Operators operators, const std::string& text,

@@ -7,7 +7,7 @@
 //   tombstone  a deleted VM              its host, uid, name and epoch  that host or an operator
 //   word       the other host's copies   the move, and the word         the host that gives it
 //   revival    the other host's copy     the move's id and the VM       the host that revives
-//   abort      the destination's copies  the move's id                  a source that has every VM
+//   abort      the destination's copies  the move                       a source that has every VM
 //
 // None of them ever ceases to be true, so it does no harm to replay one. A forger can choose what a
 // host reads, so a host signs only what it knows from its own guests.
@@ -40,8 +40,11 @@ class Signatures {
   bool is_revival_by(const std::string& host, const std::string& id, const records::Vm& vm,
                      std::string_view signature);
 
-  std::string abort(const std::string& id);
-  bool is_abort(std::string_view signature, const api::Migration& status);
+  std::string abort(const records::Migration& move);
+  bool is_abort(std::string_view signature, const records::Migration& move);
+
+  // Of all that a signature covers of a move.
+  static std::string digest(const records::Migration& move);
 
  private:
   enum class Operators { kToo, kNot };

@@ -118,24 +118,27 @@ TEST_F(SignaturesTest, ARevivalCountsOnlyFromThePeer) {
 }
 
 TEST_F(SignaturesTest, AnAbortIsSignedByTheSource) {
-  must(on_a_.settle_doubt(self_, "m1", Outcome::kAbort));
-  EXPECT_TRUE(must(Registry(store_, b_).is_abort_signed(move_.status())));
+  must(on_a_.settle_doubt(self_, "m1", Outcome::kAbort, Signatures(a_).abort(move_)));
+  EXPECT_TRUE(must(Registry(store_, b_).is_abort_signed(move_)));
 }
 
-TEST_F(SignaturesTest, ButByNobodyElse) {
+TEST_F(SignaturesTest, ButByNobodyElseAndForNoOtherGroup) {
+  Signatures reader(b_);
   for (const Security& other : {b_, c_, operator_})
-    EXPECT_FALSE(Signatures(b_).is_abort(Signatures(other).abort("m1"), move_.status()));
+    EXPECT_FALSE(reader.is_abort(Signatures(other).abort(move_), move_));
+  const records::Migration of_others = move_of(group_on(self_, 1, "vm", 2), "m1", {"b", 1});
+  EXPECT_FALSE(reader.is_abort(Signatures(a_).abort(of_others), move_));
 }
 
 TEST_F(SignaturesTest, NorByTheClosingOfARecord) {
   must(on_a_.close_migration(move_.status(), /*overwrite=*/true));
-  EXPECT_FALSE(must(Registry(store_, b_).is_abort_signed(move_.status())));
+  EXPECT_FALSE(must(Registry(store_, b_).is_abort_signed(move_)));
 }
 
 TEST_F(SignaturesTest, NorByADestinationWhoseCommitIsRefused) {
   Registry on_b(store_, b_);
-  EXPECT_EQ(must(on_b.settle_doubt({"b", 7}, "m1", Outcome::kCommit)), Outcome::kAbort);
-  EXPECT_FALSE(must(on_b.is_abort_signed(move_.status())));
+  EXPECT_EQ(must(on_b.decide({"b", 7}, "m1", Outcome::kCommit)), Outcome::kAbort);
+  EXPECT_FALSE(must(on_b.is_abort_signed(move_)));
 }
 
 }  // namespace

@@ -111,7 +111,6 @@ def test_a_source_that_has_lost_its_copy_signs_no_abort(cluster, hosts):
     wait_for_quarantine(b)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an abort does not name its VMs")
 def test_nor_does_one_whose_record_leaves_the_lost_vm_out(cluster, hosts):
     a, b = hosts
     cluster.cli("vm", "create", "other", "--host", "a", "--template", "web")
@@ -160,7 +159,6 @@ def dials_held_up(cluster, host):
         listener.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a destination takes uids from etcd")
 def test_a_vm_does_not_arrive_under_a_forged_uid(cluster, hosts):
     with dials_held_up(cluster, "b") as opened:
         id = cluster.begin("drain", "a", "--to", "b", "--resume-within", "10m")

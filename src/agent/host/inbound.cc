@@ -7,6 +7,7 @@
 
 #include "agent/host/settlement.h"
 #include "base/json/json.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -26,7 +27,7 @@ Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<u
 void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
                   const std::optional<std::string>& ending) {
   Destination::Ticket ticket =
-      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket();
+      ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)
@@ -66,7 +67,7 @@ void Inbound::recover(std::set<std::string> open) {
   conclude(fmt::format("the agent on {} restarted", host_.name()), std::move(open));
 }
 
-Destination::Ticket Inbound::fetch_ticket() {
+Destination::Ticket Inbound::fetch_ticket(const wire::Hello& hello) {
   Destination::Ticket ticket{id_, source_, host_.name()};
   // A refusal must reach the source before it takes this host's silence for a broken link.
   const Instant deadline = host_.lock.now() + kSilenceLimit - 1s;
@@ -88,6 +89,12 @@ Destination::Ticket Inbound::fetch_ticket() {
   // Anybody else gets no further than a dry run would.
   if (!entry.ok() || entry->outcome || entry->record.status().source() != source_ ||
       entry->record.status().destination() != host_.name()) {
+    return ticket;
+  }
+  // With a forged uid, a guest would be ended by the tombstone of an earlier VM of its name.
+  if (!hello.record_digest().empty() &&
+      hello.record_digest() != Signatures::digest(entry->record)) {
+    ticket.refusal = "somebody has rewritten the migration's record in etcd; start it again";
     return ticket;
   }
   record_ = entry->record;

@@ -31,7 +31,7 @@ class Inbound {
   std::optional<api::Migration> status() const;
 
  private:
-  Destination::Ticket fetch_ticket();
+  Destination::Ticket fetch_ticket(const wire::Hello& hello);
   void finish();
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
   // give `reason` unless every VM has arrived.

@@ -9,6 +9,7 @@
 #include "agent/host/quarantine.h"
 #include "base/json/json.h"
 #include "migration/custody.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -106,6 +107,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   hello.set_source_incarnation(host_.self.number);
   hello.set_migration(id_);
   hello.set_source(host_.name());
+  if (host_.security) hello.set_record_digest(Signatures::digest(record_));
   hello.set_compress(!options_.no_compression());
   {
     const Locked locked(host_.lock);

@@ -62,7 +62,10 @@ class Answerer {
     }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
-    ASSIGN_OR_RETURN(const Outcome outcome, propose(decide));
+    ASSIGN_OR_RETURN(
+        const Outcome outcome,
+        host_.registry.settle_doubt(host_.self, id_of(decide.round), decide.proposal,
+                                    committing ? "" : signature_of_abort(decide.round)));
     spdlog::info("migration={} etcd says {} after {:.1f} ms", id_of(decide.round),
                  outcome == Outcome::kCommit ? "commit" : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
@@ -135,29 +138,18 @@ class Answerer {
     return guests;
   }
 
-  // A signed abort lets the destination end its copies, so only a source that has its own signs.
-  Result<Outcome> propose(const Decide& decide) const {
-    const std::string id = id_of(decide.round);
-    if (!host_.security || decide.proposal == Outcome::kCommit || keeps_all(decide.round))
-      return host_.registry.settle_doubt(host_.self, id, decide.proposal);
-    ASSIGN_OR_RETURN(const Outcome outcome, host_.registry.decide(host_.self, id, Outcome::kAbort));
-    // This fails if etcd has forgotten the migration, and perhaps a commit with it.
-    if (outcome == Outcome::kAbort)
-      RETURN_IF_ERROR(host_.registry.decision(host_.self, record_of(decide.round)).status());
-    return outcome;
-  }
-
-  // They must be copies that this migration has left, since a forger can put others in its record.
-  bool keeps_all(const Round& round) const {
-    if (host_.name() != terms_.source || round.guests.empty()) return false;
-    const Locked locked(host_.lock);
-    for (const GuestIndex guest : round.guests) {
-      const std::shared_ptr<Vm> vm = host_.hypervisor.find(terms_.name(guest));
-      if (!vm || holding_of(*vm) != Holding::kRunnable ||
-          migration_of(vm->metadata().migration.str()) != migration_of(id_of(round)))
-        return false;
+  // It lets the destination end its copies, so only a source that has its own gives one.
+  std::string signature_of_abort(const Round& round) const {
+    if (!host_.security || host_.name() != terms_.source) return "";
+    const records::Migration move = record_of(round);
+    Locked locked(host_.lock);
+    for (const records::Vm& record : move.vms()) {
+      const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
+      if (!vm || raw(vm->metadata().id) != record.uid() || holding_of(*vm) != Holding::kRunnable)
+        return "";
     }
-    return true;
+    locked.unlock();
+    return Signatures(host_.security).abort(move);
   }
 
   // They are not asked for only where the copies that wait were left by an agent that knew of none,
@@ -180,7 +172,7 @@ class Answerer {
   Result<Event> checked(const Round& round, Outcome outcome) const {
     if (outcome != Outcome::kAbort || !needs_signatures(round))
       return Decided{round.number, outcome};
-    ASSIGN_OR_RETURN(const bool genuine, host_.registry.is_abort_signed(record_of(round).status()));
+    ASSIGN_OR_RETURN(const bool genuine, host_.registry.is_abort_signed(record_of(round)));
     return Decided{round.number, outcome, /*suspect=*/!genuine};
   }
 

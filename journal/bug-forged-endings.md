@@ -48,4 +48,4 @@ and could not be replaced. A source that has lost a VM now says only `Failing` a
 A forged word made `vm revive` refuse. It now heeds only a signed one, so `test_a_forged_word_does_not_end_the_sources_copy` no longer erases the forgery first.
 The cost is that `vm revive --force` does not heed the word of an agent of 411e67d, as it did not then.
 
-An independent check read the fix and ran forgeries against it with real processes. It found [five more ways](bug-real-signatures-misused.md). It also deleted 1,000 VMs with the longest names at once, and their tombstones fitted one request.
+An independent check read the fix and ran forgeries against it with real processes. It found [six more ways](bug-real-signatures-misused.md). It also deleted 1,000 VMs with the longest names at once, and their tombstones fitted one request.

@@ -1,6 +1,6 @@
 # A forger could still end a VM, by choosing what the hosts read
 
-An independent check of [the signed orders](bug-forged-endings.md) found five ways round them, of which four are mended. The first three need a writer to etcd, and an agent to restart in mid-commit.
+An independent check of [the signed orders](bug-forged-endings.md) found six ways round them, and all are mended. The first three need a writer to etcd, and an agent to restart in mid-commit.
 
 | how it showed | the cause | the fix | the test |
 | --- | --- | --- | --- |
@@ -15,10 +15,13 @@ The first three tests are in `test_misled_hosts.py`, and were seen to fail witho
 If etcd has been restored to before a VM's latest moves, `vm delete --force` of that stale record does not end the VM, which is recorded again.
 A destination with leave and without a link now keeps its copies in quarantine after any abort but that of a source which has them all.
 
-## What is left
+## The last two
 
-A forger changed a uid in a migration's record before the destination had read it, and the destination took the VM under that uid. In that trial both copies ended in quarantine. By reading, a forger who also rewrites the index gets
-the VM through, and can then end it with the saved tombstone of an earlier VM of that name on that host. `test_a_vm_does_not_arrive_under_a_forged_uid` is expected to fail. The source should send a digest of the record in its greeting.
+A forger changed a uid in a migration's record before the destination had read it, and the destination took the VM under that uid. In that trial both copies ended in quarantine. By reading, a forger who also rewrote the index got
+the VM through, and could then end it with the saved tombstone of an earlier VM of that name on that host. The source now sends a digest of the record in its greeting, and the destination refuses a record that differs.
+The test is `test_a_vm_does_not_arrive_under_a_forged_uid`.
 
-A forger can still get a signed abort from a source that has lost some of its VMs while it had no agent, by leaving those out of the record. The destination then ends the only copies.
-`test_nor_does_one_whose_record_leaves_the_lost_vm_out` is expected to fail. The signature should cover the VMs.
+A forger could get a signed abort from a source that had lost some of its VMs while it had no agent, by leaving those out of the record. The destination then ended the only copies.
+The signature now covers the VMs. The test is `test_nor_does_one_whose_record_leaves_the_lost_vm_out`.
+
+Both tests failed before these fixes. The greeting has one more field, which 411e67d neither sends nor reads. Somebody else has read these two fixes, but nobody has yet attacked them with real processes.

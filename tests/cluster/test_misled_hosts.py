@@ -9,7 +9,6 @@ import subprocess
 import threading
 from contextlib import contextmanager, suppress
 
-import pytest
 from harness import wait_until
 from harness.daemon import PATIENCE_S
 from harness.gate import Gate

@@ -7,12 +7,9 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
-1. **Somebody who can write to etcd can, with luck, end a VM.** A destination takes its VMs' uids from etcd, so a forger can have a VM arrive under the uid of an earlier one whose tombstone they have saved. And an abort's signature does not name the VMs
-   ([bug-real-signatures-misused.md](bug-real-signatures-misused.md#what-is-left)). The tests are `test_a_vm_does_not_arrive_under_a_forged_uid`, which shows the first step of the one way, and
-   `test_nor_does_one_whose_record_leaves_the_lost_vm_out`.
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
    or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
-   `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. The restart and the migration are known from reading alone, and have no test yet.
+   `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. That of the migration is `OpenFindings.ASecondCopyIsStoppedThoughItIsBeingMigrated`. The restart is known from reading alone, and has no test yet.
 1. **A host that has lost its token is called empty while its VMs serve.** etcd and the state folder must both have lost it, the VMs' log must not lead to them, and it must be one that the agent cannot work out again: that of 411e67d, or of a folder at another path
    ([bug-host-mistaken-for-empty.md](bug-host-mistaken-for-empty.md)). The test is `test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty`.
 1. **A drain whose source's agent falls silent at the end cannot read its templates' files.** It goes by what the agent last published, so it can call the host empty while the fleet's last file of a template is damaged.
@@ -37,7 +34,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A VM whose process dies on the destination after leave stays silent while either host has no etcd**, where P4 allows 5 s ([bug-lent-without-leave.md](bug-lent-without-leave.md#still-open)).
    The test is `Hindered.AGuestThatDiesAfterLeaveDoesNotWaitForEtcd`.
 1. **A source in doubt waits for etcd if the destination gave the migration up during a cut, without having heard the leave.** It no longer believes an agent that does not have the migration
-   ([bug-strangers-last-word.md](bug-strangers-last-word.md)). Nothing is lost, and the VMs run once etcd is back. It was seen with `--resume-within 0`, and has no test yet.
+   ([bug-strangers-last-word.md](bug-strangers-last-word.md)). Nothing is lost, and the VMs run once etcd is back. It was seen with `--resume-within 0`.
+   The test is `OpenFindings.GuestsWhoseLeaveWasNeverHeardRunAgainOnceTheLinkIsBack`.
 1. **A process that is stopped on the destination after its last sign of life is committed**, if the list of arrivals is on its way. It loses nothing, and answers once it is continued ([bug-stopped-process.md](bug-stopped-process.md)).
    The test is `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted`.
 1. **A VM whose process dies while the list of arrivals is on its way parts its group**, against P8. It runs on the source again, and the others on the destination.
@@ -70,6 +68,14 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
    This is known from reading alone, and has no test yet.
 1. **`vm pause` succeeds after its wait even if the VM's process has yet to stop**, so a process that was frozen may still finish a step. This has no test yet.
+1. **A migration is listed as `admitting` after it was reported `aborted`,** if its source has no etcd and is then killed, until the destination records the end.
+   The test is `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards`.
+1. **A host was `unreachable` for a moment, 1.4 s after its cut from etcd had healed.** Its keep-alive probably slept in TCP's back-off. This was seen once, and has no test yet.
+
+### A test that a busy machine can fail
+
+Under the thread sanitizer, with five times more work than processors, `test_writes_before_and_during_a_drain_are_all_there_after` failed in two of its five modes. Requests broke although the test had measured no stop of a lease.
+We think that loans were ended for pages or receipts that took longer than a lease, which the test does not measure. That has not been confirmed, and the test is unchanged.
 
 ## Seeds that fail
 

@@ -52,5 +52,6 @@ side-by-side runs are in [bench/README.md](../bench/README.md).
 | [figures.md](figures.md) | The benchmarks of earlier commits: the baseline, QEMU, size, modes and real memory |
 | [checks.md](checks.md) | What the independent checks ran, and what they found |
 | [refused-work.md](refused-work.md) | The work on QEMU guests and on speed that was taken out again |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 411e67d cost in speed |
 | [bugs.md](bugs.md) | Each bug that was found up to 411e67d |
 | `bug-*.md` | One file for each later bug: how it showed, its cause, its fix, its test, and what the fix cost |

@@ -43,6 +43,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **VMs that a full source has handed over without a loan stand still for about 3 s if one stream stalls**, where P4 allows 1 s ([bug-standing-without-a-loan.md](bug-standing-without-a-loan.md)).
    The test is `WithoutLoan.GuestsGoOnWithinASecondIfAStreamStalls`.
 1. **A way back that falls to a few hundred kbit/s keeps a lent VM's clients waiting for over the 1 s of P4.** The simulator gave 1.45 s, and real processes once gave 1.7 s. The test is `Trickle.KeepsNoClientWaitingForOverASecond`.
+1. **A loan that ends for a late page or receipt breaks a client's request**, although no host has stood still and the VM was answering ([bug-slow-page-breaks-a-request.md](bug-slow-page-breaks-a-request.md)).
+   `test_writes_before_and_during_a_drain_are_all_there_after` shows it now and then under the thread sanitizer. `OpenFindings.APageThatOnlyTheWorkloadWaitsForBreaksNoRequest` shows it in the simulator, for a late page.
 
 ### A drain ends that should go on
 
@@ -71,11 +73,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A migration is listed as `admitting` after it was reported `aborted`,** if its source has no etcd and is then killed, until the destination records the end.
    The test is `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards`.
 1. **A host was `unreachable` for a moment, 1.4 s after its cut from etcd had healed.** Its keep-alive probably slept in TCP's back-off. This was seen once, and has no test yet.
-
-### A test that a busy machine can fail
-
-Under the thread sanitizer, with five times more work than processors, `test_writes_before_and_during_a_drain_are_all_there_after` failed in two of its five modes. Requests broke although the test had measured no stop of a lease.
-We think that loans were ended for pages or receipts that took longer than a lease, which the test does not measure. That has not been confirmed, and the test is unchanged.
 
 ## Seeds that fail
 

@@ -109,7 +109,7 @@ def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
 
     breaks = [each for writer in writers.values() for each in writer.breaks]
     unexplained = [each for each in breaks if not stops.explain(*each)]
-    # Only this build is slow enough to show journal/bug-slow-page-breaks-a-request.md.
+    # This build is slow enough to show journal/bug-slow-page-breaks-a-request.md.
     if unexplained and "libtsan" in output_of("ldd", BIN / "caravan"):
         pytest.xfail("a loan that ends for a late page or receipt breaks a request")
     assert not unexplained

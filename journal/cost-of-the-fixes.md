@@ -1,0 +1,15 @@
+# What the fixes since 411e67d cost in speed
+
+411e67d and 3440605 ran in turn, three times each, at scale 1/16 on a machine with 32 cores that ran nothing else. Every drain committed and was verified. Nothing was tuned.
+
+| case | figure | 411e67d | 3440605 |
+| --- | --- | --- | --- |
+| lumenfield | time over the floor | 1.024–1.025 | 1.026 |
+| | worst stall, ms | 8–27 | 11–12 |
+| | source's cores | 0.43–0.45 | 0.46–0.51 |
+| heavy | time over the floor | 1.038–1.039 | 1.039–1.040 |
+| | worst stall, ms | 41–46 | 43–45 |
+| uniform, unshaped and without TLS | seconds | 1.22–1.32 | 1.22, 1.32 and 1.65 |
+| | source's cores | 5.8–6.3 | 5.7–7.2 |
+
+The machine's host took 2.3 cores away during the run of 1.65 s, and at most 0.3 during the others. Each bug's own file says what its fix cost in availability, formats and protocol.

@@ -24,4 +24,5 @@ The test is `test_a_vm_does_not_arrive_under_a_forged_uid`.
 A forger could get a signed abort from a source that had lost some of its VMs while it had no agent, by leaving those out of the record. The destination then ended the only copies.
 The signature now covers the VMs. The test is `test_nor_does_one_whose_record_leaves_the_lost_vm_out`.
 
-Both tests failed before these fixes. The greeting has one more field, which 411e67d neither sends nor reads. Somebody else has read these two fixes, but nobody has yet attacked them with real processes.
+Both tests failed before these fixes. The greeting has one more field, which 411e67d neither sends nor reads. An independent check read these two fixes, tried a line end in the signed text, and found no way to end a VM.
+It did find that a record which is trimmed later leaves a copy in doubt, which is [open](open.md#defects).

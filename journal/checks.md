@@ -234,3 +234,11 @@ Nine seeds were known to fail at `411e67d`. At `f956688` six of them were clean,
 
 Of the 145 reproductions of known bugs, 143 held at `a019162`, and 144 at `739626a`. `endings:cut_at_the_commit_aborts` fails every time, and is [open](bug-aborted-rounds.md).
 `endings:lease_grows_on_a_trickling_link` allows 1 s, and is unsteady on a busy machine: four runs gave 0.62, 0.89, 1.07 and 1.16 s.
+
+## After the last fixes, at `3440605`
+
+Another independent check ran 41 trials on fresh seeds against the same list, with 311 migrations, 382 faults and 8.4 million requests. No write was lost, and no VM ran twice.
+In four trials a process that was killed while the list was on its way parted its group. In one, `stall_ms` said 7.24 s where clients saw 2.32 s. Both are [open](open.md#defects).
+
+Of the 145 reproductions, 143 held, with etcd's members started through their guard. `endings:cut_at_the_commit_aborts` failed, and `endings:lease_grows_on_a_trickling_link` gave 1.13 s on a busy machine.
+By hand, the check also found that a forger can leave an only copy in doubt, by dropping it from its migration's record.

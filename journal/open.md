@@ -7,6 +7,9 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
+1. **Somebody who can write to etcd can leave a VM's only copy stopped, and listed as `running`.** The source must die and the destination's agent restart just after the list of arrivals, and the forger must drop that VM from the record.
+   `vm revive --force` then refuses it. By reading, `take_up` in `migrations_recovery.cc` marks every such copy as migrating, and a `Settlement` handles only the recorded ones. `has_forgotten` should hold for a copy that its record lacks.
+   The test is `test_a_copy_that_is_left_out_of_its_record_does_not_stay_in_doubt`.
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
    or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
    `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. That of the migration is `OpenFindings.ASecondCopyIsStoppedThoughItIsBeingMigrated`. The restart is known from reading alone, and has no test yet.
@@ -65,7 +68,7 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **While a source is in doubt or unconfirmed, `stall_ms` goes on growing**, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md#still-open)).
    The test is `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns`.
 1. **`stall_ms` can be too long.** When a path grew by 500 ms and VMs were lent and recalled again and again, it was 2.65 s where the longest silence was 1.40 s.
-   It seems to join two stops between which the VM answered at home (`stalls.cc`). This has no test yet.
+   It seems to join two stops between which the VM answered at home (`stalls.cc`). It once said 7.24 s for 2.32 s with no fault, in a post-copy at 2 Mbit/s with 0.5 back and 400 ms. This has no test yet.
 1. **`stall_ms` can be too short.** It once said 1,051 ms where a client waited 1,690 ([bug-stall-figure.md](bug-stall-figure.md#still-open)). That draw, 9083, no longer shows it, and we never found the cause, so it has no test yet.
 1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
    This is known from reading alone, and has no test yet.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <list>
 #include <set>
 #include <vector>
 
@@ -113,13 +114,21 @@ Status set_paused(Host& host, const api::Names& names, bool paused) {
   for (const std::string& name : names.names()) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
   }
+  // None is called paused until all have stopped, so a failure changes nothing.
+  std::list<Vm::Stop> stops;
+  if (paused) {
+    for (const auto& vm : vms) stops.emplace_back(*vm);
+    host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kStopLimit);
+    for (const auto& vm : vms) {
+      ASSIGN_OR_RETURN(const std::shared_ptr<Vm> still, host.idle(vm->name()));
+      if (still != vm) return error(Code::kAborted, "VM {} has left {}", vm->name(), host.name());
+      if (!vm->inert()) {
+        return error(Code::kFailedPrecondition, "VM {} does not stop: its process is frozen",
+                     vm->name());
+      }
+    }
+  }
   for (const auto& vm : vms) vm->set_paused(paused);
-  host.lock.wait_until(
-      [&] {
-        return std::ranges::all_of(vms,
-                                   [](const auto& vm) { return !vm->paused() || vm->inert(); });
-      },
-      kStopLimit);
   return ok();
 }
 

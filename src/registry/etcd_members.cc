@@ -27,6 +27,9 @@ constexpr Duration kSilence = 500ms;
 constexpr Duration kUrgentSilence = 25ms;
 // The pause after every member has refused, as they do during an election.
 constexpr Duration kPause = 100ms;
+// TCP repeats what was lost ever more seldom, so a connection can sleep for seconds after a cut has
+// healed, and a lease lapse meanwhile. A renewal that is so long unanswered tries a new one too.
+constexpr Duration kRedial = 1s;
 // etcd hangs up on clients that ping more often than every 5 s.
 constexpr Duration kPingInterval = 10s;
 
@@ -35,11 +38,39 @@ gpr_timespec to_deadline(Instant instant) {
                       gpr_time_from_nanos((instant - Clock::now()).count(), GPR_TIMESPAN));
 }
 
+// How long a call has left. A process that stands still is not listening, so that does not count.
+class Patience {
+ public:
+  // No wait may go beyond it.
+  Instant next_look() const { return looked_at_ + std::min(left_, kSlice); }
+
+  bool lasts() {
+    const Instant now = Clock::now();
+    const Duration passed = now - std::exchange(looked_at_, now);
+    if (passed > kStandstill && ++standstills_ <= kMostStandstills) {
+      left_ = std::max(left_, kSilence);  // Time to read an answer that has come meanwhile.
+    } else {
+      left_ -= passed;
+    }
+    return left_ > 0s;
+  }
+
+ private:
+  static constexpr Duration kSlice = 100ms;
+  static constexpr Duration kStandstill = 3 * kSlice;
+  static constexpr int kMostStandstills = 8;
+
+  Duration left_ = EtcdMembers::kPatience;
+  Instant looked_at_ = Clock::now();
+  int standstills_ = 0;
+};
+
 // The attempts at one request. Those still under way at the end are cancelled.
 class Race {
  public:
   struct Attempt {
     size_t member = 0;
+    std::shared_ptr<grpc::Channel> channel;
     grpc::ClientContext context;
     std::unique_ptr<Message> response;
     grpc::Status status;
@@ -58,6 +89,7 @@ class Race {
   void start(size_t member, const std::shared_ptr<grpc::Channel>& channel) {
     Attempt& attempt = attempts_.emplace_back();
     attempt.member = member;
+    attempt.channel = channel;
     attempt.response.reset(prototype_.New());
     // A member that is cut off from the rest then refuses at once.
     attempt.context.AddMetadata("hasleader", "true");
@@ -74,8 +106,6 @@ class Race {
     const auto event = queue_.AsyncNext(&tag, &ignored, to_deadline(deadline));
     return event == grpc::CompletionQueue::GOT_EVENT ? static_cast<Attempt*>(tag) : nullptr;
   }
-
-  size_t started() const { return attempts_.size(); }
 
  private:
   const std::string& method_;
@@ -130,49 +160,60 @@ EtcdMembers::Channels EtcdMembers::channels() {
   const MutexLock lock(mutex_);
   const auto latest = security_ ? security_->credentials() : nullptr;
   if (std::exchange(credentials_, latest) == latest && !channels_.empty()) return channels_;
-  grpc::SslCredentialsOptions identity;
-  if (latest) identity = {latest->authority, latest->key, latest->certificate};
   channels_.clear();
-  for (const Target& target : targets_) {
-    channels_.push_back(grpc::CreateCustomChannel(
-        target.address,
-        target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
-        direct_channel_arguments(kPingInterval)));
-  }
+  for (const Target& target : targets_) channels_.push_back(dial(target));
   return channels_;
+}
+
+std::shared_ptr<grpc::Channel> EtcdMembers::dial(const Target& target) const {
+  grpc::SslCredentialsOptions identity;
+  if (const auto latest = security_ ? security_->credentials() : nullptr)
+    identity = {latest->authority, latest->key, latest->certificate};
+  return grpc::CreateCustomChannel(
+      target.address,
+      target.tls ? grpc::SslCredentials(identity) : grpc::InsecureChannelCredentials(),
+      direct_channel_arguments(kPingInterval));
 }
 
 Status EtcdMembers::call(const std::string& method, const Message& request, Message& response,
                          bool urgent) {
-  Instant deadline = Clock::now() + kPatience;
-  // A process that has stood still past its deadline has not been listening, so it waits once more.
-  auto waits_on = [&, renewed = false]() mutable {
-    const Instant now = Clock::now();
-    if (now > deadline + kSilence && !std::exchange(renewed, true)) deadline = now + kPatience;
-    return now < deadline;
-  };
   const size_t first = preferred_;
   const Channels to_members = channels();
   const size_t count = to_members.size();
   Race race(method, request, response);
   grpc::Status trouble(grpc::DEADLINE_EXCEEDED, "no reply");
-  for (Instant next_start = Clock::now(); waits_on();) {
+  size_t started = 0;
+  size_t redialled = 0;
+  Instant next_start = Clock::now();
+  Instant next_redial = method == kRenewal ? next_start + kRedial : kNever;
+  for (Patience patience; patience.lasts();) {
     if (Clock::now() >= next_start) {
-      const size_t member = (first + race.started()) % count;
+      const size_t member = (first + started++) % count;
       race.start(member, to_members[member]);
-      const Duration silence = urgent && race.started() < count ? kUrgentSilence : kSilence;
+      const Duration silence = urgent && started < count ? kUrgentSilence : kSilence;
       next_start = count > 1 ? Clock::now() + silence : kNever;
     }
-    const Race::Attempt* const ended = race.next_to_end(std::min(next_start, deadline));
+    if (Clock::now() >= next_redial) {
+      const size_t member = (first + redialled++) % count;
+      race.start(member, dial(targets_[member]));
+      next_redial = Clock::now() + kRedial;
+    }
+    const Race::Attempt* const ended =
+        race.next_to_end(std::min({next_start, next_redial, patience.next_look()}));
     if (ended == nullptr) continue;
     if (is_answer(method, ended->status)) {
       preferred_ = ended->member;
+      if (ended->channel != to_members[ended->member]) {
+        const MutexLock lock(mutex_);
+        if (channels_[ended->member] == to_members[ended->member])
+          channels_[ended->member] = ended->channel;
+      }
       if (security_) security_->note_etcd(peer_certificate(ended->context.auth_context().get()));
       response.GetReflection()->Swap(&response, ended->response.get());
       return from_grpc(ended->status);
     }
     trouble = ended->status;
-    next_start = Clock::now() + (race.started() % count == 0 ? kPause : 0s);
+    next_start = Clock::now() + (started % count == 0 ? kPause : 0s);
   }
   if (trouble.error_code() == grpc::PERMISSION_DENIED) {
     return error(Code::kUnavailable,

@@ -20,6 +20,7 @@ class EtcdMembers {
  public:
   static constexpr Duration kPatience = 3500ms;
   static constexpr const char* kAuthService = "/etcdserverpb.Auth/";
+  static constexpr const char* kRenewal = "/etcdserverpb.Lease/LeaseKeepAlive";
 
   static Result<std::unique_ptr<EtcdMembers>> parse(std::string_view urls,
                                                     const Security& security);
@@ -47,6 +48,7 @@ class EtcdMembers {
   static Result<Target> target_of(const std::string& url);
   // They are made afresh when the credentials change.
   Channels channels();
+  std::shared_ptr<grpc::Channel> dial(const Target& target) const;
 
   std::string urls_;
   Security security_;

@@ -97,7 +97,7 @@ class EtcdStore final : public Store {
 
   // To etcd this is a stream, but a stream of one message each way is the same on the wire.
   Result<bool> renew_lease(LeaseId lease) override {
-    ASSIGN_OR_RETURN(const auto response, call_on(lease, "/etcdserverpb.Lease/LeaseKeepAlive"));
+    ASSIGN_OR_RETURN(const auto response, call_on(lease, EtcdMembers::kRenewal));
     return response.ttl_s() > 0;
   }
 

@@ -12,7 +12,19 @@ A roll keeps the list across retries, and across a `fleet accept` of any other f
 **Tests.** The tests about a file that is cut short, a drained host and rolls in `tests/cluster/test_last_copy.py`, and `RollTest.RemembersAHostsTemplatesUntilTheirLossIsAccepted`.
 
 **Cost.** After its commit, `caravan drain` waits while the source reads the files of its imported templates, and a roll does so before and after each hook. No VM waits for that, and generated templates cost one page each.
-If the source's agent does not answer after the commit, the drain cannot look at its files. It goes by what that agent last published (`test_a_silent_source_is_taken_at_its_last_word_about_its_files`),
-which misses damage in the middle of a file, and any that is only seconds old. That is **still open**: `test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged` is expected to fail.
 
 **Check.** An independent check read the fix for a way to lose a last copy or to misuse a name, and found no further one. It also ran these cases.
+
+## A source that falls silent
+
+**How it showed.** If the source's agent did not answer after the commit, the drain went by what that had last published. It called the host empty although the middle of the last file was damaged.
+
+**Cause.** The files were read only at the end.
+
+**Fix.** The command has the source read them as the drain begins, and again every 5 s, or less often if that would take over a twentieth of its time (`file_watch.h`). A silent source's file counts only if the last such reading found it sound,
+and the agent has not published that it is bad. Otherwise another host must vouch for the template. If none does, the exit code is 1 for a file that is known to be bad, and 5 for one that was never read.
+Damage after the last reading cannot be known once the agent is gone. To call every such host not empty would fail each drain whose source dies after the commit, which the promises say succeeds.
+
+**Tests.** `test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged`, which fails at dea13de, `test_it_is_if_another_host_vouches_for_the_template` and `test_a_silent_source_is_taken_at_its_last_word_about_its_files`.
+
+**Cost.** The source reads its imported templates at least once more, beside the drain, which does not wait for that.

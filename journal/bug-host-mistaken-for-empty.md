@@ -9,8 +9,6 @@ both copies of the token were lost. Each time `drain` said that the host could b
 migrations. A new token follows from the host's name, its authority, its network namespace and the path of its state folder, so it comes out the same again.
 A random token of 411e67d is read from the command line of a guest whose log is in the state folder, or was until that was deleted.
 
-If the log could not be opened when the guests were started, nothing ties them to the folder, and for a host with a random token the second case remains.
-
 **Tests.** `Namesake.*`, which tests a check that did not exist, and `test_vms_are_found_when_both_copies_of_the_token_are_lost`.
 `test_etcd_overrules_a_state_folder_from_an_earlier_life` now moves the state folder to another path to get its second token, since at the same path the first VM is simply adopted. Its assertions are the same.
 
@@ -20,3 +18,21 @@ If the log could not be opened when the guests were started, nothing ties them t
 (`Namesake.GainsNothingByACopyOfTheStateFolder`). A token of 411e67d was not found again (`test_so_are_those_of_a_host_whose_token_an_earlier_version_chose`, and a run with 411e67d's own guest).
 And containers of two clusters without certificates, with one host name and one path, got the same token, and so the same claim (`Token.DiffersBetweenContainersThatAgreeInAllElse`).
 It read the changed test, and found it as strict as before.
+
+## With another state folder
+
+**How it showed.** With a state folder at another path, a host that had lost its token was still called empty. So was one whose agent was started in other namespaces of users and processes, with another folder.
+
+**The cause.** All that led to the guests was the token, the folder or the user namespace, and an agent can lose each of them.
+
+**The fix.** A host's agent and guests must share a network, so the claim's bytes are now locked in the file of the network namespace too. There each guest also locks a byte that stands for its token, in two ranges
+that an agent can always work out (`claim.h`): one from the host's name, authority and address, and one from its name, authority and etcd. An agent without a token takes that of the guests which hold these locks.
+If it cannot see them, it does not start. The locks end with the guests, so no crash or reboot keeps an agent out, and a namesake in another cluster has other ranges.
+Guests of 411e67d hold no lock. An agent without a token does not start while one of those has its host's name and IP address and no agent. It names the token, which the operator can put in the state folder.
+In another namespace of processes such a guest shows only by its port. So an agent that has found no guest, and whose folder does not show a later agent than 411e67d, does not start while something that it cannot see listens at the address of one of the host's VMs.
+
+**Tests.** `test_lost_token.py`. All but the test of the namesake fail at dea13de. `test_etcd_overrules_a_state_folder_from_an_earlier_life` now also changes the address and the spelling of etcd's URL to get its second token. Its assertions are the same.
+
+**What it cost.** A guest has one more descriptor and three more locks. A new host can be kept waiting by an abandoned guest of 411e67d that is another cluster's.
+
+**What cannot be mended.** An agent that has lost the token twice over, and has another folder, another address and another etcd as well, has nothing in common with its host that a host of another cluster might not have.

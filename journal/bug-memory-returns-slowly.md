@@ -10,4 +10,20 @@
 
 **What it cost.** The frames in use may be spread over more of the arena. They take no more memory.
 
-**An independent check** read the fix, and staged what remains in `test_gaps.py`, which measured 584 and 701 MiB a second, and is expected to fail. The kernel gives back one run of frames a call, so a cure would have to move the residents' frames together, or make the arena larger than its cap.
+**An independent check** read the fix, and staged what remains in `test_gaps.py`, which measured 584 and 701 MiB a second, and is expected to fail.
+
+## What cannot be mended
+
+The kernel gives back one run of frames a call, and for each call it visits every process that maps the arena. A program that did nothing but punch such holes, in 128 MiB on a busy machine, reached these rates in MiB a second:
+
+| frames in a gap | no other process | 30 | 1,000 |
+| --- | --- | --- | --- |
+| 1 | 846 | 403 | 17 |
+| 2 | 1,000 | 619 | |
+| 16 | | | 206 |
+| 512 | | | 1,675 |
+
+Four threads were slower than one (286 for 619, and 3 for 17). So the agent is already at the kernel's rate, and no way of giving gaps back can keep the promise. The gaps would have to be avoided.
+Refusing a group that fits only in the gaps breaks P6. A larger arena does not do it, since one resident's frame in each block of 2 MiB spoils an arena of 512 times their size.
+That leaves moving the residents' frames together while they run, which is a new mechanism in the one place where a mistake gives a VM another's bytes. We did not risk data for this.
+The frames are free for other VMs at once, and only their return to the system is slow.

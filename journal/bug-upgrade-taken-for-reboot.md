@@ -15,5 +15,16 @@ was still taken for the reboot. And a host that shares its kernel and lost power
 
 **Cost.** A hook that only restarts the agent must not be given `--expect-restart`: its host would fail at `--return-timeout`. An agent of 411e67d tells no ages, and is judged as before. The state folder has one more small file.
 
-**Still open.** Without systemd, an agent that is killed or crashes before a reboot that is still to come is taken for that reboot, and the roll may then send VMs to the host. The first fix did not count such a death during the hook,
-and this one does if no reboot has begun ten seconds after the hook. An empty host has no other process, so nothing tells that death from a loss of power. `test_without_systemd_a_crash_is_not_taken_for_the_reboot` is expected to fail.
+## A crash was taken for the reboot
+
+**How it showed.** Without systemd, an agent that was killed before a reboot that was still to come was taken for that reboot, during the hook or after it.
+
+**Cause.** An empty host has no other process, so nothing told that death from a loss of power.
+
+**Fix.** Before the hook the roll calls `ExpectRestart`, and the agent starts a *sentinel*, a process that only sleeps. A new agent that finds it alive knows that the host has not restarted, and replaces it with its own.
+The roll repeats the call while it waits, and ends the sentinel when it has decided. An agent under systemd needs none.
+
+**Tests.** `test_without_systemd_a_crash_is_not_taken_for_the_reboot` and `test_nor_are_crashes_during_the_hook`, which fail at dea13de, and `test_a_loss_of_power_after_a_crash_is_the_reboot`.
+
+**Cost.** The API has one more call. A test that stands in for a reboot must kill the agent's process group, and not the agent alone. The sentinel of a roll that was cancelled, or whose hook failed, stays for a day.
+An agent of 411e67d starts none, so if the hook upgrades it, a crash of the new agent before the hook's end is judged as before.

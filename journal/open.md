@@ -13,12 +13,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
    or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
    `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. That of the migration is `OpenFindings.ASecondCopyIsStoppedThoughItIsBeingMigrated`. The restart is known from reading alone, and has no test yet.
-1. **A host that has lost its token is called empty while its VMs serve.** etcd and the state folder must both have lost it, the VMs' log must not lead to them, and it must be one that the agent cannot work out again: that of 411e67d, or of a folder at another path
-   ([bug-host-mistaken-for-empty.md](bug-host-mistaken-for-empty.md)). The test is `test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty`.
-1. **A drain whose source's agent falls silent at the end cannot read its templates' files.** It goes by what the agent last published, so it can call the host empty while the fleet's last file of a template is damaged.
-   The test is `test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged`.
-1. **Without systemd, `fleet roll --expect-restart` can take an agent's crash for the reboot**, and give VMs to a host that is about to go down ([bug-upgrade-taken-for-reboot.md](bug-upgrade-taken-for-reboot.md)).
-   The test is `test_without_systemd_a_crash_is_not_taken_for_the_reboot`.
 1. **A restore of etcd that leaves out the guide's deletions brings back a roll**, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
    The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and make an agent exit or keep it from starting. Only a later etcd mends that
@@ -59,9 +53,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 ### An agent or a host is burdened
 
 1. **A host can forge open migrations of another, whose next agent starts a thread for each**, with no bound. The test is `test_forged_records_do_not_each_get_a_thread`.
-1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper.
-   The test is `test_the_frames_go_if_the_copies_are_killed_too`.
-1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
+1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
+   The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
 
 ### A report is untrue
 
@@ -72,10 +65,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **`stall_ms` can be too short.** It once said 1,051 ms where a client waited 1,690 ([bug-stall-figure.md](bug-stall-figure.md#still-open)). That draw, 9083, no longer shows it, and we never found the cause, so it has no test yet.
 1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
    This is known from reading alone, and has no test yet.
-1. **`vm pause` succeeds after its wait even if the VM's process has yet to stop**, so a process that was frozen may still finish a step. This has no test yet.
 1. **A migration is listed as `admitting` after it was reported `aborted`,** if its source has no etcd and is then killed, until the destination records the end.
    The test is `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards`.
-1. **A host was `unreachable` for a moment, 1.4 s after its cut from etcd had healed.** Its keep-alive probably slept in TCP's back-off. This was seen once, and has no test yet.
 
 ## Seeds that fail
 

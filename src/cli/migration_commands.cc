@@ -15,6 +15,7 @@
 #include "control/client/migrations.h"
 #include "control/fleet/cordon.h"
 #include "control/fleet/drain.h"
+#include "control/fleet/file_watch.h"
 
 namespace caravan {
 namespace {
@@ -226,12 +227,12 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
 // unless it found a roll's there `before`, and that must do if etcd is away now.
 Result<Remains> look_under_cordon(const Client& client, const std::string& host,
                                   const AgentClient& agent, const std::vector<std::string>& moved,
-                                  Cordon before) {
+                                  Cordon before, const std::vector<api::Template>& read) {
   const Result<Cordon> found = read_cordon(client.store(), host);
   const Status taken =
       found.ok() && *found != Cordon::kOfAnOperator ? take_cordon(client, host) : found.status();
   if (!absl::IsUnavailable(taken) || before == Cordon::kOfARoll) RETURN_IF_ERROR(taken);
-  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, host, agent, moved));
+  ASSIGN_OR_RETURN(Remains remains, look_for_remains(client, host, agent, moved, read));
   if (taken.ok() &&
       read_cordon(client.store(), host).value_or(Cordon::kOfAnOperator) != Cordon::kOfAnOperator) {
     return error(Code::kFailedPrecondition, "somebody has lifted its cordon");
@@ -243,6 +244,8 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
   // Found now, because etcd may be away afterwards.
   ASSIGN_OR_RETURN(const AgentClient source, client.agent(flags.source));
   ASSIGN_OR_RETURN(const Cordon before, read_cordon(client.store(), flags.source));
+  std::optional<FileWatch> files;
+  if (!flags.dry_run && !flags.detach) files.emplace(source);
   ASSIGN_OR_RETURN(Report report, flags.destination.empty() ? move_to_neighbours(client, flags)
                                                             : move(client, flags, /*drain=*/true));
   (*report.json)["source_empty"] = false;
@@ -252,7 +255,8 @@ Result<Report> drain(const Client& client, const MoveFlags& flags) {
     return report;
   }
   const std::vector<std::string> moved = (*report.json)["committed_vms"];
-  add_remains(report, look_under_cordon(client, flags.source, source, moved, before), flags);
+  const auto read = files ? files->finish() : std::vector<api::Template>();
+  add_remains(report, look_under_cordon(client, flags.source, source, moved, before, read), flags);
   return report;
 }
 

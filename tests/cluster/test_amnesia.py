@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import FAILED, GuestClient, Writers, apply_herd, wait_until
+from harness import FAILED, GuestClient, Writers, apply_herd, free_address, wait_until
 from harness.daemon import process_state
 from harness.etcd_guide import commands_under
 
@@ -226,8 +226,10 @@ def test_etcd_overrules_a_state_folder_from_an_earlier_life(cluster, tmp_path):
     stray = create(cluster, "stray", "a")
     restore(cluster)
     a.state_dir.rename(tmp_path / "old")
-    # At the same path it would find its token again, and adopt the VM.
+    # With the same path, address or name for etcd it would find its token again, and adopt the VM.
     a.state_dir = a.command[a.command.index("--state-dir") + 1] = tmp_path / "state"
+    a.command[a.command.index("--listen") + 1] = free_address()
+    a.command += ["--etcd", cluster.etcd.url + "/"]
     a.start()
     create(cluster, "known", "a")
     before = processes(cluster)

@@ -1,5 +1,6 @@
 """What a roll with --expect-restart takes for the reboot of a host."""
 
+import os
 import signal
 
 import pytest
@@ -36,15 +37,38 @@ def test_under_systemd_not_even_a_crash_is_taken_for_the_reboot(cluster, fleet):
     assert step_after_a_restart(cluster, fleet, host, signal.SIGKILL, "--exec", "true") == "failed"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without systemd, the crash of an empty host's agent looks like a loss of power",
-)
-def test_without_systemd_a_crash_is_not_taken_for_the_reboot(cluster, fleet):
+@pytest.mark.parametrize("flags", [("--exec", ":"), ()], ids=["hook", "no-hook"])
+def test_without_systemd_a_crash_is_not_taken_for_the_reboot(cluster, fleet, flags):
     host = cluster.add_host("a")
-    step = step_after_a_restart(cluster, fleet, host, signal.SIGKILL, "--exec", ":", patience="30s")
+    step = step_after_a_restart(cluster, fleet, host, signal.SIGKILL, *flags, patience="12s")
     assert step == "failed"
+
+
+def test_nor_are_crashes_during_the_hook(cluster, fleet):
+    """A death during the hook would count ten seconds after the hook's end."""
+    host = cluster.add_host("a")
+    held = fleet.hold("a")
+    fleet.roll("--expect-restart", "--return-timeout", "12s")
+    wait_until(fleet.hooked, "the hook")
+    for number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+        restart_agent(host, number)
+    held.unlink()
+    wait_until(lambda: fleet.steps()["a"] in ("done", "failed"), "the roll to decide")
+    assert fleet.steps()["a"] == "failed"
+    wait_until(lambda: not host.followers(), "the sentinel to be ended")
+
+
+def test_a_loss_of_power_after_a_crash_is_the_reboot(cluster, fleet):
+    """Only the latest agent's process group is killed."""
+    host = cluster.add_host("a")
+    fleet.roll("--expect-restart")
+    wait_until(lambda: fleet.steps()["a"] == "returning", "the hook to end")
+    restart_agent(host, signal.SIGKILL)
+    os.killpg(host.pid, signal.SIGKILL)
+    wait_until(lambda: not host.running(), "the agent to end")
+    host.start()
+    fleet.wait_for("done")
+    assert not host.followers()
 
 
 def test_a_host_that_loses_power_during_its_hook_is_back_once_no_reboot_has_followed(

@@ -6,13 +6,12 @@ from pathlib import Path
 
 import grpc
 import pytest
-from harness import FAILED, GuestClient, wait_until
+from harness import FAILED, wait_until
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.gate import Gate
 from harness.intruder import data_address, etcdctl, put
 from test_forged_endings import value_of
-from test_last_copy import drain_whose_source_falls_silent, spoil_file
 from test_second_copies import drain_until, give_up_on_b, hosts, vm  # noqa
 from test_templates import host, image  # noqa
 
@@ -52,21 +51,6 @@ def test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too(clust
     promise(len(running) == 1, "both copies run")
 
 
-@known_defect("nothing else leads to the VMs")
-def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_is_not_called_empty(cluster, host):
-    """A state folder at another path gives another token, as if 411e67d had chosen the first."""
-    made = cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
-    host.kill_agent()
-    host.command[host.command.index(host.state_dir.as_posix())] += "-new"
-    cluster.etcd.close()
-    cluster.etcd.start()
-    host.start()
-    cluster.add_host("b")
-    report = cluster.cli("drain", "a", "--to", "b")
-    if report["source_empty"] and not cluster.vms():
-        promise(not GuestClient(made["address"])("PING"), "its VM still serves there")
-
-
 @known_defect("a revocation voids the operator's tombstones")
 def test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked(cluster, host):
     ada = cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")["certs"]
@@ -76,13 +60,6 @@ def test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked(
     cluster.cli("certs", "revoke", "--operator", "ada")
     host.start()
     promise(host.copies() == 0, "it is back")
-
-
-@known_defect("a silent source's files are not read")
-def test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged(cluster, host):
-    spoil_file(host)
-    report = drain_whose_source_falls_silent(cluster, host)
-    promise(not report["source_empty"], "it may be switched off")
 
 
 @known_defect("one host can fail between the check and the deletion")

@@ -121,6 +121,18 @@ def test_a_silent_source_is_taken_at_its_last_word_about_its_files(cluster, host
     assert (report["source_empty"], report["unsaved_templates"]) == (False, ["web"])
 
 
+def test_a_silent_source_is_not_called_empty_while_its_last_copy_is_damaged(cluster, host):
+    spoil_file(host)
+    assert not drain_whose_source_falls_silent(cluster, host)["source_empty"]
+
+
+def test_it_is_if_another_host_vouches_for_the_template(cluster, host):
+    cluster.add_host("c")
+    cluster.cli("template", "copy", "web", "--to", "c")
+    spoil_file(host)
+    assert drain_whose_source_falls_silent(cluster, host)["source_empty"]
+
+
 def test_a_roll_mends_a_file_before_its_hook(cluster, host, image):
     flip_bit(file_of(host), MIB // 2)
     assert roll(cluster, reboot)["state"] == "done"

@@ -74,12 +74,16 @@ Status once_etcd_answers(const sigset_t& endings, const std::function<Status()>&
   }
 }
 
+// Returns whether to go on.
+bool pause_unless_ended(const sigset_t& endings, Duration time) {
+  const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+  return ::sigtimedwait(&endings, nullptr, &pause) < 0;
+}
+
 Search search_for(const AgentOptions& options, const sigset_t& endings) {
-  Search search{.pause = [&endings](Duration time) {
-    const timespec pause{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-    return ::sigtimedwait(&endings, nullptr, &pause) < 0;
-  }};
+  Search search{.pause = [&endings](Duration time) { return pause_unless_ended(endings, time); }};
   search.state_folder = options.state_dir;
+  search.marks = marks_of(options);
   if (struct stat folder{}; ::stat(options.state_dir.c_str(), &folder) == 0)
     search.other_user = folder.st_uid;
   return search;
@@ -93,8 +97,9 @@ Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry
     if (orphans.arena) return orphans;
   }
   Result<std::string> token;
-  RETURN_IF_ERROR(once_etcd_answers(
-      endings, [&] { return (token = recorded_token(registry, options)).status(); }));
+  RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
+    return (token = recorded_token(registry, options, search_for(options, endings))).status();
+  }));
   return find_orphans(*token, search_for(options, endings));
 }
 
@@ -182,9 +187,10 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
                        EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
                        const sigset_t& endings) {
-  constexpr timespec kInterval{.tv_sec = Registry::kAliveInterval / 1s,
-                               .tv_nsec = (Registry::kAliveInterval % 1s).count()};
-  while (::sigtimedwait(&endings, nullptr, &kInterval) < 0) {
+  // The time that a failure took counts, so that an agent which is cut off is always asking.
+  for (Instant due = Clock::now() + Registry::kAliveInterval;
+       pause_unless_ended(endings, std::max(due - Clock::now(), Duration::zero()));) {
+    due = Clock::now() + Registry::kAliveInterval;
     const Status alive = host.registry.keep_alive(host.self);
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
@@ -260,7 +266,7 @@ Status run_agent(const AgentOptions& options) {
   };
   Registry registry(watch_revisions(etcd, on_setback), options.security);
   NoticeReader notices(options, registry, events);
-  const Uptime uptime(options);
+  Uptime uptime(options);
   Ports ports(options, tls, events, notices, uptime);
   RETURN_IF_ERROR(ports.listen());
 
@@ -272,12 +278,18 @@ Status run_agent(const AgentOptions& options) {
   Result<Incarnation> self;
   if (!has_guests) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
+    if (!uptime.has_note()) {
+      RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
+        return confirm_vms_gone(*etcd, registry, options, search_for(options, endings));
+      }));
+    }
     ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, has_guests, endings));
     RETURN_IF_ERROR(confirm_no_orphans(orphans.claim, search_for(options, endings)));
   }
 
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
+  uptime.take_over(spawner, std::move(orphans.sentinels));
   NativePlatform platform(tls);
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);

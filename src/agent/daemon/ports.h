@@ -18,7 +18,7 @@ class Ports {
  public:
   // All must outlive it.
   Ports(const AgentOptions& options, const TlsContext& tls, EventLog& events, NoticeReader& notices,
-        const Uptime& uptime)
+        Uptime& uptime)
       : options_(options),
         tls_(tls),
         service_(options.security, events, notices, uptime),

@@ -151,6 +151,11 @@ grpc::Status Service::CheckHost(Context* context, const api::Empty*, api::HostCh
   });
 }
 
+grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectation* request,
+                                    api::Empty*) {
+  return serve(context, [&] { return uptime_.expect_restart(request->expected()); });
+}
+
 grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {

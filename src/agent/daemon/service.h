@@ -21,7 +21,7 @@ namespace caravan {
 // The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  Service(Security security, EventLog& events, NoticeReader& notices, const Uptime& uptime)
+  Service(Security security, EventLog& events, NoticeReader& notices, Uptime& uptime)
       : security_(std::move(security)), events_(events), notices_(notices), uptime_(uptime) {}
 
   // Those that change nothing, and show nothing of a VM's memory.
@@ -39,6 +39,7 @@ class Service final : public api::Agent::Service {
   grpc::Status GetHost(Context*, const api::Empty*, api::Host*) override;
   grpc::Status GetCensus(Context*, const api::Empty*, api::Census*) override;
   grpc::Status CheckHost(Context*, const api::Empty*, api::HostCheck*) override;
+  grpc::Status ExpectRestart(Context*, const api::RestartExpectation*, api::Empty*) override;
   grpc::Status CreateTemplate(Context*, grpc::ServerReader<api::TemplatePiece>*,
                               api::Template*) override;
   grpc::Status FetchTemplate(Context*, const api::FetchTemplateRequest*, api::Template*) override;
@@ -75,7 +76,7 @@ class Service final : public api::Agent::Service {
   const Security security_;
   EventLog& events_;
   NoticeReader& notices_;
-  const Uptime& uptime_;
+  Uptime& uptime_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/random.h"
 #include "base/socket.h"
 #include "hypervisor/simulated/orphans.h"
+#include "registry/keys.h"
 
 namespace caravan {
 namespace {
@@ -17,16 +19,20 @@ std::filesystem::path token_file(const AgentOptions& options) {
   return options.state_dir / (options.name + ".token");
 }
 
+std::string authority_of(const AgentOptions& options) {
+  return options.security ? options.security->credentials()->authority : "";
+}
+
 // Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
 std::string derived_token(const AgentOptions& options) {
   std::error_code unknown;
   const std::filesystem::path folder =
       (std::filesystem::absolute(options.state_dir, unknown) / "").lexically_normal();
-  const std::string authority = options.security ? options.security->credentials()->authority : "";
   struct stat network {};
   ::stat("/proc/thread-self/ns/net", &network);
-  return fmt::format("{}-{:016x}", options.name,
-                     hash_text(fmt::format("{}{}{}", authority, folder.string(), network.st_ino)));
+  return fmt::format(
+      "{}-{:016x}", options.name,
+      hash_text(fmt::format("{}{}{}", authority_of(options), folder.string(), network.st_ino)));
 }
 
 }  // namespace
@@ -49,16 +55,25 @@ void remember_token(const AgentOptions& options, const std::string& token) {
                token_file(options).string());
 }
 
-Result<std::string> recorded_token(Registry& registry, const AgentOptions& options) {
+std::vector<std::string> marks_of(const AgentOptions& options) {
+  const std::string host = fmt::format("{}\n{}\n", options.name, authority_of(options));
+  std::vector<std::string> marks = {host + options.etcd_urls};
+  if (options.listen.port() != 0) marks.push_back(host + options.listen.to_string());
+  return marks;
+}
+
+Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
+                                   const Search& search) {
   const Result<HostEntry> known = registry.host(options.name);
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
-  return token_by_log(options.name, guest_log(options)).value_or(derived_token(options));
+  return recover_token({options.name, options.listen, guest_log(options), derived_token(options)},
+                       search);
 }
 
 Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
                      const Search& search) {
-  ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options));
+  ASSIGN_OR_RETURN(const std::string recorded, recorded_token(registry, options, search));
   if (recorded == token) return ok();
   ASSIGN_OR_RETURN(const Orphans others, find_orphans(recorded, search));
   if (others.guests.empty()) return ok();
@@ -67,6 +82,24 @@ Status confirm_token(Registry& registry, const AgentOptions& options, const std:
                "the state folder was out of date: etcd gives host {} other VMs than those whose "
                "command lines say {}, which are left running; start the agent again",
                options.name, token);
+}
+
+Status confirm_vms_gone(Store& etcd, Registry& registry, const AgentOptions& options,
+                        const Search& search) {
+  const std::string key = keys::roster(options.name);
+  ASSIGN_OR_RETURN(const Snapshot snapshot, etcd.glance({KeyRange::only(key)}));
+  records::Roster roster;
+  if (!roster.ParseFromString(snapshot.value_of(key)) || roster.vms().empty()) return ok();
+  const Result<std::vector<records::Vm>> owned = registry.vms_on(options.name);
+  if (!owned.ok()) return absl::IsUnavailable(owned.status()) ? owned.status() : ok();
+  std::map<std::string, Endpoint> addresses;
+  for (const api::Vm& vm : roster.vms()) {
+    const Result<Endpoint> address = Endpoint::parse(vm.address());
+    if (address.ok() && address->ip() == options.listen.ip() &&
+        std::ranges::count(*owned, vm.name(), &records::Vm::name) > 0)
+      addresses[vm.name()] = *address;
+  }
+  return confirm_not_hidden(addresses, search);
 }
 
 Whereabouts whereabouts_of(Endpoint agent) {

@@ -8,13 +8,13 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "agent/daemon/agent.h"
+#include "hypervisor/simulated/search.h"
 #include "registry/registry.h"
 
 namespace caravan {
-
-struct Search;
 
 // Where the host's guests print.
 std::filesystem::path guest_log(const AgentOptions& options);
@@ -23,15 +23,24 @@ std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
-// That of the host's earlier agents. If etcd knows of none, it is that of the guests which write to
-// this state folder. Failing those, it follows from the host's name, authority and network and the
-// folder's path, so that it is the same when both copies are lost.
-Result<std::string> recorded_token(Registry& registry, const AgentOptions& options);
+// The host's marks (claim.h): its name and authority with its address, and the same with its etcd.
+// No host of another cluster has either, and an agent that comes back keeps at least one.
+std::vector<std::string> marks_of(const AgentOptions& options);
+
+// That of the host's earlier agents. If etcd knows of none, it is that of the host's guests.
+// Failing those, it follows from the host's name, authority and network and the folder's path.
+Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
+                                   const Search& search);
 
 // Fails if etcd's token for the host is not `token`, and marks guests on this machine. An agent can
 // serve only one arena, so the next one is left to start with etcd's.
 Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,
                      const Search& search);
+
+// For an agent that has found no guest, and may follow one of an earlier version: fails if a VM
+// that etcd gives to the host still seems to listen where it did.
+Status confirm_vms_gone(Store& etcd, Registry& registry, const AgentOptions& options,
+                        const Search& search);
 
 enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };
 Whereabouts whereabouts_of(Endpoint agent);

@@ -56,10 +56,10 @@ TEST(Token, DiffersBetweenContainersThatAgreeInAllElse) {
   const AgentOptions options{.name = "a", .state_dir = "/var/lib/caravan"};
   std::optional<std::string> other;
   std::thread([&] {
-    if (::unshare(CLONE_NEWNET) == 0) other = must(recorded_token(registry, options));
+    if (::unshare(CLONE_NEWNET) == 0) other = must(recorded_token(registry, options, {}));
   }).join();
   if (!other) GTEST_SKIP() << "it needs the right to make a network namespace";
-  EXPECT_NE(must(recorded_token(registry, options)), *other);
+  EXPECT_NE(must(recorded_token(registry, options, {})), *other);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <fstream>
+#include <functional>
 
 #include "agent/daemon/token.h"
 #include "base/number.h"
@@ -47,8 +48,9 @@ bool is_run_by_systemd() {
 
 }  // namespace
 
-Uptime::Uptime(const AgentOptions& options) : file_(options.state_dir / (options.name + ".up")) {
-  if (is_run_by_systemd()) {
+Uptime::Uptime(const AgentOptions& options)
+    : file_(options.state_dir / (options.name + ".up")), under_systemd_(is_run_by_systemd()) {
+  if (under_systemd_) {
     host_began_ = machine_began_ = process_began("1");  // A container boots without its kernel.
     return;
   }
@@ -56,17 +58,39 @@ Uptime::Uptime(const AgentOptions& options) : file_(options.state_dir / (options
   int64_t began_ms = 0;
   std::string state;
   const bool noted = std::ifstream(file_) >> boot >> began_ms >> state && boot == this_boot();
+  if (noted && began_ms >= 0 && began_ms <= since_boot() / 1ms) last_host_began_ = began_ms * 1ms;
   // An agent of an earlier release leaves a token and no note, and is taken to have been stopped.
-  if (noted ? state == kRunning : !remembered_token(options)) {
-    host_began_ = process_began("self");
-  } else if (noted && began_ms >= 0 && began_ms <= since_boot() / 1ms) {
-    host_began_ = began_ms * 1ms;
+  const bool died = noted ? state == kRunning : !remembered_token(options);
+  host_began_ = died ? process_began("self") : last_host_began_;
+}
+
+// They are in the last agent's process group, which may be spared when this one's is killed.
+void Uptime::take_over(const Spawner& spawner, std::vector<ProcessHandle> sentinels) {
+  spawner_ = &spawner;
+  std::erase_if(sentinels, std::mem_fn(&ProcessHandle::dying));
+  if (sentinels.empty()) return;
+  if (!under_systemd_) host_began_ = last_host_began_;
+  if (!expect_restart(true).ok()) return;
+  for (const ProcessHandle& sentinel : sentinels) sentinel.kill();
+}
+
+Status Uptime::expect_restart(bool expected) {
+  const MutexLock lock(mutex_);
+  if (sentinel_ && (!expected || sentinel_->dying())) {
+    sentinel_->kill();
+    sentinel_->reap();
+    sentinel_.reset();
   }
+  if (sentinel_ || !expected || under_systemd_) return ok();
+  ASSIGN_OR_RETURN(ProcessHandle sentinel, spawner_->spawn({"--sentinel"}, {}));
+  sentinel_.emplace(std::move(sentinel));
+  return ok();
 }
 
 Duration Uptime::of_machine() const { return since_boot() - machine_began_; }
 Duration Uptime::of_host() const { return since_boot() - host_began_; }
 
+bool Uptime::has_note() const { return ::access(file_.c_str(), F_OK) == 0; }
 void Uptime::note_running() const { note(kRunning); }
 void Uptime::note_stopped() const { note(kStopped); }
 

@@ -147,6 +147,13 @@ Result<api::Census> AgentClient::get_census() const {
 
 Result<api::HostCheck> AgentClient::check_host() const { return work(&Stub::CheckHost, {}); }
 
+Status AgentClient::expect_restart(bool expected) const {
+  api::RestartExpectation request;
+  request.set_expected(expected);
+  const Status told = ask(&Stub::ExpectRestart, request).status();
+  return absl::IsUnimplemented(told) ? ok() : told;
+}
+
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
                                                    const PageSource& pages) const {
   api::Template reply;
@@ -175,18 +182,29 @@ Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateReques
   return sanitized(std::move(reply));
 }
 
-Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names) const {
+Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names,
+                                                                const std::stop_token& stop) const {
   // An agent that is starting keeps work waiting, for as long as it takes to load its templates.
-  ASSIGN_OR_RETURN(const api::Host host, get_host());
+  api::Host host;
+  RETURN_IF_ERROR(ask([&](grpc::ClientContext& context) {
+    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+    return stub_->GetHost(&context, {}, &host);
+  }));
+  host = sanitized(std::move(host));
   std::vector<api::Template> believed(host.templates().begin(), host.templates().end());
   std::erase_if(believed, [&](const api::Template& each) {
     return !names.empty() && std::ranges::count(names, each.name()) == 0;
   });
   if (believed.empty()) return believed;
-  const Result<api::TemplateList> checked = work(&Stub::CheckTemplates, to_request(names));
-  if (absl::IsUnimplemented(checked.status())) return believed;
-  RETURN_IF_ERROR(checked.status());
-  return std::vector(checked->templates().begin(), checked->templates().end());
+  api::TemplateList reply;
+  const Status read = work([&](grpc::ClientContext& context) {
+    const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+    return stub_->CheckTemplates(&context, to_request(names), &reply);
+  });
+  if (absl::IsUnimplemented(read)) return believed;
+  RETURN_IF_ERROR(read);
+  const api::TemplateList checked = sanitized(std::move(reply));
+  return std::vector(checked.templates().begin(), checked.templates().end());
 }
 
 Status AgentClient::delete_template(const std::string& name, bool force) const {

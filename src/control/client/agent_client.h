@@ -49,6 +49,7 @@ class AgentClient {
   // Work.
   Result<api::Census> get_census() const;
   Result<api::HostCheck> check_host() const;
+  Status expect_restart(bool expected) const;  // An agent of an earlier version does nothing.
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
                                         const PageSource& pages = {}) const;
@@ -56,7 +57,8 @@ class AgentClient {
                                        const std::stop_token& stop = {}) const;
   // Has the host read its files of these, or of all. An agent of an earlier release cannot, and
   // says what it believes.
-  Result<std::vector<api::Template>> check_templates(const Names& names = {}) const;
+  Result<std::vector<api::Template>> check_templates(const Names& names = {},
+                                                     const std::stop_token& stop = {}) const;
   // The fleet's last copy needs `force`.
   Status delete_template(const std::string& name, bool force) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;

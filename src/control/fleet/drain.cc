@@ -21,6 +21,7 @@ namespace caravan {
 namespace {
 
 using api::Migration;
+using Templates = std::vector<api::Template>;
 
 // Published figures may be a few seconds old, so the best few neighbours are asked for theirs.
 constexpr size_t kShortList = 8;
@@ -235,21 +236,36 @@ Status check_arrivals(const Client& client, std::vector<std::string> moved) {
   return ok();
 }
 
-// A silent agent cannot read its files, but has published those that it knew to be bad.
-Result<std::vector<std::string>> last_said_to_be_unsaved(const Client& client,
-                                                         const std::string& source) {
+// A silent agent cannot read its files. One counts if it was `read` during the drain, and the agent
+// has not published that it is bad. For any other template, another host must vouch.
+Status add_unread_templates(const Client& client, const std::string& source, const Templates& read,
+                            Remains& remains) {
   ASSIGN_OR_RETURN(const HostEntry host, client.registry().host(source));
-  std::vector<std::string> names;
-  for (const api::Template& copy : host.figures.templates()) {
-    if (copy.held() && !copy.on_disk() && !is_kept(client, copy.name(), source).value_or(false))
-      names.push_back(copy.name());
+  ASSIGN_OR_RETURN(const auto recorded, client.registry().templates_held_by(source));
+  Templates said = read;
+  said.insert(said.end(), host.figures.templates().begin(), host.figures.templates().end());
+  std::vector<std::string> unread;
+  for (const std::string& name : recorded) {
+    const bool unsaved = std::ranges::any_of(said, [&](const api::Template& copy) {
+      return copy.name() == name && copy.held() && !copy.on_disk();
+    });
+    const bool sound = !unsaved && std::ranges::any_of(read, [&](const api::Template& copy) {
+      return copy.name() == name && copy.on_disk();
+    });
+    if (sound || is_kept(client, name, source).value_or(false)) continue;
+    (unsaved ? remains.templates : unread).push_back(name);
   }
-  return names;
+  if (unread.empty() || !remains.templates.empty()) return ok();
+  return error(Code::kUnavailable,
+               "it does not answer, its file of template {} has not been read, and no other host "
+               "vouches for one",
+               unread.front());
 }
 
 Result<std::optional<Remains>> look_once(const Client& client, const std::string& source,
                                          const AgentClient& agent,
-                                         const std::vector<std::string>& moved) {
+                                         const std::vector<std::string>& moved,
+                                         const Templates& read) {
   const Result<std::vector<std::string>> inbound = inbound_migrations(client, source);
   Remains remains{.migrations = inbound.value_or(std::vector<std::string>())};
   const Result<std::vector<std::string>> recorded =
@@ -265,7 +281,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   if (!host.ok()) {
     ASSIGN_OR_RETURN(remains.vms, recorded);
     RETURN_IF_ERROR(check_arrivals(client, moved));
-    ASSIGN_OR_RETURN(remains.templates, last_said_to_be_unsaved(client, source));
+    RETURN_IF_ERROR(add_unread_templates(client, source, read, remains));
     return remains;
   }
   for (const api::Vm& vm : *held) remains.vms.push_back(vm.name());
@@ -275,13 +291,14 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
     if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
   }
-  // An agent that has died just now is taken at its last word.
   if (const auto lost = lost_in_a_reboot(client, agent); lost.ok()) {
     remains.templates = *lost;
-  } else {
+  } else {  // It has died just now, so its last word counts too.
     for (const api::Template& copy : host->templates()) {
       if (copy.held() && !copy.on_disk()) remains.templates.push_back(copy.name());
     }
+    if (remains.templates.empty())
+      RETURN_IF_ERROR(add_unread_templates(client, source, read, remains));
   }
   return remains;
 }
@@ -392,10 +409,12 @@ Result<PlacedDrain> place_drain(const Client& client, const DrainOrder& order) {
 }
 
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
-                                 const AgentClient& agent, const std::vector<std::string>& moved) {
+                                 const AgentClient& agent, const std::vector<std::string>& moved,
+                                 const Templates& read) {
   constexpr Duration kCatchUpTime = 5s;
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(100ms)) {
-    ASSIGN_OR_RETURN(const std::optional<Remains> remains, look_once(client, source, agent, moved));
+    ASSIGN_OR_RETURN(const std::optional<Remains> remains,
+                     look_once(client, source, agent, moved, read));
     if (remains) return *remains;
     if (Clock::now() - began > kCatchUpTime)
       return error(Code::kUnavailable, "it has yet to free its copies of VMs that have moved");

@@ -52,9 +52,11 @@ struct Remains {
 
 // From the agent, from the registry, or from both. It fails if neither answers. An agent that has
 // yet to act on a commit is waited for, and it fails too if that takes more than a few seconds. If
-// the agent is silent, it fails unless the VMs that have `moved` are seen to run.
+// the agent is silent, it fails unless the VMs that have `moved` are seen to run, and each last
+// copy of a template is among those that were `read` during the drain (file_watch.h).
 Result<Remains> look_for_remains(const Client& client, const std::string& source,
                                  const AgentClient& agent,
-                                 const std::vector<std::string>& moved = {});
+                                 const std::vector<std::string>& moved = {},
+                                 const std::vector<api::Template>& read = {});
 
 }  // namespace caravan

@@ -247,9 +247,12 @@ Status HostTask::await_return() const {
     const bool answers = now.ok() && now->state() != api::Host::UNREACHABLE;
     if (answers && (!options.expect_restart() || now->incarnation() > host.incarnation())) {
       const int64_t asked_ms = unix_ms();
-      const Result<api::HostCheck> check = client.agent(now->name(), now->address()).check_host();
+      const AgentClient agent = client.agent(now->name(), now->address());
+      const Result<api::HostCheck> check = agent.check_host();
       const bool back =
           check.ok() && (!options.expect_restart() || has_restarted(host, *check, asked_ms));
+      // The agent that was told before the hook may have been of a version that cannot be.
+      if (options.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
       if (back && check->problems().empty()) {
         Status kept = check_templates_survive(client, roll, host);
         if (!absl::IsUnavailable(kept)) return kept;
@@ -258,6 +261,8 @@ Status HostTask::await_return() const {
       }
     }
     if (Clock::now() > deadline) {
+      if (answers && options.expect_restart())
+        client.agent(now->name(), now->address()).expect_restart(false).IgnoreError();
       return error(Code::kDeadlineExceeded, "{} after {}",
                    answers ? "the host has not restarted" : "its agent has not returned",
                    format_duration(limit));

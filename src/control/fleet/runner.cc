@@ -343,6 +343,8 @@ class Runner {
                                : host.step() == RollHost::REFILLING ? task.refill(lodgers)
                                                                     : task.await_return()};
     if (is_moving(host) && !ending.result.ok()) task.outlast_moves();
+    if (draining && ending.result.ok() && task.options.expect_restart())
+      ending.result = agent.ok() ? agent->expect_restart(true) : agent.status();
     // What is seen of the host next then shows what its files hold now.
     if (draining && ending.result.ok() && !task.options.exec().empty())
       ending.result = agent.ok() ? agent->check_templates().status() : agent.status();

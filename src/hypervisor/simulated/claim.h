@@ -7,8 +7,12 @@
 // first byte. Before it starts a guest it locks another, which the process inherits and holds until
 // it has exited. So a process counts from before it can be recognised until after its last write.
 //
-// A guest locks the same byte of the state folder too, where it can, for the sake of an agent that
-// is started in another user namespace.
+// For the sake of an agent that is started in another user namespace, the same bytes are locked in
+// the file of the network namespace, and a guest's in the state folder too, where that can be done.
+//
+// The range follows from the host's token, which can be lost. So a host also has *marks*, which its
+// agent can always work out. Each is a range in the network's file, and there a guest locks the
+// byte that stands for its token.
 
 #include <cstdint>
 #include <filesystem>
@@ -28,8 +32,18 @@ class HostClaim {
   using Place = uint32_t;
   static Result<Place> place_of(int region_file);
 
+  using Marks = std::vector<std::string>;
+  // Which byte of a mark is a token's.
+  using Tag = int64_t;
+  static Tag tag_of(const std::string& token);
+  // Those of the guests in this network that bear any of the marks.
+  static Result<std::set<Tag>> tags_under(const Marks& marks);
+  // Whether the token has guests in this network that bear marks. Those of 411e67d bear none.
+  static bool is_marked(const std::string& token);
+
   // ALREADY_EXISTS while another agent has it, however frozen that is.
-  static Result<HostClaim> take(const std::string& token, const std::filesystem::path& folder);
+  static Result<HostClaim> take(const std::string& token, const std::filesystem::path& folder,
+                                const Marks& marks);
 
   const std::string& token() const { return token_; }
   // The descriptors that a guest's process must inherit.
@@ -38,12 +52,14 @@ class HostClaim {
   Result<bool> shared_beyond(const std::set<Place>& known) const;
 
  private:
-  HostClaim(std::string token, std::filesystem::path folder, Fd file);
+  HostClaim(std::string token, std::filesystem::path folder, Marks marks, Fd file);
   Result<bool> shared_beyond(const std::set<Place>& known, const Fd& file) const;
 
   std::string token_;
   std::filesystem::path folder_;
+  Marks marks_;
   Fd file_;
+  Fd network_;  // Empty if it cannot be locked.
   int64_t agents_byte_;
 };
 

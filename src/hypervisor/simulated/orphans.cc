@@ -18,6 +18,7 @@
 #include "base/number.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "base/socket.h"
 #include "hypervisor/simulated/agent_area.h"
 
 namespace caravan {
@@ -90,8 +91,8 @@ const Metadata& metadata_of(const Orphans::Guest& guest) {
 }
 
 // Whether anybody may rely on this copy. Any other is ended by the agent that adopts it.
-bool matters(const Orphans::Guest& guest) {
-  const Standing standing = metadata_of(guest).standing;
+bool matters(const Metadata& metadata) {
+  const Standing standing = metadata.standing;
   return standing != Standing::kCreating && standing != Standing::kArriving;
 }
 
@@ -117,6 +118,7 @@ class Scan {
   std::vector<Orphans::Guest> guests;
   std::vector<Orphans::Guest> strays;
   std::vector<ProcessHandle> forwarders;
+  std::vector<ProcessHandle> sentinels;
 
  private:
   struct Found {
@@ -152,6 +154,10 @@ class Scan {
   Status add(pid_t pid, const std::string& role) {
     ASSIGN_OR_RETURN(ProcessHandle process, ProcessHandle::open(pid));
     ASSIGN_OR_RETURN(const std::optional<uid_t> user, user_of(pid));
+    if (role == "--sentinel") {
+      if (user == ::geteuid()) sentinels.push_back(std::move(process));
+      return ok();
+    }
     if (role != "--vm") {
       // A forwarder is ended by its upper half. To kill the lower could be to kill the guests.
       if (user == ::geteuid() && ::getsid(pid) == pid) forwarders.push_back(std::move(process));
@@ -188,7 +194,8 @@ class Scan {
   // An agent serves one arena, and one copy of each name.
   Status sort_out() {
     if (found_.empty()) return ok();
-    std::ranges::stable_partition(found_, [](const Found& each) { return matters(each.guest); });
+    std::ranges::stable_partition(
+        found_, [](const Found& each) { return matters(metadata_of(each.guest)); });
     ledger = found_.front().ledger;
     const pid_t first = found_.front().guest.handles.process.pid();
     std::map<std::string, pid_t> names;
@@ -197,7 +204,7 @@ class Scan {
       const std::string name = metadata_of(guest).name.str();
       if (its_ledger == ledger && names.emplace(name, pid).second) {
         guests.push_back(std::move(guest));
-      } else if (!matters(guest)) {
+      } else if (!matters(metadata_of(guest))) {
         strays.push_back(std::move(guest));
       } else {
         return error(
@@ -265,7 +272,7 @@ void kill_sweepers(const std::string& token) {
 }
 
 Result<Orphans> look_once(const std::string& token, const Search& search) {
-  Result<HostClaim> taken = HostClaim::take(token, search.state_folder);
+  Result<HostClaim> taken = HostClaim::take(token, search.state_folder, search.marks);
   if (!taken.ok()) kill_sweepers(token);
   ASSIGN_OR_RETURN(HostClaim claim, std::move(taken));
   // An agent of an earlier version can make guests until its arena is locked. So a look counts only
@@ -275,12 +282,97 @@ Result<Orphans> look_once(const std::string& token, const Search& search) {
     Scan scan(claim, search);
     RETURN_IF_ERROR(scan.run());
     if (!scan.arena || scan.ledger == locked) {
-      return Orphans{std::move(claim),       std::move(scan.arena),  std::move(arena_lock),
-                     std::move(scan.guests), std::move(scan.strays), std::move(scan.forwarders)};
+      return Orphans{std::move(claim),         std::move(scan.arena),  std::move(arena_lock),
+                     std::move(scan.guests),   std::move(scan.strays), std::move(scan.forwarders),
+                     std::move(scan.sentinels)};
     }
     ASSIGN_OR_RETURN(arena_lock, lock_arena(*scan.arena));
     locked = scan.ledger;
   }
+}
+
+// The guests of this user, in this network, of any cluster's host of this name, with their tokens.
+Result<std::map<pid_t, std::string>> namesakes_of(const std::string& host) {
+  std::map<pid_t, std::string> tokens;
+  for (const pid_t pid : all_processes()) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> words, command_of(pid));
+    if (words.size() < 4 || words[1] != "--agent" || words[3] != "--vm" ||
+        words[2].substr(0, words[2].rfind('-')) != host)
+      continue;
+    const Result<struct stat> region = status_of(pid, kRegionFd);
+    if (region.ok() && region->st_uid == ::geteuid() && in_our_network(pid)) tokens[pid] = words[2];
+  }
+  return tokens;
+}
+
+bool prints_to(pid_t pid, const std::string& path) {
+  std::error_code none;
+  const std::string output = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", pid), none);
+  return !output.empty() && (output == path || output == path + " (deleted)");
+}
+
+Result<GuestRegion> region_of(pid_t pid) {
+  ASSIGN_OR_RETURN(Fd file, reopen(pid, kRegionFd));
+  return GuestRegion::map(std::move(file));
+}
+
+// The address is this machine's. A connection alone could be kept waiting by a firewall.
+bool is_listened_on(Endpoint address) {
+  return !listen_on(address).ok() && connect_to(address, 1s).ok();
+}
+
+// Of any host.
+bool is_a_guest_seen_at(Endpoint address) {
+  return std::ranges::any_of(all_processes(), [&](pid_t pid) {
+    const std::vector<std::string> words = command_of(pid).value_or(std::vector<std::string>());
+    if (words.size() < 4 || words[1] != "--agent" || words[3] != "--vm" ||
+        user_of(pid).value_or(std::nullopt) != ::geteuid())
+      return false;
+    const Result<GuestRegion> region = region_of(pid);
+    return region.ok() && AgentArea::of(*region).address == address.pack();
+  });
+}
+
+// Whether a guest that somebody may rely on listens at this IP address, and has no agent.
+Result<bool> is_abandoned_at(pid_t pid, Endpoint address) {
+  ASSIGN_OR_RETURN(const GuestRegion region, region_of(pid));
+  const AgentArea& area = AgentArea::of(region);
+  if (area.metadata.standing == Standing::kGone || !matters(area.metadata) ||
+      Endpoint::unpack(area.address).ip() != address.ip())
+    return false;
+  ASSIGN_OR_RETURN(const Fd ledger, reopen(pid, kLedgerFd));
+  return ::flock(ledger.get(), LOCK_SH | LOCK_NB) == 0;
+}
+
+Result<std::string> recover_token_once(const HostTraits& host, const Search& search) {
+  ASSIGN_OR_RETURN(const std::set<HostClaim::Tag> tags, HostClaim::tags_under(search.marks));
+  ASSIGN_OR_RETURN(const auto namesakes, namesakes_of(host.name));
+  std::error_code none;
+  const std::string log =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(host.log, none), none);
+  for (const auto& [pid, token] : namesakes) {
+    if (prints_to(pid, log)) return token;
+  }
+  for (const auto& [pid, token] : namesakes) {
+    if (tags == std::set{HostClaim::tag_of(token)}) return token;
+  }
+  if (!tags.empty()) {
+    return error(Code::kInternal, "a process holds this host's memory, and its token is lost: {}",
+                 tags.size() > 1 ? "the host's VMs have several, so no agent can serve them all"
+                                 : "it is still starting or ending, or is of another user or "
+                                   "another namespace of processes");
+  }
+  for (const auto& [pid, token] : namesakes) {
+    if (token == host.derived_token || HostClaim::is_marked(token) ||
+        !is_abandoned_at(pid, host.address).value_or(false))
+      continue;
+    return error(Code::kInternal,
+                 "process {0} is a VM of a host named {1} at this IP address, has no agent, and is "
+                 "too old to say of which cluster it is; if it is this host's, write {2} to "
+                 "{1}.token in the state folder, and otherwise start its own agent or kill it",
+                 pid, host.name, token);
+  }
+  return host.derived_token;
 }
 
 }  // namespace
@@ -306,22 +398,25 @@ Status confirm_no_orphans(const HostClaim& claim, const Search& search) {
   });
 }
 
-std::optional<std::string> token_by_log(const std::string& host, const std::filesystem::path& log) {
-  std::error_code none;
-  const std::string path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(log, none), none);
-  for (const pid_t pid : all_processes()) {
-    const std::string output =
-        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/2", pid), none);
-    if (output.empty() || (output != path && output != path + " (deleted)")) continue;
-    const std::vector<std::string> words = command_of(pid).value_or(std::vector<std::string>());
-    if (words.size() < 4 || words[1] != "--agent" || words[3] != "--vm") continue;
-    const Result<struct stat> region = status_of(pid, kRegionFd);
-    if (words[2].substr(0, words[2].rfind('-')) == host && region.ok() &&
-        region->st_uid == ::geteuid() && in_our_network(pid))
-      return words[2];
-  }
-  return std::nullopt;
+Status confirm_not_hidden(const std::map<std::string, Endpoint>& vms, const Search& search) {
+  return persist(search, [&]() -> Status {
+    for (const auto& [name, address] : vms) {
+      if (!is_listened_on(address) || is_a_guest_seen_at(address)) continue;
+      return error(Code::kInternal,
+                   "a process that cannot be seen from here listens at {0}, the address of VM {1}; "
+                   "start the agent in the namespaces of the last one, or if that is not the VM, "
+                   "run `caravan vm delete --force {1}`",
+                   address.to_string(), name);
+    }
+    return ok();
+  });
+}
+
+Result<std::string> recover_token(const HostTraits& host, const Search& search) {
+  Result<std::string> token;
+  RETURN_IF_ERROR(
+      persist(search, [&] { return (token = recover_token_once(host, search)).status(); }));
+  return token;
 }
 
 void Orphans::end_strays() {

@@ -9,10 +9,8 @@
 // host's claim to say (claim.h). An agent frees a frame, makes an arena or calls a VM lost only
 // once it holds the claim, and has found every process that has a share in it.
 
-#include <sys/types.h>
-
 #include <filesystem>
-#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +18,7 @@
 #include "hypervisor/memory/arena.h"
 #include "hypervisor/simulated/claim.h"
 #include "hypervisor/simulated/guest_processes.h"
+#include "hypervisor/simulated/search.h"
 
 namespace caravan {
 
@@ -38,19 +37,11 @@ struct Orphans {
   // Left half made by an agent that knew no claim. They never served, and are in the way of others.
   std::vector<Guest> strays;
   std::vector<ProcessHandle> forwarders;
+  std::vector<ProcessHandle> sentinels;  // See agent/daemon/uptime.h.
 
   void end_strays();
   // Ends the forwarders, once this agent has its own or needs none.
   void end_forwarders();
-};
-
-struct Search {
-  // Another user whose processes may be this host's. They cannot be adopted, and must not be
-  // overlooked. The same goes for root. Anybody else can only be pretending.
-  std::optional<uid_t> other_user;
-  std::filesystem::path state_folder;  // Empty if it is not known.
-  // Waits so long, and says whether to go on.
-  std::function<bool(Duration)> pause;
 };
 
 // Takes the host's claim, and finds all of its guests, or else fails. It waits a while for an agent
@@ -60,9 +51,22 @@ Result<Orphans> find_orphans(const std::string& token, const Search& search);
 // knows no claim, so it can make guests until etcd has replaced it.
 Status confirm_no_orphans(const HostClaim& claim, const Search& search);
 
-// The token of a guest of this user that prints to `log`, or did until that was deleted, and whose
-// token is of a host of this name.
-std::optional<std::string> token_by_log(const std::string& host, const std::filesystem::path& log);
+// Guests of 411e67d hold no lock, so nothing but its port shows one in another namespace of
+// processes. Fails if one of these VMs' addresses is in use, and by no guest that can be seen.
+Status confirm_not_hidden(const std::map<std::string, Endpoint>& vms, const Search& search);
+
+// What an agent knows of its host without a token.
+struct HostTraits {
+  std::string name;
+  Endpoint address;
+  std::filesystem::path log;  // Where its guests print.
+  std::string derived_token;  // The one that it has unless its guests have another.
+};
+
+// The token of the host's guests: those that print to its log, or did until that was deleted, or
+// else those that bear its marks. It fails if they cannot be found, and also beside guests that
+// may be the host's and bear no marks to tell by.
+Result<std::string> recover_token(const HostTraits& host, const Search& search);
 
 // A process cannot change to a group of another session. So guests that are adopted stay in their
 // first agent's group, and a forwarder process passes on the signals that ours is sent.

@@ -1,14 +1,17 @@
-// caravan-guest. It runs one of three things:
+// caravan-guest. It runs one of four things:
 //
 //   --vm               a guest (process.h)
 //   --replay           a guest's twin (replay.h)
 //   --forward-signals  see signal_forwarder.h
+//   --sentinel         see agent/daemon/uptime.h
 //
-// The last is here because this program is tiny, and like a guest it outlives its agent.
+// The last two are here because this program is tiny, and like a guest they outlive their agent.
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <fstream>
 #include <iostream>
+#include <thread>
 
 #include "hypervisor/simulated/guest/process.h"
 #include "hypervisor/simulated/guest/signal_forwarder.h"
@@ -78,6 +81,13 @@ Status replay(const ReplayOptions& options) {
   return image.flush() ? ok() : os_error("cannot write {}", options.image_path);
 }
 
+// A roll that was cancelled does not end it, so it does not stay for ever.
+Status run_sentinel() {
+  for (const int signal : {SIGHUP, SIGINT, SIGQUIT}) std::signal(signal, SIG_IGN);
+  std::this_thread::sleep_for(std::chrono::hours(24));
+  return ok();
+}
+
 int run(int argc, char** argv) {
   CLI::App app("One simulated VM. An agent starts it: see `caravan vm create`.", "caravan-guest");
   // These two only tell `ps`, and an agent that has restarted, whose process this is.
@@ -87,16 +97,20 @@ int run(int argc, char** argv) {
   int forwarded = 0;
   app.add_option("--forward-signals", forwarded,
                  "Only pass its group's signals on to so many processes");
+  const CLI::Option* const sentinel =
+      app.add_flag("--sentinel")->description("Only sleep, to show that its host is still up");
   ReplayOptions options;
   const CLI::Option* const replaying = add_replay_options(app, options);
   try {
     app.parse(argc, argv);
-    if (!*vm && !*replaying && forwarded == 0) throw CLI::RequiredError("--vm or --replay");
+    if (!*vm && !*replaying && !*sentinel && forwarded == 0)
+      throw CLI::RequiredError("--vm or --replay");
   } catch (const CLI::ParseError& failure) {
     return app.exit(failure) == 0 ? 0 : 2;
   }
 
   const Status status = *replaying      ? replay(options)
+                        : *sentinel     ? run_sentinel()
                         : forwarded > 0 ? run_signal_forwarder(forwarded)
                                         : run_guest_process(token);
   if (status.ok()) return 0;

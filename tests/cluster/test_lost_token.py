@@ -1,0 +1,119 @@
+"""A host's VMs are found, or its agent does not start, whatever has become of its token."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+from harness import free_address, wait_until
+from harness.daemon import process_state
+from harness.intruder import etcdctl
+from test_adoption import add_host, assert_intact, create, needs_root, pretender, set_flag
+from test_adoption import waits_or_serves
+
+APART = ("unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child")
+
+
+def wipe_etcd(cluster):
+    cluster.etcd.close()
+    cluster.etcd.start()
+
+
+def change_folder(host):
+    host.state_dir = host.state_dir.with_name("another")
+    set_flag(host, "--state-dir", host.state_dir)
+
+
+@pytest.mark.parametrize("changed", [None, "--listen", "--etcd"])
+def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_keeps_its_vms(cluster, changed):
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    a.kill_agent()
+    change_folder(a)
+    wipe_etcd(cluster)
+    if changed == "--listen":
+        set_flag(a, "--listen", free_address())
+    if changed == "--etcd":
+        a.command += ["--etcd", cluster.etcd.url + "/"]
+    a.start()
+    assert_intact(cluster, vm)
+
+
+@needs_root
+@pytest.mark.parametrize("lost", [False, True], ids=["token-in-etcd", "token-lost"])
+def test_an_agent_in_other_namespaces_with_another_folder_does_not_start(cluster, lost):
+    if subprocess.run([*APART, "true"]).returncode != 0:
+        pytest.skip("it needs the right to make a user namespace")
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    a.kill_agent()
+    change_folder(a)
+    if lost:
+        wipe_etcd(cluster)
+    usual = a.command
+    a.command = [*APART, *usual]
+    assert waits_or_serves(a), "the agent overlooked a process that holds its memory"
+    assert "holds this host's memory" in a.log()
+    (inner,) = a.children()
+    a.kill_agent()
+    wait_until(lambda: process_state(inner) in (None, "Z"), "the agent to end")
+    a.command = usual
+    a.start()
+    assert_intact(cluster, vm)
+
+
+def test_a_namesake_in_another_cluster_takes_no_vm_and_is_not_kept_out(cluster, make_cluster):
+    """It even has the address of the host, whose agent is down."""
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    a.kill_agent()
+    other = make_cluster()
+    namesake = other.add_host("a", address=a.address)
+    assert namesake.copies() == 0
+    namesake.kill()
+    wait_until(lambda: not namesake.running(), "it to free the address")
+    a.start()
+    assert_intact(cluster, vm)
+
+
+def test_an_agent_does_not_start_beside_an_old_vm_that_may_be_its_own(cluster):
+    """The process has a VM's memory, a random token and no lock, as 411e67d left them."""
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    files = [os.open(f"/proc/{vm['pid']}/fd/{number}", os.O_RDWR) for number in (3, 4, 5)]
+    a.kill()
+    wait_until(lambda: not a.running(), "the agent to end")
+    shutil.rmtree(a.state_dir)
+    wipe_etcd(cluster)
+    with pretender("a-0123456789abcdef", [*files, *os.pipe()]) as old:
+        assert waits_or_serves(a), "the agent overlooked a process that may hold its memory"
+        assert "write a-0123456789abcdef to a.token" in a.log()
+        a.kill_agent(signal.SIGTERM)
+        a.state_dir.mkdir()
+        (a.state_dir / "a.token").write_text("a-0123456789abcdef")
+        a.start()
+        assert cluster.vms()["x"]["pid"] == old.pid
+
+
+@pytest.mark.parametrize("way_out", ["it-ends", "deleted"])
+def test_nor_beside_one_of_which_it_sees_only_the_port(cluster, way_out):
+    """So it is with a VM of 411e67d, for an agent in another namespace of processes."""
+    a = add_host(cluster)
+    ip, port = create(cluster, "x")["address"].split(":")
+    roster = ("get", "/caravan/hosts/a/roster")
+    wait_until(lambda: port.encode() in etcdctl(cluster, "operator", *roster).stdout, "the roster")
+    a.kill()
+    wait_until(lambda: not a.running(), "the agent to end")
+    change_folder(a)
+    with socket.create_server((ip, int(port))) as old:
+        assert waits_or_serves(a), "the agent called a VM lost that may be serving"
+        assert "the address of VM x" in a.log()
+        if way_out == "it-ends":
+            old.close()
+            a.wait_until_it_answers()
+        else:
+            a.kill_agent(signal.SIGTERM)
+            cluster.cli("vm", "delete", "x", "--force")
+            a.start()

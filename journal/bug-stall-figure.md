@@ -13,17 +13,40 @@ One of those outlived its loan, and another needed the destination's clock befor
 - On the destination, a wait runs from when the guest could first not take a request until the reply leaves (`waits.h`). The source joins these to its own.
 - A lent guest answers nobody without its source, so time that the destination has not accounted for is a stop. But if the VM has moved, and the word came only through etcd, nobody knows when it began to run. Then `stall_ms` is not given, and in JSON it is null.
 
-While the source is in doubt or unconfirmed, it counts the stop as going on, although the destination may have taken over. A wait of the workload for a page is not a stall, since clients are answered meanwhile. `fault_ms` has those.
+A wait of the workload for a page is not a stall, since clients are answered meanwhile. `fault_ms` has those.
 
-**Tests.** `Stall.*`, `Stalls.*`, `ReportedStall.*` and `Recall.AGuestThatDiesUnseenHasStalledSinceItWasLastSeenAlive`. The simulator's judge accepts a missing figure only if a VM has moved whose word the source did not hear over the link.
+**Tests.** `Stall.*`, `Stalls.*`, `ReportedStall.*` and `Recall.AGuestThatDiesUnseenHasStalledSinceItWasLastSeenAlive`. The simulator's judge accepts a missing figure only for a VM that has had leave, and whose word the source did not hear over the link before it let its copy go.
 
 **Cost.** Three fields of the wire protocol have given way to `Waits`. Between this version and 411e67d, the figure is not to be relied on.
 
 **Checked.** An independent check found that a migration which ended with a copy in quarantine counted the whole wait as a stall, although the VM might have been running on the destination.
 The figure is now not given then (`Stall.IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun`). With a real agent of 411e67d at either end, it was up to 8 s too high.
 
-## Still open
+## It grew while the source was in doubt
 
-Of 85 fresh draws from the range, one had a wrong stall: seed 9083, as a post-copy, reported 1,051 ms where a client waited 1,690. The cause is not known, and since 42842d5 that draw passes, with a longest wait of 1,004 ms.
+**How it showed.** A source without a link or etcd reported ten seconds for a VM that the destination had been running all that time.
 
-The figure that grows while the source is in doubt is shown by `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns`, which is expected to fail.
+**Cause and fix.** Only a VM that was known to have moved counted as possibly running there. Now every VM with leave does, unless the list of arrivals leaves it out.
+So the figure is absent once the lease is over. If the VM then comes home, it never ran there, and the whole wait is reported.
+
+**Tests.** `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns` and `Stall.IsTheWholeDoubtOnceThatHasEndedInAnAbort`.
+
+## It joined several stops
+
+**How it showed.** An independent check got 2.65 s where the longest silence was 1.40 s, and 7.24 s for 2.32 s, on long or slow paths where VMs were recalled again and again.
+In range seeds 50178 and 50683, as post-copies, one client did wait 7.2 s and 5.9 s, against P10, while its VM ran at home several times.
+
+**Cause.** The destination sends a returned VM's clients home only when it knows that the source has heard. The VM rested at home for 200 ms, which on such a path was over
+before they came. So a client could miss every stay at home, and the report joined the stops in order to match that client.
+
+**Fix.** The rest lasts until the destination has answered a heartbeat from after those 200 ms. By then it has sent the clients home, and the report has nothing to join.
+The two seeds now have waits of 2.5 s.
+
+**Tests.** `Stall.EndsAtHomeForAClientThatWasLeftOnTheDestination`, `Stalls.KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem` and `Recalls/ReportedStall.*`.
+
+**Cost.** A VM that has come home leaves again a round trip later. The two drains took 69 s and 59 s, where they took 62 s and 48 s.
+
+## It was too short
+
+Range seed 9083, as a post-copy, once reported 1,051 ms where a client waited 1,690. That draw has passed since 42842d5, and we did not find its cause.
+No [fresh draw](endings.md#the-whole-range) has shown a figure that was too short since.

@@ -58,22 +58,10 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A report is untrue
 
-1. **While a source is in doubt or unconfirmed, `stall_ms` goes on growing**, although the destination may be running the VMs ([bug-stall-figure.md](bug-stall-figure.md#still-open)).
-   The test is `Stall.DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns`.
-1. **`stall_ms` can be too long.** When a path grew by 500 ms and VMs were lent and recalled again and again, it was 2.65 s where the longest silence was 1.40 s.
-   It seems to join two stops between which the VM answered at home (`stalls.cc`). It once said 7.24 s for 2.32 s with no fault, in a post-copy at 2 Mbit/s with 0.5 back and 400 ms. This has no test yet.
-1. **`stall_ms` can be too short.** It once said 1,051 ms where a client waited 1,690 ([bug-stall-figure.md](bug-stall-figure.md#still-open)). That draw, 9083, no longer shows it, and we never found the cause, so it has no test yet.
 1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
    This is known from reading alone, and has no test yet.
 1. **A migration is listed as `admitting` after it was reported `aborted`,** if its source has no etcd and is then killed, until the destination records the end.
    The test is `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards`.
-
-## Seeds that fail
-
-Of 19,000 fresh seeds at 42842d5 and 7e97e48, two failed. Neither lost a copy or ran one twice, and in both the judge seems too strict.
-
-- 920000661: the word came through etcd a millisecond before it came over the link, so the report gives no stall, and the judge wants one.
-- 920010793: a resident waits for memory while the list of arrivals is held back for a stopped guest, and the source has just crashed. The wait ends with the link, but the judge allows for it only if a guest has died.
 
 ## Seen before, and not since
 
@@ -86,7 +74,6 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 These were found in the work that ended with 09f7980, from which several of our fixes come. We have not tried them on this code.
 
 - A guest that takes only a few steps a second took none for 5.0 s, and a post-copy with a round trip of 490 ms kept a client waiting for 5.1 s.
-- `stall_ms` was up to four times too high when loans lapsed one after another on a long path, and too low when the destination was frozen whole.
 - A guest without a loan that waited 2 s after its leave ended the drain, and the reason blamed etcd even if it was the link. A path with a round trip of 1.45 s or more was blamed on the MTU.
 - If the destination restarted before the first link while the source was frozen, the migration was shown as `aborted` and then as `refused`.
 - Of 57 drains whose way back carried 20 to 300 kbit/s, 32 aborted, and 15 were still going after two minutes. On such a way back the link was lost again and again with no fault.

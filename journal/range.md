@@ -22,7 +22,7 @@ a copy that could otherwise execute: the first version excused a guest that had 
 when it was stopped.
 
 **Progress** is a page that lands for the first time, or a new low of what the destination lacks. The judge allows 150 s without either, and not the
-source's minute, since the source looks five times as often and so finds lows that the judge does not.
+source's minute, since the source looks five times as often and so finds lows that the judge does not. The minute itself is [judged by the source's count](bug-lax-judges.md).
 
 **The reported stall** must be within 10%, two ticks and a round trip of the longest wait of any client. In seeds, where clients give up, it
 is held only against the time for which no copy of a guest could execute.

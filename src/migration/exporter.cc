@@ -18,6 +18,14 @@ policy::Place place_of(const protocol::source_loan::State& loan) {
   return protocol::is<Gone>(loan) ? policy::Place::kSettled : policy::Place::kReturning;
 }
 
+// Clients may be waiting on the destination until that has heard of their guest's return. So the
+// rest lasts until it has answered a heartbeat from after its end, or they could miss every stay at
+// home.
+bool rests(const Participant& source, const protocol::source_loan::State& loan) {
+  const auto* const home = std::get_if<protocol::source_loan::Home>(&loan);
+  return home != nullptr && source.now() - source.unanswered_for() < home->rests_until;
+}
+
 }  // namespace
 
 Exporter::Exporter(Participant& source, const protocol::SourceProtocol& protocol,
@@ -218,7 +226,8 @@ policy::Guests Exporter::due(bool may_hand_over) {
   situation_.may_hand_over = may_hand_over;
   policy::Guests due = planner_.due(situation_);
   std::erase_if(due, [&](GuestIndex guest) {
-    return !guests_[guest].brake.lets_go(*group_[guest], source_.now());
+    return rests(source_, protocol_.loan(guest)) ||
+           !guests_[guest].brake.lets_go(*group_[guest], source_.now());
   });
   return due;
 }
@@ -226,8 +235,7 @@ policy::Guests Exporter::due(bool may_hand_over) {
 void Exporter::follow(GuestIndex guest) {
   situation_.guests[guest].place =
       paused_ ? policy::Place::kReturning : place_of(protocol_.loan(guest));
-  const auto* const home = std::get_if<protocol::source_loan::Home>(&protocol_.loan(guest));
-  situation_.guests[guest].rests = home != nullptr && source_.now() < home->rests_until;
+  situation_.guests[guest].rests = rests(source_, protocol_.loan(guest));
 }
 
 void Exporter::hand_over(GuestIndex guest) {

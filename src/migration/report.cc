@@ -273,14 +273,17 @@ void Report::describe_guests(Migration& status) const {
   }
 }
 
-// A guest whose copy here is in quarantine may have been running there all along.
+// A guest that has had leave may have been running there all along, unless the list leaves it out.
 void Report::describe_stalls(Migration& status) const {
-  const auto runs_there = [&](GuestIndex guest) {
-    const auto* const gone = std::get_if<Gone>(&protocol_.loan(guest));
-    return gone != nullptr && gone->moved;
+  const auto may_run_there = [&](GuestIndex guest) {
+    const auto* const lent = std::get_if<Lent>(&protocol_.loan(guest));
+    const auto* const settling = std::get_if<Settling>(&state_.commit);
+    const bool left_out = settling != nullptr && !contains(settling->arrivals, guest);
+    return is<Gone>(protocol_.loan(guest)) || (lent != nullptr && lent->has_leave && !left_out);
   };
   stalls_.describe(status, ended_at_.value_or(source_.now()),
-                   /*on_lease=*/!ended_at_ && source_.now() < state_.facts.lease_end, runs_there);
+                   /*on_lease=*/!ended_at_ && source_.now() < state_.facts.lease_end,
+                   may_run_there);
 }
 
 }  // namespace caravan

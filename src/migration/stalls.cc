@@ -19,7 +19,7 @@ Instant instant_of(int64_t ns) {
 }  // namespace
 
 void Stalls::pause(GuestIndex guest, Instant now) {
-  guests_[guest] = {Trip{now}, longest(guests_[guest], now).most, guests_[guest].trip};
+  guests_[guest] = {Trip{now}, longest(guests_[guest], now).most};
 }
 
 void Stalls::redirect(GuestIndex guest, Instant now, Duration round_trip) {
@@ -53,9 +53,8 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
   for (const wire::Waits::Guest& news : waits.guests()) {
     if (news.guest() >= guests_.size()) continue;
     Guest& guest = guests_[GuestIndex{news.guest()}];
-    auto& which = guest.trip && guest.trip->loan == news.loan() ? guest.trip : guest.last_trip;
-    if (!which || which->loan != news.loan()) continue;
-    Trip& trip = *which;
+    if (!guest.trip || guest.trip->loan != news.loan()) continue;
+    Trip& trip = *guest.trip;
     // A client that was never sent there has waited here.
     if (!trip.redirected_at && news.over()) continue;
 
@@ -63,10 +62,6 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
     const auto note = [&](const wire::Waits::Span& wait) {
       const Instant since = at - duration_of(wait.began_us_ago());
       const Instant until = since + duration_of(wait.lasted_us());
-      // A client that was still there when the guest left again has waited through both trips.
-      if (Instant& paused_at = guest.trip->paused_at;
-          guest.last_trip && since < paused_at && paused_at < until)
-        paused_at = guest.last_trip->start_of(since);
       guest.longest = std::max(guest.longest, until - trip.start_of(since));
       return since;
     };
@@ -94,7 +89,7 @@ Stalls::Range Stalls::longest(const Guest& guest, Instant now) const {
 }
 
 void Stalls::describe(api::Migration& status, Instant now, bool on_lease,
-                      absl::FunctionRef<bool(GuestIndex)> runs_there) const {
+                      absl::FunctionRef<bool(GuestIndex)> may_run_there) const {
   std::vector<Duration> stalls;
   Duration surely{};
   for (uint32_t index = 0; index < guests_.size(); ++index) {
@@ -102,7 +97,7 @@ void Stalls::describe(api::Migration& status, Instant now, bool on_lease,
     const auto [least, most] = longest(guest, now);
     const Duration stall = on_lease && guest.trip && !guest.trip->settled_at ? least : most;
     if (stall > 0s) stalls.push_back(stall);
-    surely = std::max(surely, runs_there(GuestIndex{index}) ? least : stall);
+    surely = std::max(surely, may_run_there(GuestIndex{index}) ? least : stall);
   }
   if (stalls.empty()) stalls.emplace_back();
   std::ranges::sort(stalls);

@@ -18,7 +18,7 @@ namespace caravan {
 // Each host times the waits that it sees. Here a client waits from the pause until it is sent to
 // the destination, and again once it has been sent home. The destination times the rest (waits.h).
 // A lent guest answers nobody without this host, so what the destination has not accounted for was
-// a stop. But one that has moved has run on unheard, and then the figure is not known.
+// a stop. But one with leave may have moved and run on unheard, and then the figure is not known.
 class Stalls {
  public:
   explicit Stalls(size_t guests) : guests_(guests) {}
@@ -36,7 +36,7 @@ class Stalls {
 
   // While guests are `on_lease`, it can wait for the destination to say how they have fared.
   void describe(api::Migration& status, Instant now, bool on_lease,
-                absl::FunctionRef<bool(GuestIndex)> runs_there) const;
+                absl::FunctionRef<bool(GuestIndex)> may_run_there) const;
 
  private:
   // From one pause on.
@@ -57,7 +57,6 @@ class Stalls {
   struct Guest {
     std::optional<Trip> trip;
     Duration longest{};
-    std::optional<Trip> last_trip;  // Its clients may be sent home after it has left again.
   };
   struct Range {
     Duration least{};

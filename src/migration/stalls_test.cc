@@ -8,7 +8,7 @@ namespace {
 constexpr GuestIndex kGuest{0};
 constexpr Instant kStart{1h};
 
-TEST(Stalls, JoinsTwoTripsIfAClientIsSentHomeAfterItsGuestHasLeftAgain) {
+TEST(Stalls, KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem) {
   Stalls stalls(1);
   stalls.pause(kGuest, kStart);
   stalls.hand_over(kGuest, 1);
@@ -27,7 +27,7 @@ TEST(Stalls, JoinsTwoTripsIfAClientIsSentHomeAfterItsGuestHasLeftAgain) {
 
   api::Migration status;
   stalls.describe(status, kStart + 1s, /*on_lease=*/true, [](GuestIndex) { return false; });
-  EXPECT_EQ(status.stall_ms().max(), 1000);
+  EXPECT_EQ(status.stall_ms().max(), 500);
 }
 
 }  // namespace

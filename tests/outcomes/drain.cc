@@ -131,6 +131,9 @@ void Trial::serve(Guest& guest) {
 
 void Trial::note_wait(Guest& guest) {
   const Duration wait = world_.scheduler.now() - guest.asked_at;
+  if (wait > guest.stall)
+    world_.chronicle.trace("a client of {} has waited {}", guest.life.spec.name,
+                           format_duration(wait));
   guest.stall = std::max(guest.stall, wait);
   raise(figures_.stall_with_memory_ms, wait - guest.starved);
   raise(figures_.standstill_ms, wait - guest.excused);

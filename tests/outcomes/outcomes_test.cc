@@ -130,6 +130,9 @@ TEST_P(ReportedStall, IsWhatClientsSaw) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReportedStall, testing::Values(5015, 5165, 5197, 5202, 5314));
 
+// Post-copies on slow links, in which a client once missed several of its guest's stays at home.
+INSTANTIATE_TEST_SUITE_P(Recalls, ReportedStall, testing::Values(50178, 50683));
+
 Figures judged(const Drain& drain) {
   const Figures figures = measure(drain).value();
   for (const Complaint& complaint : judge(drain, figures)) ADD_FAILURE() << complaint.to_string();

@@ -55,6 +55,8 @@ std::optional<std::string> Client::call(const std::vector<std::string>& words, D
       if (copy_->is(Standing::kArriving)) world_.chronicle.reach("a lent guest answered a client");
       return reply;
     }
+    world_.chronicle.trace("a client of {} is {} by {}", life_.spec.name,
+                           reply.empty() ? "not answered" : "sent on", copy_->machine().name());
     hang_up();
     const auto is_there = [&](const Copy& copy) {
       return reply == fmt::format("{}{}\r\n", kMoved, copy.address().to_string());

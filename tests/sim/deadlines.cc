@@ -54,16 +54,18 @@ bool must_be_kept(const Vm& vm, Machine& machine) {
          move.runner(member) == move.source && !has_word(move, member, machine);
 }
 
-// A destination that has lost one of a group holds its list back, so that the source can take the
-// group back whole. This is how much longer its copies may stay for a source that cannot: until the
-// link is given up, or for as long as the source has a link and no etcd.
+// A destination holds its list back if it has lost one of a group, or if a guest shows no life, so
+// that the source can take them back. This is how much longer its copies may stay for a source that
+// cannot: until the link is given up, or for as long as the source has a link and no etcd.
 Duration hold_on_list(const Move& move) {
   World& world = move.source->world();
-  const auto lost = [&](const Move::Member& each) {
-    return each.fate == Move::Fate::kUnlisted &&
-           !each.life->whole_on(*move.destination, world.scheduler.now());
+  const auto holds_it_back = [&](const Move::Member& each) {
+    if (each.fate != Move::Fate::kUnlisted) return false;
+    return each.life->whole_on(*move.destination, world.scheduler.now())
+               ? !each.life->latest_on(*move.destination).process().running()
+               : !move.options.commit_each();
   };
-  if (move.options.commit_each() || std::ranges::none_of(move.members, lost)) return 0s;
+  if (std::ranges::none_of(move.members, holds_it_back)) return 0s;
   if (move.link->severed()) return kSilenceLimit;
   return world.etcd.reliable_for(move.source->name()) ? 0s : kForever;
 }
@@ -119,6 +121,10 @@ void Deadlines::patrol() {
   }
   world_.standstill.patrol();
   bans_on_leave_.clear();
+  for (const Machine& machine : world_.machines) {
+    if (!world_.etcd.reliable_for(machine.name()))
+      watches_[machine.name() + " lacks etcd"].since = world_.scheduler.now();
+  }
   for (const Move& move : world_.oracle.moves()) watch_move(move);
   for (Machine& machine : world_.machines) {
     if (!machine.healthy()) continue;
@@ -230,8 +236,14 @@ void Deadlines::watch_lent(const Move::Member& member, const Circuit& circuit, b
     late |= has_lasted(fmt::format("{} despite {}", state, fault), kResumeWithin, 1U << fault);
   }
   // If only bulk is cut, it may still be answering where it is. A new agent cannot know the lease.
-  if (circuit.control_severed() && member.round.empty() && circuit.round_trip() < kNearby &&
-      member.life->move->started_by == &member.life->move->source->agent())
+  // One that has leave needs etcd as well, and the second is not promised once a commit has won.
+  Machine& source = *member.life->move->source;
+  const auto outage = watches_.find(source.name() + " lacks etcd");
+  const bool has_etcd =
+      outage == watches_.end() || world_.scheduler.now() - outage->second.since > kLeaveDoubtWithin;
+  const bool can_come_home = member.round.empty() || (!won && has_etcd);
+  if (circuit.control_severed() && can_come_home && circuit.round_trip() < kNearby &&
+      member.life->move->started_by == &source.agent())
     late |= has_lasted(state + " nearby", kResumeNearbyWithin);
   if (late) world_.chronicle.violation("P4: {} does not run on its source again in time", name);
 }

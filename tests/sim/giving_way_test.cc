@@ -58,6 +58,21 @@ TEST_F(GivingWay, GuestsWithLeaveRunOnWhileTheResidentWaitsVisibly) {
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 
+TEST_F(GivingWay, AResidentWaitsForAListThatAStoppedGuestHoldsBackUntilTheLinkIsLost) {
+  Machine& full = add_destination(image.pages);
+  start(vms, Options::POSTCOPY, &full);
+  ASSERT_TRUE(await_commit());
+  ++copy(vms[0], full).process().freezes;
+  cut_link(1);
+  source.crash();
+
+  EXPECT_FALSE(resident_grows());
+  EXPECT_TRUE(live_on(full, vms, kSilenceLimit));
+  world.scheduler.thaw(copy(vms[0], full).process());
+  cut_link(0);
+  source.restart();
+}
+
 TEST_F(GivingWay, ACommitThatWonUnseenSurvivesAResidentAndThenTheSourcesCrash) {
   Machine& full = add_destination(image.pages);
   start(vms, Options::POSTCOPY, &full);

@@ -1,7 +1,5 @@
 // What a report says of the guests' longest stop.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -53,17 +51,54 @@ TEST_F(Stall, IsNotGivenIfTheCopyIsQuarantinedWhileTheGuestMayRun) {
   cut_link(0);
 }
 
-// Expected to fail: journal/open.md has it.
 TEST_F(Stall, DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns) {
   commit_unheard();
   cut_link(1);
   world.scheduler.sleep(10s);
   ASSERT_TRUE(report().in_doubt());
-  const double stall_ms = report().stall_ms().max();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_ms, 1000), "stall_ms");
+  EXPECT_FALSE(report().has_stall_ms()) << report().stall_ms().max();
   --etcd_cuts(source);
   cut_link(0);
   finish();
+}
+
+TEST_F(Stall, IsTheWholeDoubtOnceThatHasEndedInAnAbort) {
+  options.set_resume_within_ms(0);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(source);
+  cut_link(1);
+  world.scheduler.sleep(10s);
+  EXPECT_FALSE(report().has_stall_ms()) << "for all that the source knows, it has moved";
+  --etcd_cuts(source);
+  ASSERT_TRUE(live_on(source, vms, 5s));
+  EXPECT_GT(report().stall_ms().max(), 9500);
+  cut_link(0);
+  finish();
+}
+
+TEST_F(Stall, EndsAtHomeForAClientThatWasLeftOnTheDestination) {
+  world.network.wire(source.name(), destination.name()).latency = 250ms;
+  world.network.wire(destination.name(), source.name()).latency = 250ms;
+  const auto await = [&](Kind kind, int times) {
+    return world.await([&] { return count(kind) == times; }, 20s, 1ms);
+  };
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(await(Kind::kReady, 1));
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  ASSERT_TRUE(await(Kind::kDigests, 1));
+  held = every(Kind::kCheckpoints);
+  EXPECT_FALSE(write(vms[0], 1));
+  ASSERT_TRUE(await(Kind::kReturned, 1));
+  held = nothing;
+
+  Client left_behind(world, vms[0]);
+  left_behind.connect([&](const Copy& copy) { return &copy.machine() == &destination; });
+  EXPECT_TRUE(left_behind.read(2, 5s));
+  EXPECT_EQ(count(Kind::kHandover), 1) << "the guest has left again before its client was back";
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_LT(move->ending->stall_ms().max(), 2200);
 }
 
 TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {

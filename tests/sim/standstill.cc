@@ -4,13 +4,19 @@
 #include <cstring>
 
 #include "base/units.h"
+#include "migration/source.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
 namespace {
 
+using protocol::source_copy::Headway;
+
 constexpr Duration kLongestStop = 5s;
-// The source gives up after a minute. It looks more often, and so finds lows that this does not.
+constexpr Duration kLongestWithoutLow = 1min;
+constexpr Duration kPatrolLag = 1s;
+// The source looks more often, and so finds lows that cannot be seen from outside. This is against
+// one that counts wrongly, or excuses itself.
 constexpr Duration kLongestWithoutProgress = 150s;
 constexpr Duration kProgressUnwatchedFor = 5s;  // Counting pages is costly.
 // News of a stop may be a lease old.
@@ -48,12 +54,28 @@ size_t count_left(const Move& move) {
   return left;
 }
 
-// Only the destination's word over the link says when a guest that has moved began to run there.
-bool stall_is_rightly_unknown(const Move& move, const api::Migration& status) {
-  return !status.has_stall_ms() &&
-         std::ranges::any_of(status.committed_vms(), [&](const std::string& name) {
-           return !move.member(name).word_heard_by.contains(move.started_by);
-         });
+const protocol::SourceProtocol::State* state_of_source(const Move& move) {
+  for (const auto& [name, vm] : move.started_by->hypervisor().vms()) {
+    const auto* const source = dynamic_cast<const Source*>(vm->observer);
+    if (source != nullptr && move.places.contains(name) && move.member(name).life->move == &move)
+      return &source->rules().state();
+  }
+  return nullptr;
+}
+
+const Headway* headway_in(const protocol::source_copy::State& copy) {
+  const auto find = [](const auto& phase) -> const Headway* {
+    if constexpr (requires { phase.headway; }) return phase.headway ? &*phase.headway : nullptr;
+    return nullptr;
+  };
+  return std::visit(find, copy);
+}
+
+// It has given leave, and has yet to learn what came of that.
+bool source_awaits_outcome(const Move& move, const Move::Member& member) {
+  const Copy& home = member.life->latest_on(*move.source);
+  return !member.round.empty() && member.life->move == &move && home.is(Standing::kLent) &&
+         !home.metadata().before_leave;
 }
 
 }  // namespace
@@ -64,6 +86,18 @@ Standstill::Standstill(World& world) : world_(world) { world.network.taps.push_b
 bool Standstill::in_doubt(const Move& move, const Move::Member& member) {
   return member.leave_stands || (!member.round.empty() && !watches_[move.id].leaves.empty() &&
                                  !world_.etcd.reliable_for(move.source->name()));
+}
+
+// Only the destination's word over the link says when a guest with leave began to run there.
+bool Standstill::stall_is_rightly_unknown(const Move& move, const api::Migration& status) {
+  const auto unheard = [&](const Move::Member& member) {
+    const std::string& name = member.life->spec.name;
+    const bool gone = std::ranges::count(status.committed_vms(), name) > 0 ||
+                      (!member.round.empty() && !member.life->record);
+    return (gone && !watches_[move.id].moved_by_word.contains(name)) ||
+           source_awaits_outcome(move, member);
+  };
+  return !status.has_stall_ms() && std::ranges::any_of(move.members, unheard);
 }
 
 void Standstill::patrol() {
@@ -81,14 +115,14 @@ void Standstill::patrol() {
       watch.longest_stop = stop;
       watch.stopped_longest = move.members[i].life->spec.name;
     }
+    watch_lows(move, watch, passed);
     watch_progress(move, watch, passed);
 
-    if (!move.source->healthy()) watch.source_held_at = patrolled_at_;
-    if (watch.longest_stop <= watch.reported_stop + kReportLag ||
-        patrolled_at_ - watch.source_held_at < kReportLag)
-      continue;
+    if (!move.source->healthy()) watch.excused_at = patrolled_at_;
+    if (!move.source->healthy() || watch.longest_stop <= watch.reported_stop + kReportLag) continue;
     const api::Migration status = move.outbounds().at(0)->status();
-    if (stall_is_rightly_unknown(move, status)) continue;
+    if (stall_is_rightly_unknown(move, status)) watch.excused_at = patrolled_at_;
+    if (patrolled_at_ - watch.excused_at < kReportLag) continue;
     watch.reported_stop = from_seconds(status.stall_ms().max() / 1e3);
     if (watch.longest_stop * 0.9 > watch.reported_stop + kReportLag) {
       world_.chronicle.violation("P9: {} reports a stall of {} while {} has stood for {}", move.id,
@@ -156,6 +190,14 @@ void Standstill::sent(const Crossing& crossing) {
 }
 
 void Standstill::delivered(const Crossing& crossing) {
+  if (crossing.header.has_word() && !crossing.forward) {
+    const Move& move = world_.oracle.move(crossing.migration);
+    for (const uint32_t guest : crossing.header.word().alive()) {
+      const Move::Member& member = move.members.at(guest);
+      if (source_awaits_outcome(move, member))
+        watches_[move.id].moved_by_word.insert(member.life->spec.name);
+    }
+  }
   if (!crossing.header.has_frames() && !crossing.header.has_declined()) return;
   Watch& watch = watches_[crossing.migration];
   if (crossing.header.has_declined()) watch.leaves.erase(crossing.header.declined().round());
@@ -169,6 +211,34 @@ void Standstill::delivered(const Crossing& crossing) {
   if (!news) return;
   watch.least_left = SIZE_MAX;
   watch.without_progress = 0s;
+}
+
+// The minute itself, by the source's own count of what is left.
+void Standstill::watch_lows(const Move& move, Watch& watch, Duration passed) {
+  const protocol::SourceProtocol::State* const state = state_of_source(move);
+  const Headway* const headway = state != nullptr ? headway_in(state->copy) : nullptr;
+  if (headway == nullptr || state->facts.trouble) return watch.low.reset();
+  const auto by_its_clock = [&](Duration time) {
+    return from_seconds(to_seconds(time) / move.source->clock().rate);
+  };
+  if (!watch.low || watch.low->left != headway->least_left)
+    watch.low = {headway->least_left, patrolled_at_, by_its_clock(resume_within(move.options))};
+  Low& low = *watch.low;
+
+  // The clock stands during a cut, and while the drain makes up for that or for another setback.
+  if (!state->facts.peer_present() || !move.source->healthy()) {
+    const Duration making_up = std::min(passed, low.for_making_up);
+    low.for_making_up -= making_up;
+    low.since += passed + making_up;
+  } else if (const auto& mark = headway->since_setback;
+             mark && mark->left < low.left_after_setback) {
+    low.since +=
+        std::min(patrolled_at_ - std::exchange(low.fell_at, patrolled_at_), kSteadyFall + passed);
+    low.left_after_setback = mark->left;
+  } else if (patrolled_at_ - low.since > by_its_clock(kLongestWithoutLow) + kPatrolLag) {
+    world_.chronicle.violation("P10: {} has made no new low for {}", move.id,
+                               format_duration(patrolled_at_ - low.since));
+  }
 }
 
 // A cut ends it by `--resume-within`, and it may wait for etcd for ever.

@@ -72,10 +72,14 @@ def assert_one_place_at_a_time(history, further_loans=0):
             assert rested, f"two processes took turns to answer, from {first} to {fourth}"
 
 
-def longest_silence(history, start, end):
-    """The longest time between `start` and `end` in which no client got an answer."""
+def silences(history, start, end):
+    """From when to when, between `start` and `end`, no client got an answer."""
     answers = sorted(each.answered for each in history if start < each.answered < end)
-    return max(later - earlier for earlier, later in itertools.pairwise([start, *answers, end]))
+    return itertools.pairwise([start, *answers, end])
+
+
+def longest_silence(history, start, end):
+    return max(later - earlier for earlier, later in silences(history, start, end))
 
 
 def _answered(history):

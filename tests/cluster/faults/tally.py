@@ -24,5 +24,9 @@ def pytest_terminal_summary(terminalreporter):
     exact = sum(trial["exact"] for trial in trials)
     say(f"{exact} struck with an agent held at their fault point, the others at a random time")
     say(f"{sum(trial['requests'] for trial in trials)} clients' requests were checked")
-    for key, what in (("silence_s", "silence of a guest"), ("freed_s", "time to see frames freed")):
+    for key, what in (
+        ("silence_s", "silence of a guest"),
+        ("prompt_s", "silence where a second is promised, less what the machine explains"),
+        ("freed_s", "time to see frames freed"),
+    ):
         say(f"longest {what}: {max(trial.get(key, 0) for trial in trials):.2f} s")

@@ -5,7 +5,8 @@ import time
 from harness import DONE, PAGE, UNSETTLED, wait_until
 
 from .catalogue import DESTINATION, FAULTS, PHASES, SOURCE, When
-from .history import longest_silence
+from .history import longest_silence, silences
+from .lateness import Lateness
 from .reports import Limbo, assert_unknowns_explained
 
 RESUME_S = 5  # P4
@@ -26,10 +27,15 @@ class Trial:
         self._reboots = reboots
         self._reboot = None
         self._discarded = set()
+        self._lateness = Lateness(drain.rig.directory)
         self.figures = {}
 
     def run(self):
         """With the drain at the moment."""
+        with self._lateness:
+            self._run()
+
+    def _run(self):
         drain = self._drain
         phases = [point for point in drain.points[SOURCE].passed() if point in PHASES]
         self.figures["phase"] = phases[-1]
@@ -239,6 +245,22 @@ class Trial:
             assert silence <= RESUME_S, f"{name} answered nobody for {silence:.2f} s"
             self.figures["silence_s"] = max(self.figures.get("silence_s", 0), silence)
 
+    def _check_promptness(self, names, since):
+        """A client may be between two requests when a guest runs again."""
+        now = time.monotonic()
+        for name in names:
+            witness = self._drain.witnesses[name]
+            for start, end in silences(witness.history(), since, now):
+                if end - start <= PROMPTLY_S / 2:
+                    continue
+                allowed = self._lateness.allowance(start, end) + witness.longest_pause_s
+                own = end - start - allowed
+                assert own <= PROMPTLY_S, (
+                    f"{name} answered nobody for {end - start:.2f} s, of which the machine and "
+                    f"the clients explain {allowed:.2f} s"
+                )
+                self.figures["prompt_s"] = max(self.figures.get("prompt_s", 0), own)
+
 
 class OneFault(Trial):
     """The outcome follows from the fault, and the deadlines run while it lasts."""
@@ -252,6 +274,7 @@ class OneFault(Trial):
         fault = self._fault
         self._strike = self._drain.strike(fault)
         self._release()
+        self._released_at = time.monotonic()
         self._endure([fault])
         self._note_standstill()
         over = fault.ends if self._resumes else fault.severs
@@ -267,6 +290,7 @@ class OneFault(Trial):
         """A drain that resumes goes on afterwards, and what it does then excuses nothing before."""
         drain = self._drain
         self._passed = {role: points.passed() for role, points in drain.points.items()}
+        self._left_behind = drain.points[DESTINATION].left_behind()
         vms = drain.look() if self._resumes and self._fault.severs else {}
         self._unmoved = [name for name, vm in vms.items() if vm["host"] == drain.hosts[SOURCE].name]
 
@@ -301,6 +325,16 @@ class OneFault(Trial):
     def _check_service(self, status):
         bound = [name for name in self._survivors if not self._may_wait(name, status)]
         self._check_silence(bound, self._strike.at)
+        if self._may_wait_for_commit():
+            bound = [name for name in bound if name in self._drain.residents]
+        self._check_promptness(bound, self._released_at)  # Until then the trial held an agent.
+
+    def _may_wait_for_commit(self):
+        """The second of P4 holds before the commit, for a source that can take its guests back."""
+        fault = self._fault
+        asked = "proposing" in self._left_behind
+        needs_etcd = SOURCE in fault.deprives and "committing" in self._passed[SOURCE]
+        return needs_etcd or (asked and (fault.severs or fault.victim or fault.deprives))
 
     def _may_wait(self, name, status):
         """Whether a guest may be silent until the fault is over: only if its owner is stricken."""
@@ -351,3 +385,4 @@ class SeveralFaults(Trial):
         stopped = {drain.hosts[s.fault.stops].name for s in drain.strikes if s.fault.stops}
         untouched = [name for name, host in drain.residents.items() if host not in stopped]
         self._check_silence(untouched, drain.strikes[0].at)
+        self._check_promptness(untouched, drain.strikes[0].at)

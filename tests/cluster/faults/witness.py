@@ -31,7 +31,7 @@ class Moved(Exception):
 class Witness:
     def __init__(self, name, address, pause_s):
         self.name = name
-        self._pause_s = pause_s
+        self.longest_pause_s = 2 * pause_s
         self.last_served = 0.0  # When the newest request that was answered was sent.
         self._operations = {}  # By number.
         self._numbers = itertools.count()
@@ -79,7 +79,7 @@ class Witness:
                     self._converse(connection)
 
     def _converse(self, connection):
-        while not self._stopping.wait(random.uniform(0, 2 * self._pause_s)):
+        while not self._stopping.wait(random.uniform(0, self.longest_pause_s)):
             page = random.randrange(PAGES)
             try:
                 # The read comes first, so that a write does not cover up the loss of another.

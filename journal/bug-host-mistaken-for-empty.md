@@ -26,8 +26,8 @@ It read the changed test, and found it as strict as before.
 **The cause.** All that led to the guests was the token, the folder or the user namespace, and an agent can lose each of them.
 
 **The fix.** A host's agent and guests must share a network, so the claim's bytes are now locked in the file of the network namespace too. There each guest also locks a byte that stands for its token, in two ranges
-that an agent can always work out (`claim.h`): one from the host's name, authority and address, and one from its name, authority and etcd. An agent without a token takes that of the guests which hold these locks.
-If it cannot see them, it does not start. The locks end with the guests, so no crash or reboot keeps an agent out, and a namesake in another cluster has other ranges.
+that an agent can always work out (`claim.h`): one from the host's name, authority and address, and one from its name, authority and etcd. An agent without a token takes that of the guests which hold these locks,
+and so does one to which a restored etcd gives an earlier token that finds nothing. If it cannot see them, it does not start. The locks end with the guests, so no crash or reboot keeps an agent out, and a namesake in another cluster has other ranges.
 Guests of 411e67d hold no lock. An agent without a token does not start while one of those has its host's name and IP address and no agent. It names the token, which the operator can put in the state folder.
 In another namespace of processes such a guest shows only by its port. So an agent that has found no guest, and whose folder does not show a later agent than 411e67d, does not start while something that it cannot see listens at the address of one of the host's VMs.
 

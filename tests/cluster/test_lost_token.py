@@ -12,6 +12,7 @@ from harness.daemon import process_state
 from harness.intruder import etcdctl
 from test_adoption import add_host, assert_intact, create, needs_root, pretender, set_flag
 from test_adoption import waits_or_serves
+from test_amnesia import back_up, restore
 
 APART = ("unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child")
 
@@ -37,6 +38,20 @@ def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_keeps_its_vms(clu
         set_flag(a, "--listen", free_address())
     if changed == "--etcd":
         a.command += ["--etcd", cluster.etcd.url + "/"]
+    a.start()
+    assert_intact(cluster, vm)
+
+
+def test_so_does_one_to_which_etcd_gives_the_token_of_an_earlier_life(cluster, tmp_path):
+    a = cluster.add_host("a")
+    backup = back_up(cluster, tmp_path / "backup")
+    restore(cluster)
+    change_folder(a)
+    a.start()
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    vm = create(cluster, "x")
+    restore(cluster, backup)
+    shutil.rmtree(a.state_dir)
     a.start()
     assert_intact(cluster, vm)
 

@@ -100,7 +100,16 @@ Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
     return (token = recorded_token(registry, options, search_for(options, endings))).status();
   }));
-  return find_orphans(*token, search_for(options, endings));
+  const Search search = search_for(options, endings);
+  ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token, search));
+  if (orphans.arena) return orphans;
+  // etcd's may be from an earlier life of the host, as after a restore.
+  ASSIGN_OR_RETURN(std::set<HostClaim::Tag> others, HostClaim::tags_under(search.marks));
+  others.erase(HostClaim::tag_of(*token));
+  if (others.empty()) return orphans;
+  ASSIGN_OR_RETURN(const std::string other, token_of_guests(options, search));
+  if (other == *token) return orphans;
+  return find_orphans(other, search);
 }
 
 Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {

@@ -62,13 +62,17 @@ std::vector<std::string> marks_of(const AgentOptions& options) {
   return marks;
 }
 
+Result<std::string> token_of_guests(const AgentOptions& options, const Search& search) {
+  return recover_token({options.name, options.listen, guest_log(options), derived_token(options)},
+                       search);
+}
+
 Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
                                    const Search& search) {
   const Result<HostEntry> known = registry.host(options.name);
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
-  return recover_token({options.name, options.listen, guest_log(options), derived_token(options)},
-                       search);
+  return token_of_guests(options, search);
 }
 
 Status confirm_token(Registry& registry, const AgentOptions& options, const std::string& token,

@@ -27,8 +27,9 @@ void remember_token(const AgentOptions& options, const std::string& token);
 // No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);
 
+// If the host has none, it follows from its name, authority and network and the folder's path.
+Result<std::string> token_of_guests(const AgentOptions& options, const Search& search);
 // That of the host's earlier agents. If etcd knows of none, it is that of the host's guests.
-// Failing those, it follows from the host's name, authority and network and the folder's path.
 Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
                                    const Search& search);
 

@@ -39,6 +39,9 @@ class Output {
   // Drops all that is held, and closes every client's connection, but goes on holding. The guest
   // must be paused. Its process lives on.
   virtual void discard() = 0;
+  // The same, for output whose cause has been undone for good. A guest that can do so keeps the
+  // connections, and sends each request whose reply it drops to this address.
+  virtual void retract(Endpoint) { discard(); }
 };
 
 }  // namespace caravan

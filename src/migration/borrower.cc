@@ -296,10 +296,36 @@ void Borrower::roll_back(GuestIndex guest) {
   std::vector<PageNumber> written;
   vm.memory().harvest([&](PageNumber page) { written.push_back(page); });
   state.rolled_back = with_unacknowledged(guest, std::move(written));
-  // After a gentle recall nothing is held, and its clients keep their connections.
-  if (vm.output().waiting() || !state.sent.empty()) vm.output().discard();
+  if (vm.output().waiting() || !state.sent.empty()) {
+    state.unsettled.emplace();
+    for (const Unacknowledged& sent : state.sent) state.unsettled->push_back(sent.number);
+  }
   state.sent.clear();
   end(guest);
+  settle_replies(guest);
+}
+
+bool Borrower::hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number) {
+  if (loan != guests_[guest].last_loan) return false;
+  guests_[guest].last_receipt = number;
+  settle_replies(guest);
+  return true;
+}
+
+void Borrower::settle_replies(GuestIndex guest) {
+  Guest& state = guests_[guest];
+  if (!state.unsettled || !state.last_receipt) return;
+  Output& output = group_[guest]->output();
+  for (const uint64_t number : *state.unsettled) {
+    if (number <= *state.last_receipt) output.release();
+  }
+  state.unsettled.reset();
+  output.retract(importer_.home_of(guest));
+}
+
+void Borrower::abandon_replies(GuestIndex guest) {
+  const Vm& vm = *group_[guest];
+  if (std::exchange(guests_[guest].unsettled, std::nullopt)) vm.output().discard();
 }
 
 std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
@@ -311,6 +337,9 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
 
 void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
   Guest& state = guests_[guest];
+  abandon_replies(guest);
+  state.last_loan = loan;
+  state.last_receipt.reset();
   if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
   state.runs_until = state.waits.lingering_since().value_or(destination_.now());
   state.waits = Waits(loan, destination_.now());

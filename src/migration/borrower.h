@@ -52,7 +52,13 @@ class Borrower {
   // The guest's loan is over. It keeps the limits that it has, for the caller to lift.
   void end(GuestIndex guest);
   // Drops what the paused guest has done since its last receipt, apart from the pages' bytes.
+  // The replies that it holds stay held, since the source may have applied more than it has said.
   void roll_back(GuestIndex guest);
+  // The source's last receipt says which. Those leave, and the other requests are sent home, where
+  // they have left no trace. It may come before the rollback. False if it is for another loan.
+  bool hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number);
+  // Without it nobody can tell whether they were executed, so their connections are closed.
+  void abandon_replies(GuestIndex guest);
   // The pages in which it then differs from the source's copy, or may.
   const std::vector<PageNumber>& rolled_back(GuestIndex guest) const {
     return guests_[guest].rolled_back;
@@ -106,6 +112,10 @@ class Borrower {
     uint64_t steps_at_checkpoint = 0;
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
+    uint32_t last_loan = 0;
+    std::optional<uint64_t> last_receipt;  // Of that loan.
+    // From a rollback until its replies are dealt with: the checkpoints that had no receipt.
+    std::optional<std::vector<uint64_t>> unsettled;
     Brake brake;
 
     Pulse pulse;
@@ -121,6 +131,7 @@ class Borrower {
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void end_pause(GuestIndex guest);
+  void settle_replies(GuestIndex guest);
   void watch_clients(GuestIndex guest);
   void set_polled(bool polled);
   std::vector<PageNumber> with_unacknowledged(GuestIndex guest,

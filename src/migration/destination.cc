@@ -56,6 +56,13 @@ Status Destination::handle(Lane, const Message& message) {
     tell(Applied{guest, receipt.number()});
   }
   borrower_->share_credit();
+  return header.applied().has_last() ? on_last_receipt(header.applied().last()) : ok();
+}
+
+Status Destination::on_last_receipt(const wire::Applied::Last& last) {
+  ASSIGN_OR_RETURN(const GuestIndex guest, group().check(last.guest()));
+  if (borrower_->hear_last_receipt(guest, last.loan(), last.number()) && unasked_.erase(guest) > 0)
+    send_clients_home(guest);
   return ok();
 }
 
@@ -165,6 +172,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   watch_pulses();
   report_overdue();
   send_home_those_due();
+  abandon_replies_due();
   tally(*heartbeat.mutable_tally());
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
@@ -204,11 +212,28 @@ void Destination::report_overdue() {
   const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
     if (destination_loan::stays(protocol_.loan(guest)) && !commit_is_late) continue;
-    if (silent_.contains(guest) ||
-        std::min(importer_->waiting_since(guest).value_or(kNever),
-                 borrower_->waiting_since(guest).value_or(kNever)) < limit)
-      tell(Overdue{guest});
+    if (silent_.contains(guest) || waiting_since(guest) < limit) tell(Overdue{guest});
   }
+}
+
+// The news of a return may be held up in a queue, and the source then waits for the last lease that
+// it granted. So on a short path no lease is asked for that would keep a client waiting too long.
+Duration Destination::lease_wanted() const {
+  constexpr Duration kLongestWait = 1s - 2 * kLeaseSlack;
+  if (!borrower_ || round_trip() >= kNearbyPath) return lease();
+  Instant since = now();
+  for (const GuestIndex guest : group().indexes()) {
+    const destination_loan::State& loan = protocol_.loan(guest);
+    if (is<destination_loan::Borrowed, destination_loan::Returning>(loan) &&
+        !destination_loan::stays(loan))
+      since = std::min(since, waiting_since(guest));
+  }
+  return std::min(lease(), since + kLongestWait - now());
+}
+
+Instant Destination::waiting_since(GuestIndex guest) const {
+  return std::min(importer_->waiting_since(guest).value_or(kNever),
+                  borrower_->waiting_since(guest).value_or(kNever));
 }
 
 // A guest that is silent is watched even after its loan, since it is not lent again meanwhile.
@@ -278,6 +303,25 @@ void Destination::send_home_those_due() {
     if (due) send_clients_home(guest);
     return due;
   });
+}
+
+// A source that has had the Returned has sent its last receipt, if it is of a release that does so,
+// unless it has a leave to take back first.
+void Destination::abandon_replies_due() {
+  std::erase_if(unsettled_, [&](const auto& entry) {
+    const auto& [guest, unsettled] = entry;
+    const bool due =
+        !link_up() || now() >= unsettled.turn_away_at ||
+        (now() - unanswered_for() > unsettled.returned_at && !importer_->may_have_leave(guest));
+    if (due) borrower_->abandon_replies(guest);
+    return due;
+  });
+}
+
+// Late answers shorten a lease twice over. But a source that does answer will say what has become
+// of each request, so clients are turned away only once it has not for as long as a whole lease.
+Instant Destination::patient_until(Instant lapse) const {
+  return link_up() ? std::max(lapse, now() - unanswered_for() + lease() + kLapseGrace) : lapse;
 }
 
 void Destination::guest_signalled(Vm& vm) {
@@ -376,14 +420,16 @@ void Destination::carry_out(Borrow borrow) {
   vm.execution().set_lease(Instant{}, kNever);  // The last loan's would turn its clients away.
   vm.output().stop_redirecting();
   unasked_.erase(borrow.guest);
+  unsettled_.erase(borrow.guest);
   held_still_.erase(borrow.guest);
   vm.start();
   call(borrow.guest);
 }
 
 void Destination::carry_out(SetLease lease) {
-  group()[lease.guest]->execution().set_lease(lease.until, lease.turn_away_at);
-  borrower_->note_lease(lease.guest, lease.until, lease.turn_away_at);
+  const Instant turn_away_at = patient_until(lease.turn_away_at);
+  group()[lease.guest]->execution().set_lease(lease.until, turn_away_at);
+  borrower_->note_lease(lease.guest, lease.until, turn_away_at);
 }
 
 void Destination::carry_out(ReleaseOutput output) {
@@ -410,11 +456,12 @@ void Destination::carry_out(RollBack roll_back) {
   Vm& vm = *group()[roll_back.guest];
   vm.metadata().standing = Standing::kArriving;  // Its round may have been aborted.
   vm.metadata().migration = id_;
-  const Instant turn_away_at = protocol_.state().facts.lease_end + kLapseGrace;
+  const Instant turn_away_at = patient_until(protocol_.state().facts.lease_end + kLapseGrace);
   vm.execution().set_lease(Instant{}, turn_away_at);
   borrower_->note_departure(roll_back.guest, turn_away_at);
   if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);
   borrower_->roll_back(roll_back.guest);
+  unsettled_[roll_back.guest] = {now(), turn_away_at};
   importer_->unseal(roll_back.guest);
   withdraw_digests(roll_back.guest);
   if (!vm.output().redirected()) unasked_[roll_back.guest] = {now(), count_leases() + kLeaseSlack};
@@ -427,8 +474,7 @@ void Destination::hold_still(GuestIndex guest) {
 }
 
 void Destination::send_clients_home(GuestIndex guest) {
-  const uint64_t home = importer_->offer().guests(static_cast<int>(raw(guest))).address();
-  group()[guest]->output().redirect(Endpoint::unpack(home), kNever);
+  group()[guest]->output().redirect(importer_->home_of(guest), kNever);
   if (borrower_) borrower_->note_sent_home(guest);
 }
 
@@ -458,6 +504,7 @@ void Destination::let_go(GuestIndex guest) {
   if (importer_) importer_->finish(guest);
   held_still_.erase(guest);
   unasked_.erase(guest);
+  unsettled_.erase(guest);
   silent_.erase(guest);
   called_.erase(guest);
   if (borrower_) borrower_->end(guest);

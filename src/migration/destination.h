@@ -64,11 +64,18 @@ class Destination final : public Participant, public Reclaimable {
     Instant lease_over_at;  // The source's, at the latest.
   };
 
+  // A guest that has been rolled back, and may hold replies until the source's last receipt.
+  struct Unsettled {
+    Instant returned_at;
+    Instant turn_away_at;
+  };
+
   void step(const protocol::Event& event) override;
   Status handle(Lane lane, const Message& message) override;
   bool produce_more(Lane lane, Message& message) override;
   void on_tick(wire::Heartbeat& heartbeat) override;
   void on_new_link() override;
+  Duration lease_wanted() const override;
   void guest_signalled(Vm& vm) override;
   void guest_exited(Vm& vm) override;
   bool spare_frames() override { return importer_ && importer_->spare_frames(); }
@@ -80,14 +87,18 @@ class Destination final : public Participant, public Reclaimable {
   bool consider_offer();
   Status create_guests();
   Status on_handover(const wire::Handover& handover);
+  Status on_last_receipt(const wire::Applied::Last& last);
   void watch_guests();
   void report_overdue();
+  Instant waiting_since(GuestIndex guest) const;  // For a page or a receipt. Or kNever.
   void watch_pulses();
   void call(GuestIndex guest);
   void hear_answer(GuestIndex guest);
   bool has_answered(GuestIndex guest) const;
   Instant count_leases();
   void send_home_those_due();
+  void abandon_replies_due();
+  Instant patient_until(Instant lapse) const;
   void tally(wire::Tally& tally);
 
   void carry_out(const protocol::Send& sent);
@@ -130,8 +141,9 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<wire::Accept> pending_;        // While the offer waits for frames to be freed.
   std::optional<wire::Accept> accept_;
   std::map<GuestIndex, Unasked> unasked_;  // Until their clients are sent home.
-  std::set<GuestIndex> silent_;            // Their processes have shown no life for a lease.
-  std::set<GuestIndex> called_;            // To show life, at their handover or their commit.
+  std::map<GuestIndex, Unsettled> unsettled_;
+  std::set<GuestIndex> silent_;   // Their processes have shown no life for a lease.
+  std::set<GuestIndex> called_;   // To show life, at their handover or their commit.
   Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
   Instant leased_since_{};        // Without a break, and since the last leave.
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.

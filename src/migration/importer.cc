@@ -83,6 +83,7 @@ void Importer::tick(wire::Heartbeat& heartbeat) {
   const Instant now = destination_.now();
   receive_rate_.sample(destination_.bytes_received(), now);
   heartbeat.set_stamps_settled(stamps_.settled());
+  heartbeat.set_audit_sweeps(audit_sweeps_);
   // With leave the guests stay, so it must not hold on to frames that a resident could use.
   if (!in<Receiving>() ||
       !protocol::is<protocol::destination_commit::Open>(protocol_.state().commit))
@@ -296,6 +297,7 @@ bool Importer::audit_some() {
   const std::optional<GuestIndex> guest =
       audit_->sweep_some(std::bind_front(&Receiver::unprotect, receiver_.get()));
   if (!guest) return false;
+  ++audit_sweeps_;
   if (group_[*guest]->waiting_for_memory()) serve_faults(*guest);
   report_if_audited(*guest);
   if (audit_->wants_more_threads()) destination_.wake(Duty::kWork);

@@ -21,6 +21,9 @@ class Importer {
   Importer(Participant& destination, const protocol::DestinationProtocol& protocol,
            const wire::Offer& offer);
   const wire::Offer& offer() const { return receiver_->offer(); }
+  Endpoint home_of(GuestIndex guest) const {
+    return Endpoint::unpack(offer().guests(static_cast<int>(raw(guest))).address());
+  }
 
   // Admission, in this order. The guests are made before the last. `link` and `place_shares`
   // release the lock.
@@ -109,6 +112,7 @@ class Importer {
 
   uint64_t admitted_frames_ = 0;
   uint32_t launches_begun_ = 0;
+  uint64_t audit_sweeps_ = 0;
   Bitmap digests_sent_;
   std::set<GuestIndex> untried_;  // Sealed, and yet to show life.
   Instant room_reported_at_{};

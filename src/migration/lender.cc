@@ -42,6 +42,7 @@ bool Lender::spare_frames() {
 
 void Lender::lend(GuestIndex guest, uint32_t loan) {
   audit_.begin(guest, loan);
+  open_loans_[guest] = loan;
   set_aside(staging_, checkpoint_pages_, host_, *this);
 }
 
@@ -53,6 +54,15 @@ policy::Staging Lender::staging() const {
 void Lender::end_audit(GuestIndex guest) {
   audit_.end(guest);
   digests_[guest] = {};
+}
+
+void Lender::send_last_receipt(GuestIndex guest) {
+  const uint32_t loan = std::exchange(open_loans_[guest], 0);
+  if (loan == 0 || protocol_.suspended() || protocol_.finished()) return;
+  wire::Applied::Last& last = *source_.send().mutable_applied()->mutable_last();
+  last.set_guest(raw(guest));
+  last.set_number(last_applied_[guest]);
+  last.set_loan(loan);
 }
 
 Status Lender::receive(const wire::Checkpoints& checkpoints, const Payload& payload) {

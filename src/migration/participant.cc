@@ -99,7 +99,7 @@ void Participant::tick() {
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
   heartbeat.set_link_proven(!unproven_since_);
-  tell(protocol::Tick{lease()});
+  tell(protocol::Tick{lease_wanted()});
   on_tick(heartbeat);
   *send().mutable_heartbeat() = std::move(heartbeat);
 }

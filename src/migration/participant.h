@@ -15,6 +15,9 @@
 
 namespace caravan {
 
+// P4 allows a silence of only a second on a path whose round trip is shorter than this.
+inline constexpr Duration kNearbyPath = 5ms;
+
 // The things that a driver does for a participant. Each may have threads of its own.
 enum class Duty {
   kSendControl,  // Call `produce` for the control lane.
@@ -102,6 +105,7 @@ class Participant : public GuestObserver {
   virtual bool produce_more(Lane lane, Message& message) = 0;
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
+  virtual Duration lease_wanted() const { return lease(); }
 
   auto look() const {
     return [this](GuestIndex guest) { return holding_of(*group_[guest]); };

@@ -79,7 +79,9 @@ bool Source::work() {
     if (host().dismantling()) return host().tidy_some();
     tell(Freed{});
   }
-  return is<source_copy::Copying>(protocol_.state().copy) && lender_.audit_some();
+  if (!is<source_copy::Copying>(protocol_.state().copy) || !lender_.audit_some()) return false;
+  advanced_at_ = now();
+  return true;
 }
 
 Status Source::handle(Lane, const Message& message) {
@@ -97,6 +99,7 @@ Status Source::handle(Lane, const Message& message) {
   report_.hear(header);
   if (header.has_heartbeat()) {
     hear_of_silent(header.heartbeat().tally());
+    hear_of_progress(header.heartbeat());
     peer_lacks_registry_ = header.heartbeat().registry_away();
     guests_booted_ = std::min<uint32_t>(header.heartbeat().guests_booted(), group().size());
     return exporter_.hear(header.heartbeat(), lender_.checkpoint_bytes());
@@ -113,6 +116,7 @@ Status Source::handle(Lane, const Message& message) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(header.digests().guest()));
     if (lender_.audits(guest, header.digests().loan()) && exporter_.pages_left(guest) > 0)
       return protocol_error("digests that were not expected");
+    advanced_at_ = now();
     return lender_.receive(guest, header.digests());
   }
   return reject_data(header);
@@ -147,6 +151,8 @@ Status Source::on_ready(const wire::Ready& ready) {
 Status Source::on_resumed(const wire::Resumed& resumed) {
   using namespace source_copy;
   exporter_.resume(resumed);
+  stalls_ = 0;
+  suspect_until_ = {};
   tell(Reconnected{});
   if (resumed.has_accept() && is<Offering>(protocol_.state().copy)) {
     report_.note(resumed.accept().capacity());
@@ -167,6 +173,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
+  watch_those_without_loan();
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
@@ -197,9 +204,40 @@ void Source::guest_signalled(Vm& vm) {
   if (pausing_.contains(index_of(vm))) hand_over_due();
 }
 
+void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
+  if (!heartbeat.has_audit_sweeps()) return;
+  if (std::exchange(peers_sweeps_, heartbeat.audit_sweeps()) != heartbeat.audit_sweeps() ||
+      heartbeat.stamps_settled() > exporter_.sender().stamps_settled())
+    advanced_at_ = now();
+}
+
+// The lease shows only that the control lane works, and a guest that does not run waits for no page
+// or receipt that could be overdue. So such guests come home when nothing brings their commit
+// nearer. A link that is merely very slow looks the same, and must not be tried for ever.
+void Source::watch_those_without_loan() {
+  constexpr int kMostStalls = 3;
+  if (!peers_sweeps_ || stalls_ == kMostStalls || round_trip() >= kNearbyPath ||
+      now() - advanced_at_ <= lease_for(round_trip(), kLongestLease))
+    return;
+  Guests standing;
+  bool audit_is_due = false;
+  for (const GuestIndex guest : group().indexes()) {
+    const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
+    if (lent == nullptr || lent->has_leave) continue;
+    if (lent->standing_until) standing.push_back(guest);
+    audit_is_due |= !lender_.audited(guest);
+  }
+  if (standing.empty() || !audit_is_due) return;
+  ++stalls_;
+  suspect_until_ = now() + kSilenceLimit;  // By then a link that has stalled for good is lost.
+  for (const GuestIndex guest : standing) tell(Wanted{guest});
+}
+
 void Source::hand_over_due() {
-  const Readiness ready = readiness_for_handover(protocol_, now());
   const bool on_loan = exporter_.lends();
+  const Readiness ready = !on_loan && now() < suspect_until_
+                              ? Readiness::kNone
+                              : readiness_for_handover(protocol_, now());
   // Small guests can be ready one after another with nothing to send in between.
   size_t before = 0;
   do {
@@ -268,6 +306,7 @@ void Source::carry_out(HandOver handover) {
   vm.metadata().before_leave = true;
   vm.metadata().standing = Standing::kLent;
   pausing_.erase(handover.guest);
+  advanced_at_ = now();
   exporter_.hand_over(handover.guest);
   lender_.lend(handover.guest, handover.loan);
 
@@ -298,6 +337,7 @@ void Source::carry_out(Resume resume) {
   pausing_.erase(resume.guest);
   lender_.end_audit(resume.guest);
   obey(resume);
+  lender_.send_last_receipt(resume.guest);
 }
 
 void Source::locate(const Vm& vm, api::Vm& description) const {

@@ -76,6 +76,8 @@ class Source final : public Participant {
   Status on_resumed(const wire::Resumed& resumed);
   void hear_of_silent(const wire::Tally& tally);
   protocol::Remaining remaining() const;
+  void hear_of_progress(const wire::Heartbeat& heartbeat);
+  void watch_those_without_loan();
   void hand_over_due();
   void send_handover();
 
@@ -101,6 +103,12 @@ class Source final : public Participant {
   wire::Pages returned_;              // Those of the last Returned.
   uint32_t guests_booted_ = 0;        // On the destination, while it builds.
   bool peer_lacks_registry_ = false;  // As it last said.
+
+  // For guests that stand still without a loan.
+  std::optional<uint64_t> peers_sweeps_;  // An earlier release does not tell of its audit.
+  Instant advanced_at_{};  // The last handover, landing of pages, or step of either audit.
+  int stalls_ = 0;         // How often this link has seemed to stall.
+  Instant suspect_until_{};
 };
 
 }  // namespace caravan

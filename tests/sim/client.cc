@@ -11,7 +11,14 @@ bool Client::write(uint32_t page, Duration patience) {
   const Life::Word word = world_.dice.bits();
   const std::string bytes(reinterpret_cast<const char*>(&word), sizeof word);
   life_.possible[page].push_back(word);
-  if (!call({"SETRANGE", std::to_string(page), "0", bytes}, patience)) return false;
+  const auto check_unexecuted = [&] {
+    const Copy* const home = life_.copy_that_is(Standing::kResident);
+    if (home != nullptr &&
+        std::memcmp(home->arena().read(home->frame(page)).data(), &word, sizeof word) == 0)
+      world_.chronicle.violation("a write to {} was answered MOVED, and executed", home->name());
+  };
+  if (!call({"SETRANGE", std::to_string(page), "0", bytes}, patience, check_unexecuted))
+    return false;
   life_.possible[page] = {word};
   return true;
 }
@@ -30,7 +37,8 @@ bool Client::read(uint32_t page, Duration patience) {
   return true;
 }
 
-std::optional<std::string> Client::call(const std::vector<std::string>& words, Duration patience) {
+std::optional<std::string> Client::call(const std::vector<std::string>& words, Duration patience,
+                                        absl::FunctionRef<void()> on_redirect) {
   constexpr std::string_view kMoved = "-MOVED 0 ";
   std::string request = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) request += fmt::format("${}\r\n{}\r\n", word.size(), word);
@@ -58,6 +66,7 @@ std::optional<std::string> Client::call(const std::vector<std::string>& words, D
     world_.chronicle.trace("a client of {} is {} by {}", life_.spec.name,
                            reply.empty() ? "not answered" : "sent on", copy_->machine().name());
     hang_up();
+    if (!reply.empty()) on_redirect();
     const auto is_there = [&](const Copy& copy) {
       return reply == fmt::format("{}{}\r\n", kMoved, copy.address().to_string());
     };

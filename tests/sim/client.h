@@ -28,7 +28,9 @@ class Client {
   int redirects() const { return redirects_; }
 
  private:
-  std::optional<std::string> call(const std::vector<std::string>& words, Duration patience);
+  std::optional<std::string> call(
+      const std::vector<std::string>& words, Duration patience,
+      absl::FunctionRef<void()> on_redirect = [] {});
   void hang_up();
 
   World& world_;

@@ -40,45 +40,6 @@ TEST_F(OpenFindings, GuestsWhoseLeaveWasNeverHeardRunAgainOnceTheLinkIsBack) {
   EXPECT_TRUE(live_on(source, vms, 5s));
 }
 
-// A frame that is in flight is not fetched, so the workload waits for those that are held up.
-// The client's pages, leases, checkpoints and receipts still flow.
-TEST_F(OpenFindings, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
-  ASSERT_TRUE(create_template(source, image).ok());
-  const WorkloadSpec reader{
-      .set = "reader", .private_fraction = 0, .writes_per_s = 0, .reads_per_s = 100};
-  const Names vms = create_set(source, image, reader, 1).value();
-  held = [](const Crossing& crossing) {
-    return bulk_frames(crossing) &&
-           std::ranges::any_of(crossing.header.frames().shares(),
-                               [](uint32_t page) { return page >= kClientPages; });
-  };
-  start(vms, Options::POSTCOPY);
-  AWAIT(count(Kind::kRunning) == 1);
-  Client writer = client(vms[0]);
-  ASSERT_TRUE(writer.write(0, kWithinLease));
-
-  const ControlBlock& lent = copy(vms[0], destination).control();
-  const Time began = world.scheduler.now();
-  Time waits_since = began;
-  Time answered_at = began;
-  bool unbroken = true;
-  while (answered_at < began + 2s) {
-    const uint64_t steps = lent.cpu.steps;
-    unbroken = writer.write(0, 5s);
-    if (!unbroken) break;
-    answered_at = world.scheduler.now();
-    if (lent.cpu.steps != steps) waits_since = answered_at;
-  }
-  // The client was answered while the workload waited, and its last request was not late.
-  ASSERT_GT(answered_at - waits_since, kWithinLease);
-  ASSERT_LT(world.scheduler.now() - answered_at, kLeaseSlack);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(unbroken), "unbroken");
-
-  AWAIT(count(Kind::kReturned) == 1);
-  EXPECT_EQ(finish(), Migration::COMMITTED);
-  EXPECT_TRUE(read(vms[0], 0));
-}
-
 class ReportedAbort : public Stage {
  protected:
   void cancel_without_etcd() {

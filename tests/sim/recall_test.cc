@@ -50,7 +50,7 @@ TEST_F(Recall, ALinkThatIsCutOffIsKeptUntilThereIsANewOne) {
 TEST_F(Recall, AWriteThatHadNoReceiptIsGoneFromTheNextLoanToo) {
   lend();
   held = every(Kind::kCheckpoints);
-  EXPECT_FALSE(write(vms[0], 1));
+  EXPECT_FALSE(client(vms[0]).write(1, kWithinLease));
   EXPECT_TRUE(home_within(1s)) << "the lease is renewed, but the loan is not working";
   EXPECT_TRUE(read(vms[0], 1));
   EXPECT_EQ(finish(), kCommitted);

@@ -1,7 +1,5 @@
 // A full source cannot lend its guests, so they stand still from their handover to their commit.
 
-#include <gtest/gtest-spi.h>
-
 #include "migration/policy/checkpoints.h"
 #include "sim/stage.h"
 
@@ -39,15 +37,34 @@ class WithoutLoan : public Stage {
   const Names vms = make_guests(2, 0.5);
 };
 
-// Expected to fail: journal/open.md has it.
 TEST_F(WithoutLoan, GuestsGoOnWithinASecondIfAStreamStalls) {
   start(vms, Options::POSTCOPY);
   ASSERT_NO_FATAL_FAILURE(await_handover());
   constexpr size_t kBulkBack = 2;
   ++world.network.circuit_of(move->id)->cuts_of_stream(kBulkBack);
-  const Duration stop = longest_stop();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stop, 1s), "stop");
-  EXPECT_LT(stop, 5s);
+  EXPECT_LT(longest_stop(), 1s);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(WithoutLoan, AndIfAllBulkIsHeldUp) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_NO_FATAL_FAILURE(await_handover());
+  held = [](const Crossing& crossing) { return crossing.lane == Lane::kBulk; };
+  EXPECT_LT(longest_stop(), 1s);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED);
+}
+
+TEST_F(WithoutLoan, AnAuditThatAlwaysStandsStillForASecondDoesNotKeepTheDrainFromEnding) {
+  int handovers = 0;
+  Time until{};
+  destination.holds_thread = [&](std::string_view thread, Gap) {
+    if (std::exchange(handovers, count(Kind::kHandover)) != count(Kind::kHandover))
+      until = world.scheduler.now() + 1s;
+    return thread == "work" && world.scheduler.now() < until;
+  };
+  start(vms, Options::POSTCOPY);
+  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 30s, 10ms));
+  EXPECT_GT(count(Kind::kRecall), 0);
   EXPECT_EQ(finish(), api::Migration::COMMITTED);
 }
 

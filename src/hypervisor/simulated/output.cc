@@ -37,4 +37,12 @@ void SimulatedOutput::discard() {
   execution_.ring();
 }
 
+void SimulatedOutput::retract(Endpoint to) {
+  control_.retraction = 0;
+  control_.retracted_after = control_.checkpoints_acknowledged.load();
+  control_.retracted_to = to.pack();
+  control_.retraction = control_.discards + 1;
+  discard();
+}
+
 }  // namespace caravan

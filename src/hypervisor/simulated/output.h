@@ -27,6 +27,7 @@ class SimulatedOutput final : public Output {
   void release() override;
   void release_all() override;
   void discard() override;
+  void retract(Endpoint to) override;
 
  private:
   const AgentArea& area_;

@@ -69,6 +69,42 @@ TEST_F(OutputTest, DiscardingClosesEveryConnectionUnansweredAndTheGuestGoesOnHol
   EXPECT_EQ(later.output(), "+PONG\r\n");
 }
 
+TEST_F(OutputTest, RetractingKeepsWhatWasReleasedAndSendsEachOtherRequestOn) {
+  const Connection& client = ask(1);
+  seal();
+  ask(1);
+  ask(1);
+  guest->connection(1).receive("INFO\r\n");
+  run();
+  seal();
+  ask(1);
+  const Vm::Stop stop(*vm);
+  vm->output().release();
+  const Endpoint home = Endpoint::parse("127.0.0.1:7000").value();
+  vm->output().retract(home);
+  run();
+
+  std::string replies;
+  while (!client.output().empty()) {
+    replies += client.output();
+    guest->connection(1).sent(client.output().size());
+  }
+  const std::string moved = "-MOVED 0 127.0.0.1:7000\r\n";
+  EXPECT_EQ(replies,
+            "+PONG\r\n" + moved + moved + "$30\r\n# Cluster\r\ncluster_enabled:1\r\n\r\n" + moved);
+  EXPECT_EQ(client.unsent_bytes(), 0);
+  EXPECT_FALSE(client.finished());
+}
+
+TEST_F(OutputTest, AGuestThatMissesARetractionClosesItsConnections) {
+  const Connection& client = ask(1);
+  const Vm::Stop stop(*vm);
+  vm->output().retract({});
+  vm->output().retract({});
+  run();
+  EXPECT_TRUE(client.finished() && client.output().empty());
+}
+
 TEST_F(OutputTest, WhatWasDiscardedStaysInEvenIfAllIsReleasedBeforeTheGuestLooks) {
   const Connection& client = ask(1);
   const Vm::Stop stop(*vm);

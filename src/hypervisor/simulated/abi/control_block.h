@@ -113,6 +113,13 @@ struct ControlBlock {
   std::atomic<Instant> limit_lapses_at = Instant{};
   // At this instant the guest opens the gate itself, if that may lapse.
   std::atomic<Instant> pause_lapses_at = Instant{};
+
+  // If `discards` grows to this count, the guest keeps its connections. Each reply that waits for a
+  // later checkpoint than `retracted_after` becomes a redirection to `retracted_to`. The count is 0
+  // while those two are being written.
+  std::atomic<uint64_t> retraction = 0;
+  std::atomic<uint64_t> retracted_after = 0;
+  std::atomic<uint64_t> retracted_to = 0;
 };
 
 static_assert(std::atomic<Instant>::is_always_lock_free);

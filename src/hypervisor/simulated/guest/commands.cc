@@ -159,7 +159,9 @@ std::optional<Reply> describe_cluster(const Request& request, Endpoint node) {
 }
 
 Reply reject(const Request& request) {
-  return {.bytes = refusal("Protocol error: {}", request.violation).bytes, .last = true};
+  return {.bytes = refusal("Protocol error: {}", request.violation).bytes,
+          .last = true,
+          .stateless = true};
 }
 
 }  // namespace
@@ -175,7 +177,8 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
     }
     return command.run(words, memory);
   }
-  if (auto described = describe_cluster(request, address)) return *std::move(described);
+  if (auto described = describe_cluster(request, address))
+    return Reply{.bytes = std::move(described->bytes), .stateless = true};
   return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
                  printable(words[0]));
 }
@@ -183,7 +186,11 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
 Reply redirect(const Request& request, Endpoint address) {
   if (!request.violation.empty()) return reject(request);
   if (auto described = describe_cluster(request, address)) return *std::move(described);
-  return {fmt::format("-MOVED 0 {}\r\n", address.to_string())};
+  return {redirection(address)};
+}
+
+std::string redirection(Endpoint address) {
+  return fmt::format("-MOVED 0 {}\r\n", address.to_string());
 }
 
 }  // namespace caravan

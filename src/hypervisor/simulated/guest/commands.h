@@ -13,7 +13,8 @@ namespace caravan {
 
 struct Reply {
   std::string bytes;
-  bool last = false;  // Close the connection after it.
+  bool last = false;       // Close the connection after it.
+  bool stateless = false;  // It would be the same whatever the guest had done.
 };
 
 // A request that faults has changed nothing, and is to be executed again.
@@ -24,5 +25,7 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
 
 // The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);
+// What that is for any request whose reply is not stateless.
+std::string redirection(Endpoint address);
 
 }  // namespace caravan

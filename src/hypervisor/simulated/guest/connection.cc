@@ -30,10 +30,12 @@ void Connection::parse_input() {
 void Connection::answer(Reply reply, uint64_t checkpoint) {
   unsent_bytes_ += reply.bytes.size();
   if (!output_.empty() && output_.back().checkpoint == checkpoint &&
+      output_.back().stateless == reply.stateless &&
       output_.back().bytes.size() + reply.bytes.size() <= kMaxBatchBytes) {
     output_.back().bytes += reply.bytes;
+    ++output_.back().replies;
   } else {
-    output_.push_back({.bytes = std::move(reply.bytes), .checkpoint = checkpoint});
+    output_.push_back({std::move(reply.bytes), checkpoint, reply.stateless});
   }
   if (reply.last) {
     input_ended_ = true;
@@ -45,6 +47,16 @@ void Connection::answer(Reply reply, uint64_t checkpoint) {
 void Connection::abandon() {
   *this = {};
   input_ended_ = true;
+}
+
+void Connection::retract(uint64_t kept, std::string_view instead) {
+  for (Batch& batch : output_) {
+    if (std::exchange(batch.checkpoint, 0) <= kept || batch.stateless) continue;
+    unsent_bytes_ -= batch.bytes.size();
+    batch.bytes.clear();
+    for (size_t i = 0; i < batch.replies; ++i) batch.bytes += instead;
+    unsent_bytes_ += batch.bytes.size();
+  }
 }
 
 std::string_view Connection::output() const {

@@ -33,6 +33,8 @@ class Connection {
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
   // Drops every request and reply, so that the connection is finished.
   void abandon();
+  // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
+  void retract(uint64_t kept, std::string_view instead);
   size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
@@ -40,6 +42,8 @@ class Connection {
   struct Batch {
     std::string bytes;
     uint64_t checkpoint = 0;
+    bool stateless = false;
+    size_t replies = 1;
   };
 
   void parse_input();

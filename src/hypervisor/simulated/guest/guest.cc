@@ -89,8 +89,14 @@ void Guest::agent_died(Instant now) {
 
 void Guest::discard_if_told() {
   const uint64_t discards = control_.discards;
-  if (std::exchange(discards_, discards) == discards) return;
-  for (auto& [id, client] : connections_) client.abandon();
+  const uint64_t before = std::exchange(discards_, discards);
+  if (discards == before) return;
+  const uint64_t kept = control_.retracted_after;
+  const std::string instead = redirection(Endpoint::unpack(control_.retracted_to));
+  // If it has missed one, it cannot know which of its replies those two are about.
+  const bool retracted = discards == before + 1 && control_.retraction == discards;
+  for (auto& [id, client] : connections_)
+    retracted ? client.retract(kept, instead) : client.abandon();
 }
 
 void Guest::turn_away_if_due() {

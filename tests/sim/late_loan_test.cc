@@ -1,0 +1,117 @@
+// A loan that ends while the link works breaks no request. Each is answered, or sent home.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+using LateLoan = Stage;
+
+// A frame that is in flight is not fetched, so the workload waits for those that are held up.
+// The client's pages, leases, checkpoints and receipts still flow.
+TEST_F(LateLoan, APageThatOnlyTheWorkloadWaitsForBreaksNoRequest) {
+  ASSERT_TRUE(create_template(source, image).ok());
+  const WorkloadSpec reader{
+      .set = "reader", .private_fraction = 0, .writes_per_s = 0, .reads_per_s = 100};
+  const Names vms = create_set(source, image, reader, 1).value();
+  held = [](const Crossing& crossing) {
+    return bulk_frames(crossing) &&
+           std::ranges::any_of(crossing.header.frames().shares(),
+                               [](uint32_t page) { return page >= kClientPages; });
+  };
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  Client writer = client(vms[0]);
+  ASSERT_TRUE(writer.write(0, kWithinLease));
+
+  const ControlBlock& lent = copy(vms[0], destination).control();
+  const Time began = world.scheduler.now();
+  Time waits_since = began;
+  Duration longest_wait{};
+  while (world.scheduler.now() < began + 2s) {
+    const uint64_t steps = lent.cpu.steps;
+    ASSERT_TRUE(writer.write(0, kLeaseSlack));
+    if (count(Kind::kReturned) > 0) continue;
+    if (lent.cpu.steps != steps) waits_since = world.scheduler.now();
+    longest_wait = std::max(longest_wait, world.scheduler.now() - waits_since);
+  }
+  // The client was answered while the workload waited, and through the end of that loan.
+  EXPECT_GT(longest_wait, kWithinLease);
+  EXPECT_GT(count(Kind::kReturned), 0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+class HeldReply : public Stage {
+ protected:
+  // The guest stays on loan while the source's audit is held up.
+  void SetUp() override {
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kReady) == 1);
+    source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+    AWAIT(count(Kind::kDigests) == 1);
+    ASSERT_TRUE(writer.write(1, kPatience));
+  }
+
+  const Names vms = make_guests(1, 0.5);
+  Client writer = client(vms[0]);
+};
+
+TEST_F(HeldReply, WhoseCheckpointIsLateIsMadeAgainAtHome) {
+  held = every(Kind::kCheckpoints);
+  EXPECT_TRUE(writer.write(1, 600ms));
+  EXPECT_EQ(writer.redirects(), 1);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_TRUE(read(vms[0], 1));
+}
+
+TEST_F(HeldReply, WhoseReceiptCrossesTheReturnIsReleased) {
+  held = [&](const Crossing& crossing) {
+    return crossing.header.has_applied() && count(Kind::kReturned) == 0;
+  };
+  EXPECT_TRUE(writer.write(1, 600ms));
+  EXPECT_EQ(count(Kind::kReturned), 1);
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_TRUE(read(vms[0], 1));
+}
+
+TEST_F(HeldReply, IsSentHomeThoughTheNewsOfTheReturnIsLate) {
+  held = [](const Crossing& crossing) {
+    return crossing.header.has_checkpoints() || crossing.header.has_returned();
+  };
+  world.scheduler.spawn([&] {
+    world.await([&] { return count(Kind::kReturned) == 1; }, 1s);
+    world.scheduler.sleep(kWithinLease);
+    held = every(Kind::kCheckpoints);
+  });
+  EXPECT_TRUE(writer.write(1, 1s));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(HeldReply, OfAProcessThatStandsStillIsSentHomeOnceThatRuns) {
+  held = every(Kind::kCheckpoints);
+  world.scheduler.spawn([&] {
+    Process& process = copy(vms[0], destination).process();
+    world.scheduler.sleep(10ms);
+    ++process.freezes;
+    world.scheduler.sleep(2s);
+    world.scheduler.thaw(process);
+  });
+  EXPECT_TRUE(writer.write(1, 3s));
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+// The source has applied its checkpoint, but the destination cannot know.
+TEST_F(HeldReply, LosesItsConnectionIfNoReceiptComes) {
+  held = every(Kind::kApplied);
+  const Time asked_at = world.scheduler.now();
+  EXPECT_FALSE(writer.write(1, 5s));
+  EXPECT_EQ(writer.redirects(), 0);
+  EXPECT_LT(world.scheduler.now() - asked_at, 1s);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+}  // namespace
+}  // namespace caravan::sim

@@ -11,6 +11,7 @@ Cases: `clients:a_source_without_an_agent_names_an_address_that_is_gone`, `clien
 - The source's guest stops redirecting by itself. Until leave, that is when the lease ends. After leave the destination may commit alone, so it is eight minutes after the destination last asked for a lease. An address stays unused for ten.
 - The destination sends clients home when it is recalled, or when a heartbeat that followed its `Returned` has been answered. Failing both, it does so when every lease is over,
   unless it has sent all the digests that a leave needs: it cannot tell a lost leave from none. Then it only closes their connections.
+  A source that has given leave sends clients on for minutes, so to send them home could send them round a circle. The VM answers at its old address within P4's deadline, and a client that knows only the new one fares as if the destination had died.
 
 **Tests.** Every simulated client counts its redirections, and no longer sleeps between them. `Recall.AClientIsNotSentHomeBeforeTheSourceKnowsThatTheLoanIsOver`, the three tests after it,
 `Stopped.ASourceWithoutAnAgent…` and `Stopped.AfterLeave…` force the cases. `test_clients.py` has its bound again, which e7cd761 and 80774d6 had loosened: one redirection, and two more for each recall.

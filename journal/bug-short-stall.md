@@ -13,9 +13,9 @@ A stall makes the wait longer and the heartbeats older at once, so it was counte
 **Test.** `Stopped.ASourceThatStallsForLessThanALeaseEndsNoLoan`.
 
 A stop that is longer than a lease must end the loan, and so may break a request. The cluster test therefore measures stops itself (`harness/stops.py`), and
-allows a broken request only if the two agents took over 0.4 s to answer it just before, or that VM had answered nothing for over 0.4 s. A recall excuses nothing.
+allows a broken request only if the two agents took over 0.4 s to answer it just before. A recall excuses nothing.
 
 **Cost.** Behind a full queue, a guest whose receipt does not come goes home later than it did, by less than 0.4 s.
 
-**Checked.** An independent check read the cluster test. A recall excuses nothing there, but a VM's own silence of over 0.4 s does, whatever caused it. That has to stay, because a busy machine can starve
-one VM's process for a lease, and the pulse then sends it home. `tests/outcomes` bounds such silences in simulated time.
+**Checked.** An independent check read the cluster test. It then also excused a VM's own silence of over 0.4 s, whatever caused it.
+That has gone, since a VM that is sent home while the hosts hear each other [no longer breaks a request](bug-slow-page-breaks-a-request.md).

@@ -1,14 +1,15 @@
-# A guest without a loan stands still until a stalled link is given up
+# A guest without a loan stood still until a stalled link was given up
 
-**This is open.** It breaks the 1 s of P4, but not the 5 s, and loses no data.
+**How it showed.** A source with no frames to spare hands its VMs over without a loan, so they stand still until the commit. If one bulk stream stalled, they
+stood until the link was given up after 3 s, where P4 allows 1 s. An independent check measured 2.78 s in seed 710023.
 
-**How it shows.** A source with no frames to spare hands its VMs over without a loan, so they stand still until the commit. If one bulk stream stalls, they
-stand until the link is given up after 3 s. An independent check measured 2.78 s in seed 710023, and so does the simulator. They then go on at the source,
-and the drain resumes on a new link. A source that has some memory to spare lends its VMs, and is not affected.
+**Cause.** The control stream went on renewing the lease. `Overdue` covers only a guest that waits for a page or a receipt, and one that does not run waits for neither.
 
-**The cause.** The control stream goes on renewing the lease. `Overdue` covers only a guest that waits for a page or a receipt, and one that does not run waits for neither.
+**Fix.** On a short path, the source recalls such guests once nothing has brought their commit nearer for the longest lease, which is 600 to 700 ms: no stamp was settled, no digests came, and neither audit did any work.
+The destination's heartbeats count its audit's sweeps, so that a large guest's audit is not taken for a stall. The source then stops no guest without a loan for 3 s, by when a link that has stalled for good is lost.
 
-**The test.** `WithoutLoan.GuestsGoOnWithinASecondIfAStreamStalls` is expected to fail.
+A host or a link that is very slow can look the same. So this happens at most three times on one link. After that, only the 5 s of P10 bound the stop, and the drain can end.
 
-**A way to mend it, which has not been tested.** On a short path, the source recalls such guests once a lease has passed in which no stamp was settled, no digests came and its own audit
-did no work. It then hands none over for 3 s, by when a stalled link is lost. A destination that is only slow to audit looks the same, so this must happen at most once for each link, or that drain would never end.
+**Tests.** `WithoutLoan.*`.
+
+**Cost.** A false alarm delays the drain by 3 s, and stops the guests once more. A heartbeat has a new field. A destination of 411e67d does not send it, and is waited for as before.

@@ -37,11 +37,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    The test is `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted`.
 1. **A VM whose process dies while the list of arrivals is on its way parts its group**, against P8. It runs on the source again, and the others on the destination.
    A fix was tried and left out ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). The test is `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup`.
-1. **VMs that a full source has handed over without a loan stand still for about 3 s if one stream stalls**, where P4 allows 1 s ([bug-standing-without-a-loan.md](bug-standing-without-a-loan.md)).
-   The test is `WithoutLoan.GuestsGoOnWithinASecondIfAStreamStalls`.
-1. **A way back that falls to a few hundred kbit/s keeps a lent VM's clients waiting for over the 1 s of P4.** The simulator gave 1.45 s, and real processes once gave 1.7 s. The test is `Trickle.KeepsNoClientWaitingForOverASecond`.
-1. **A loan that ends for a late page or receipt breaks a client's request**, although no host has stood still and the VM was answering ([bug-slow-page-breaks-a-request.md](bug-slow-page-breaks-a-request.md)).
-   `test_writes_before_and_during_a_drain_are_all_there_after` shows it now and then under the thread sanitizer. `OpenFindings.APageThatOnlyTheWorkloadWaitsForBreaksNoRequest` shows it in the simulator, for a late page.
 
 ### A drain ends that should go on
 
@@ -73,7 +68,6 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 
 These were found in the work that ended with 09f7980, from which several of our fixes come. We have not tried them on this code.
 
-- A guest that takes only a few steps a second took none for 5.0 s, and a post-copy with a round trip of 490 ms kept a client waiting for 5.1 s.
 - A guest without a loan that waited 2 s after its leave ended the drain, and the reason blamed etcd even if it was the link. A path with a round trip of 1.45 s or more was blamed on the MTU.
 - If the destination restarted before the first link while the source was frozen, the migration was shown as `aborted` and then as `refused`.
 - Of 57 drains whose way back carried 20 to 300 kbit/s, 32 aborted, and 15 were still going after two minutes. On such a way back the link was lost again and again with no fault.
@@ -105,7 +99,7 @@ These are how Caravan is, and could be better.
 ### Templates, hosts and clients
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
-- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home ([bug-redirects.md](bug-redirects.md)).
+- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home. That breaks no promise, and cannot be helped ([bug-redirects.md](bug-redirects.md)).
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
 - `template prune --force` cannot see the VMs of a host that is down, and in a fleet of over 64 hosts it goes by published figures to tell whether VMs elsewhere map a template.

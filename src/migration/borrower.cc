@@ -335,10 +335,20 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
 
 // The clients' waits.
 
+// Until the first reply, one may also have waited at home for the news that the guest runs here.
+Instant Borrower::client_waiting_since(GuestIndex guest) const {
+  const Guest& state = guests_[guest];
+  const std::optional<Instant> since = state.waits.oldest();
+  if (!since) return kNever;
+  const bool sent_on = !state.waits.has_replied() && *since < state.handed_at + kShortestLease;
+  return sent_on ? std::min(*since, state.handed_at) : *since;
+}
+
 void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
   Guest& state = guests_[guest];
   abandon_replies(guest);
   state.last_loan = loan;
+  state.handed_at = destination_.now();
   state.last_receipt.reset();
   if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
   state.runs_until = state.waits.lingering_since().value_or(destination_.now());

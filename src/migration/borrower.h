@@ -66,6 +66,8 @@ class Borrower {
 
   // Since when its oldest checkpoint has waited for a receipt, if any does.
   std::optional<Instant> waiting_since(GuestIndex guest) const;
+  // And since when any client may have, for whatever reason. Or kNever.
+  Instant client_waiting_since(GuestIndex guest) const;
   Duration max_stall() const { return max_stall_; }
 
   // The clients' waits, which are timed with or without a loan.
@@ -113,6 +115,7 @@ class Borrower {
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
     uint32_t last_loan = 0;
+    Instant handed_at{};
     std::optional<uint64_t> last_receipt;  // Of that loan.
     // From a rollback until its replies are dealt with: the checkpoints that had no receipt.
     std::optional<std::vector<uint64_t>> unsettled;

@@ -12,6 +12,9 @@ namespace {
 using namespace protocol;
 using namespace protocol::destination_copy;
 
+// P4's second, less the time for which the source waits after a lease, and as much again to spare.
+constexpr Duration kLongestWaitNearby = 1s - 2 * kLeaseSlack;
+
 Terms terms_of(const Destination::Ticket& ticket) {
   Terms terms{.source = ticket.source,
               .destination = ticket.destination,
@@ -202,33 +205,42 @@ void Destination::report_overdue() {
   if (!borrower_) return;
   // A guest that is returned waits on, while the news crosses whatever queue the way back has. But
   // an agent that stands still looks like such a queue, and gets as long as the shortest lease.
-  const Duration longest =
-      std::max(lease_for(round_trip(), kLongestLease) - unanswered_for(), kShortestLease);
+  const Duration longest = std::max(longest_lease() - unanswered_for(), kShortestLease);
   const Instant limit =
       now() - std::min(lease(), longest) - std::min<Duration>(borrower_->max_stall(), kLeaseSlack);
+  // A client's whole wait counts too. Nearby, it must end before it has used up the others' leases.
+  const Instant clients_limit =
+      now() - (may_be_nearby() ? kLongestWaitNearby - kLapseGrace : 2 * kLongestLease);
   // With leave this costs the migration, so a sound commit is given time. A lease that runs out is
   // something that the source sees for itself.
   if (now() >= protocol_.state().facts.lease_end) leased_since_ = now();
   const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
     if (destination_loan::stays(protocol_.loan(guest)) && !commit_is_late) continue;
-    if (silent_.contains(guest) || waiting_since(guest) < limit) tell(Overdue{guest});
+    if (silent_.contains(guest) || waiting_since(guest) < limit ||
+        client_waiting_since(guest) < clients_limit)
+      tell(Overdue{guest});
   }
 }
 
 // The news of a return may be held up in a queue, and the source then waits for the last lease that
 // it granted. So on a short path no lease is asked for that would keep a client waiting too long.
 Duration Destination::lease_wanted() const {
-  constexpr Duration kLongestWait = 1s - 2 * kLeaseSlack;
-  if (!borrower_ || round_trip() >= kNearbyPath) return lease();
+  if (!borrower_ || !may_be_nearby()) return lease();
   Instant since = now();
-  for (const GuestIndex guest : group().indexes()) {
-    const destination_loan::State& loan = protocol_.loan(guest);
-    if (is<destination_loan::Borrowed, destination_loan::Returning>(loan) &&
-        !destination_loan::stays(loan))
-      since = std::min(since, waiting_since(guest));
-  }
-  return std::min(lease(), since + kLongestWait - now());
+  for (const GuestIndex guest : group().indexes())
+    since = std::min(since, client_waiting_since(guest));
+  return std::min({lease(), longest_lease(), since + kLongestWaitNearby - now()});
+}
+
+// Only of a loan that can be ended. A request may wait for a page, a lease and a receipt in turn.
+Instant Destination::client_waiting_since(GuestIndex guest) const {
+  const destination_loan::State& loan = protocol_.loan(guest);
+  const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);
+  if (borrowed != nullptr ? borrowed->has_leave || !borrowed->on_loan
+                          : !is<destination_loan::Returning>(loan))
+    return kNever;
+  return borrower_->client_waiting_since(guest);
 }
 
 Instant Destination::waiting_since(GuestIndex guest) const {

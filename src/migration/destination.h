@@ -91,6 +91,7 @@ class Destination final : public Participant, public Reclaimable {
   void watch_guests();
   void report_overdue();
   Instant waiting_since(GuestIndex guest) const;  // For a page or a receipt. Or kNever.
+  Instant client_waiting_since(GuestIndex guest) const;
   void watch_pulses();
   void call(GuestIndex guest);
   void hear_answer(GuestIndex guest);

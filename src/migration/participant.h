@@ -15,9 +15,6 @@
 
 namespace caravan {
 
-// P4 allows a silence of only a second on a path whose round trip is shorter than this.
-inline constexpr Duration kNearbyPath = 5ms;
-
 // The things that a driver does for a participant. Each may have threads of its own.
 enum class Duty {
   kSendControl,  // Call `produce` for the control lane.
@@ -106,6 +103,14 @@ class Participant : public GuestObserver {
   virtual void on_tick(wire::Heartbeat& heartbeat) = 0;
   virtual void on_new_link() {}
   virtual Duration lease_wanted() const { return lease(); }
+
+  // P4 allows a silence of only a second if the path's round trip is under 5 ms. No heartbeat may
+  // have seen that, since the copy's own messages are ahead of each.
+  bool may_be_nearby() const { return round_trip() < 20ms; }
+  Duration longest_lease() const {
+    return lease_for(may_be_nearby() ? std::min<Duration>(round_trip(), 5ms) : round_trip(),
+                     kLongestLease);
+  }
 
   auto look() const {
     return [this](GuestIndex guest) { return holding_of(*group_[guest]); };

@@ -216,8 +216,8 @@ void Source::hear_of_progress(const wire::Heartbeat& heartbeat) {
 // nearer. A link that is merely very slow looks the same, and must not be tried for ever.
 void Source::watch_those_without_loan() {
   constexpr int kMostStalls = 3;
-  if (!peers_sweeps_ || stalls_ == kMostStalls || round_trip() >= kNearbyPath ||
-      now() - advanced_at_ <= lease_for(round_trip(), kLongestLease))
+  if (!peers_sweeps_ || stalls_ == kMostStalls || !may_be_nearby() ||
+      now() - advanced_at_ <= longest_lease())
     return;
   Guests standing;
   bool audit_is_due = false;

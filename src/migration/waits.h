@@ -30,6 +30,8 @@ class Waits {
   // It does not, and they wait until they are sent to look for it at home.
   void end_unanswered() { lingering_ |= !std::exchange(over_, true); }
   void send_home(Instant at);
+  std::optional<Instant> oldest() const;  // The start of the longest wait that has had no reply.
+  bool has_replied() const { return first_.has_value(); }
   std::optional<Instant> lingering_since() const { return lingering_ ? oldest() : std::nullopt; }
 
   // Fills in whatever the source has not been told yet, and returns whether there is any.
@@ -46,7 +48,6 @@ class Waits {
     bool operator==(const Account&) const = default;
   };
 
-  std::optional<Instant> oldest() const;
   void note(Span wait);
 
   uint32_t loan_ = 0;

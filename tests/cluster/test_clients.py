@@ -5,17 +5,7 @@ import time
 
 import pytest
 import redis
-from harness import (
-    BIN,
-    PAGE,
-    SCENARIOS,
-    GuestClient,
-    Stops,
-    Writers,
-    apply_herd,
-    free_address,
-    output_of,
-)
+from harness import PAGE, SCENARIOS, GuestClient, Stops, Writers, apply_herd, free_address
 
 
 def redis_cli(address, *words):
@@ -108,11 +98,7 @@ def test_writes_before_and_during_a_drain_are_all_there_after(cluster, way):
     cluster.assert_no_leaks()
 
     breaks = [each for writer in writers.values() for each in writer.breaks]
-    unexplained = [each for each in breaks if not stops.explain(*each)]
-    # This build is slow enough to show journal/bug-slow-page-breaks-a-request.md.
-    if unexplained and "libtsan" in output_of("ldd", BIN / "caravan"):
-        pytest.xfail("a loan that ends for a late page or receipt breaks a request")
-    assert not unexplained
+    assert not [each for each in breaks if not stops.explain(each)], stops.longer_than_a_lease
 
 
 def test_redis_cli_follows_a_guest_through_a_drain(cluster, herd, way):

@@ -1,14 +1,14 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "outcomes/drain.h"
+#include "outcomes/range.h"
 
 namespace caravan::sim {
 namespace {
 
-// Expected to fail: journal/open.md has it. Any change shuffles the timing, so it tries several.
+// Any change shuffles the timing, so it tries several.
 TEST(Trickle, KeepsNoClientWaitingForOverASecond) {
   Drain drain{
       .scenario =
@@ -23,8 +23,16 @@ TEST(Trickle, KeepsNoClientWaitingForOverASecond) {
     ASSERT_EQ(figures.state, api::Migration::COMMITTED);
     worst_ms = std::max(worst_ms, figures.worst_stall_ms);
   }
-  EXPECT_LT(worst_ms, 5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_ms, 1000), "worst_ms");
+  EXPECT_LT(worst_ms, 1000);
+}
+
+// Its 173 guests write over three times what the link carries, and the round trip is 492 ms.
+TEST(Trickle, NorForOverFiveOnALongPath) {
+  Drain drain = draw_drain(738012).value().drain;
+  drain.options.set_mode(api::MigrationOptions::POSTCOPY);
+  const Figures figures = measure(drain).value();
+  EXPECT_EQ(figures.state, api::Migration::COMMITTED);
+  EXPECT_LT(figures.worst_stall_ms, 5000);
 }
 
 }  // namespace

@@ -166,8 +166,8 @@ struct ReleaseOutput { GuestIndex guest; uint64_t checkpoint; };  // Up to that 
 struct TakeLastCheckpoint { GuestIndex guest; };     // And leave it paused.
 struct RepeatCheckpoints { GuestIndex guest; };      // The next has all that has had no receipt.
 struct SendHome { GuestIndex guest; };               // Its clients. The source will keep them.
-// Discard the output that is held, and list the pages that the source may lack, for each Returned
-// to carry. Send its clients home as soon as the source cannot be sending them here.
+// Release no more of its output, and list the pages that the source may lack, for each Returned to
+// carry. Send its clients home as soon as the source cannot be sending them here.
 struct RollBack { GuestIndex guest; };
 
 using Effect = std::variant<

@@ -39,12 +39,9 @@ class Stops(threading.Thread):
                 self.longer_than_a_lease.append((since, until))
             since = until
 
-    def explain(self, answered_at, broken_at):
+    def explain(self, broken_at):
         """Whether a stop longer than a lease came before a request broke, as P4 then demands.
 
-        It may be the hosts', or that of this VM alone, which had last answered at `answered_at`.
-        The loans end within a second of a stop's end.
+        Only a stop that was measured here counts. The loans end within a second of its end.
         """
-        return broken_at - answered_at > LEASE_S or any(
-            since < broken_at < until + 1 for since, until in self.longer_than_a_lease
-        )
+        return any(since < broken_at < until + 1 for since, until in self.longer_than_a_lease)

@@ -335,13 +335,16 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
 
 // The clients' waits.
 
-// Until the first reply, one may also have waited at home for the news that the guest runs here.
+// Until the first reply, one may wait, or have waited, at home for the news that the guest runs
+// here.
 Instant Borrower::client_waiting_since(GuestIndex guest) const {
   const Guest& state = guests_[guest];
-  const std::optional<Instant> since = state.waits.oldest();
-  if (!since) return kNever;
-  const bool sent_on = !state.waits.has_replied() && *since < state.handed_at + kShortestLease;
-  return sent_on ? std::min(*since, state.handed_at) : *since;
+  const Instant since = state.waits.oldest().value_or(kNever);
+  const Duration news_takes =
+      std::max(destination_.latest_round_trip(), destination_.unanswered_for()) + kLeaseSlack / 2;
+  const bool sent_on = !state.waits.has_replied() &&
+                       std::min(since, destination_.now()) < state.handed_at + news_takes;
+  return sent_on ? std::min(since, state.handed_at) : since;
 }
 
 void Borrower::note_handover(GuestIndex guest, uint32_t loan) {

@@ -20,9 +20,15 @@ The tests are in `test_exhaustion.py`, unless they say otherwise.
 - What a viewer reads can be stale just after a member of etcd has stood still.
 - An existing etcd keeps the viewers' grant until `caravan etcd secure` is run again. After that, a viewer's earlier command line fails.
 
+## A flood of the API
+
+Whoever had a certificate could send requests that were never whole. In a trial with three connections the agent grew by 512 MiB, and an operator's call failed, since gRPC has one allowance for all callers.
+The agent now asks the kernel every 10 ms how much each connection that is not an operator's has sent, and cuts the largest while they come to over 32 MiB (`test_a_viewer_cannot_fill_the_apis_buffers`).
+That costs 100 wake-ups a second while such a connection is open, and an honest viewer is cut, and connects again, after some 100,000 calls.
+
 ## What is left
 
-Whoever has a certificate can still flood the API. In a trial with three connections the agent grew by 512 MiB at most, and an operator's call failed just after the flood.
+An operator can still flood the API, and could as well delete every VM. One request at a time can take some 200 MiB while it is decoded, before gRPC says whose it is.
 
 etcd 3.4.23 does not check nested transactions, so a viewer who sends those can still fill it. Only a mended etcd stops that.
 

@@ -37,7 +37,7 @@ Five of the six tests of `test_forged_endings.py` fail at 411e67d. The sixth sho
   with an earlier one, the word over the link is enough. If it is missed, the unsigned one in etcd leaves the copies in quarantine for `vm discard`.
 - **Availability.** A forger can still stop a VM in mid-commit, until an operator revives it. A copy in quarantine is no longer freed by itself if its VM has moved on to a
   third host, or if its agent was down for as long as the tombstone stayed. A VM that was deleted with `--force` comes back if the signer's certificate has expired or been
-  revoked before its host returns.
+  revoked before its host returns, which has since been [mended](bug-deletion-outlives-its-signer.md).
 
 ## Two more, mended later
 

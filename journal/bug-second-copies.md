@@ -16,8 +16,7 @@ A forger can hide all that from a host. So a destination also calls the source a
 
 **Cost.** One more read of etcd every 1.5 s around a migration, and one small key for each revival, which is never erased.
 Both copies run until the loser's agent next reaches etcd, and what clients wrote to the loser stays in its quarantined copy.
-Each migration costs one more short connection, which an older source turns away. The destination finds the source's address in etcd, and forgets to call if its agent restarts,
-so a forger who also spoils that address, or is lucky with a restart, can still keep both copies running.
+Each migration costs one more short connection, which an older source turns away.
 
 ## The rule let anybody stop any VM
 
@@ -27,5 +26,35 @@ A record only makes the host ask the host that it names. The copy stops if that 
 `tests/cluster/test_forged_owners.py` shows it. `test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it` now kills the other agent, which would otherwise deny the forged record.
 
 That costs a short connection, and up to a few seconds more in which two copies run. If etcd has no signed mark, and the winner has no agent and was not the last destination, both run until it has one.
-A host that lies in its own name can still stop a VM that has moved, which `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` shows as an expected failure.
-Telling it from a true owner would take a chain of signed handovers that travels with each VM.
+
+## A forger could hide the other host
+
+**How it showed.** Both copies ran on if the source's address in etcd was spoilt, or if the destination's agent restarted before the two had compared. A second copy that was in a migration ran until that ended.
+
+**Cause.** The destination took the address from etcd, kept its duty to call only in memory, and both rules passed over a VM that was busy.
+
+**Fix.** Each agent has a port for comparisons, which it names in every greeting and which its successor takes again. The state folder keeps the peers and their addresses (`agent/daemon/peers.h`).
+An agent calls them all when it starts, and calls one again after a migration or a revival. The data port itself is not kept, so a source that dials again for a migration meets what it met before.
+A migration that has not given leave for a second copy is aborted, and the copy then goes into quarantine.
+
+**Tests.** `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`, the two that follow it, and `SecondCopy.IsStoppedThoughItIsBeingMigrated`.
+
+**Cost.** There is one more port, one small file, and a new field in the greeting, which earlier agents ignore. A host whose VMs are all migrating now also reads its list every 1.5 s.
+
+**Still open.** If a copy moves on to a third host before the two can talk, and the forger shows each host a record of its own, no host knows where the other copy is (`test_and_though_it_has_got_there`).
+Hosts would have to pass on whom they have yet to hear from. To refuse that move instead would pin every VM whose last host has been switched off.
+
+## A host that lied could stop any VM that had moved
+
+**How it showed.** A third host wrote a record in its own name and then stayed silent, or said that it ran the VM, or signed the mark of a revival. Each put the VM in quarantine.
+
+**Cause.** A true owner may be any number of moves away, so any host had to be believed.
+
+**Fix.** A VM gets a secret when it is made, which travels in the offer. A claim or a mark counts only with a hash of that secret and the claimant's name, or from the other end of the last migration.
+
+**Tests.** The last three of `test_forged_owners.py`.
+
+**Cost.** An offer has 34 more bytes for each VM, and a revival one more key. If there is no mark, a second copy now runs until it can talk to a third host that owns the VM, where that host's sign of life was enough.
+An earlier agent drops the secret, so a copy that has been through one cannot prove itself to a third host.
+
+**What no fix can do.** A host that has had the VM may truly have revived it, and then says the very same as one that lies. One of two copies must stop, so it has to be believed. So must any host, of a VM that an earlier release made.

@@ -7,20 +7,14 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
-1. **Somebody who can write to etcd can leave a VM's only copy stopped, and listed as `running`.** The source must die and the destination's agent restart just after the list of arrivals, and the forger must drop that VM from the record.
-   `vm revive --force` then refuses it. By reading, `take_up` in `migrations_recovery.cc` marks every such copy as migrating, and a `Settlement` handles only the recorded ones. `has_forgotten` should hold for a copy that its record lacks.
-   The test is `test_a_copy_that_is_left_out_of_its_record_does_not_stay_in_doubt`.
-1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, and also keep the two from comparing their VMs, by spoiling the source's address
-   or by luck with a restart. A second copy that is itself being migrated is stopped only when that migration ends ([bug-second-copies.md](bug-second-copies.md)). The test is
-   `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too`. That of the migration is `OpenFindings.ASecondCopyIsStoppedThoughItIsBeingMigrated`. The restart is known from reading alone, and has no test yet.
+1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
+   and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
 1. **A restore of etcd that leaves out the guide's deletions brings back a roll**, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
    The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`.
-1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and make an agent exit or keep it from starting. Only a later etcd mends that
+1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and keep an agent that has a new state folder or address from starting ([bug-forged-host-keys.md](bug-forged-host-keys.md)). Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
-1. **A host that lies in its own name can have a VM stopped and put in quarantine**, if that VM has ever been in a migration. `vm revive` runs it again with nothing lost.
-   The test is `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm`.
-1. **A VM that was deleted with `--force` comes back**, if the deleting operator's certificate expires or is revoked before the VM's host returns.
-   The test is `test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked`.
+1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
+   ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 1. **A command on VMs of several hosts can fail and still act on some.** `vm delete`, `vm pause` and `vm resume` ask every host first, but one can fail after that. The error names the VMs that were changed
    ([bug-failed-delete-acts.md](bug-failed-delete-acts.md)). The test is `test_a_deletion_that_fails_deletes_nothing`.
 1. **A command can break a rule** if it stands still for five seconds with its call to an agent on its way, and until that migration has committed ([bug-rule-checked-too-early.md](bug-rule-checked-too-early.md)).
@@ -47,7 +41,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### An agent or a host is burdened
 
-1. **A host can forge open migrations of another, whose next agent starts a thread for each**, with no bound. The test is `test_forged_records_do_not_each_get_a_thread`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
 
@@ -107,8 +100,8 @@ These are how Caravan is, and could be better.
 
 ### Certificates and events
 
-- Whoever has a certificate can flood an agent's API. In one trial the agent grew by 512 MiB, and an operator's call failed just afterwards ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
-  Caravan [does not promise service against that](../docs/security.md#what-is-not-protected). No test shows it, since which call fails is a matter of chance.
+- An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
+- A host that has had a VM can have it put in quarantine by lying, and any host can if an earlier release made the VM ([bug-second-copies.md](bug-second-copies.md#a-host-that-lied-could-stop-any-vm-that-had-moved)).
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.
 - etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it.

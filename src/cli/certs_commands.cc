@@ -227,6 +227,19 @@ Result<Report> renew(const CertsFlags& flags, const Program& program) {
   return report;
 }
 
+// Gives the names of the VMs whose tombstones these holders had signed.
+Result<std::vector<std::string>> uphold_deletions(const Client& client,
+                                                  const std::set<Principal>& holders) {
+  std::set<std::string> operators;
+  for (const Principal& holder : holders) {
+    if (holder.role == Role::kOperator) operators.insert(holder.name);
+  }
+  ASSIGN_OR_RETURN(const auto vms, client.registry().countersign_tombstones(operators));
+  std::vector<std::string> names;
+  for (const records::Vm& vm : vms) names.push_back(vm.name());
+  return names;
+}
+
 Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   ASSIGN_OR_RETURN(const fs::path directory, folder_of(flags, program));
   const std::set<Principal> holders = flags.holders();
@@ -242,12 +255,21 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
   }
   client = after_catching_up(std::move(client), directory);
   const Revocations before = client.ok() ? client->security()->revocations() : Revocations();
+  // First, so that nothing which they write after their revocation gets another's signature.
+  const Result<std::vector<std::string>> deleted =
+      client.ok() ? uphold_deletions(*client, holders) : client.status();
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);
   Report report{Json{{"revocations", list}},
                 fmt::format("Revoked every certificate of {}. Copy {} to etcd's members.\n",
                             describe(holders), list)};
+  if (deleted.ok() && !deleted->empty()) {
+    report.text += fmt::format("Their deletions stand, of VMs whose hosts may be away: {}.\n",
+                               absl::StrJoin(*deleted, ", "));
+  }
+  if (client.ok() && !deleted.ok())
+    warn("a VM that a revoked operator has deleted with --force may come back with its host");
   const Result<Delivery> delivery =
       client.ok() ? deliver_revocations(*client, settings->etcd_urls, directory) : client.status();
   if (delivery.ok())

@@ -26,6 +26,7 @@ class GuestInstance {
 
   // It starts as zeros, and must last for as long as the guest does, even if the agent is killed.
   virtual Metadata& metadata() = 0;
+  virtual Provenance& provenance() = 0;  // Likewise.
   virtual Execution& execution() = 0;
   virtual GuestMemory& memory() = 0;
   virtual FrameAccount& frames() = 0;

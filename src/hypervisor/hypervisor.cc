@@ -32,6 +32,7 @@ Result<std::shared_ptr<Vm>> Hypervisor::create(const GuestSpec& spec) {
   metadata.id = spec.id;
   metadata.epoch = spec.epoch;
   metadata.needs_signed_tombstone = true;
+  instance->provenance().undeleted_at_unix_ms = unix_ms();
   metadata.standing = spec.standing;
   return adopt(std::move(instance));
 }

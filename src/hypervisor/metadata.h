@@ -47,6 +47,17 @@ struct Metadata {
 
 static_assert(sizeof(Metadata) == 160, "what follows it must stay where an earlier agent put it");
 
+// More of the same, for which Metadata has no room. An earlier agent leaves it as zeros.
+struct Provenance {
+  static constexpr size_t kSecretBytes = 32;
+
+  // It is chosen when the VM is made, and goes with it. So only a host that has been offered the VM
+  // can prove that it may have a copy. It is empty without certificates.
+  FixedString<kSecretBytes> secret;
+  // This copy had no tombstone then.
+  std::atomic<int64_t> undeleted_at_unix_ms;
+};
+
 inline uint32_t route_of(const std::string& source, const std::string& destination) {
   return static_cast<uint32_t>(hash_text(source + ' ' + destination)) | 1;
 }

@@ -19,6 +19,8 @@ class GuestObserver {
   // It may have booted, faulted, paused, or have output waiting.
   virtual void guest_signalled(Vm& vm) = 0;
   virtual void guest_exited(Vm& vm) = 0;
+  // One of them must not move, so the migration is to end if it still can.
+  virtual void give_up(const std::string& /*reason*/) {}
 };
 
 // What has a VM just now, so that no operator's command may change it.
@@ -60,6 +62,7 @@ class Vm {
 
   GuestInstance& instance() const { return *instance_; }
   Metadata& metadata() const { return metadata_; }
+  Provenance& provenance() const { return instance_->provenance(); }
   Execution& execution() const { return execution_; }
   GuestMemory& memory() const { return memory_; }
   FrameAccount& frames() const { return instance_->frames(); }

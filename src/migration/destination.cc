@@ -140,6 +140,7 @@ Status Destination::create_guests() {
       return vm.status();
     }
     enlist(*vm);
+    (*vm)->provenance().secret = offered.secret();
     (*vm)->set_paused(offered.paused());
     send_clients_home(index_of(**vm));
   }

@@ -14,6 +14,7 @@
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -48,28 +49,51 @@ uint64_t incarnation_in(const Snapshot& snapshot, const std::string& name) {
   return latest != nullptr && absl::SimpleAtoi(latest->value, &number) ? number : 0;
 }
 
+// By name, since anybody may have put any number of others beside them.
+std::vector<KeyRange> keys_of_name(const std::string& host) {
+  std::vector<KeyRange> ranges;
+  for (const auto key :
+       {keys::alive, keys::incarnation, keys::host_record, keys::host_signature, keys::taken})
+    ranges.push_back(KeyRange::only(key(host)));
+  return ranges;
+}
+
+Result<HostEntry> predecessor_in(const Snapshot& snapshot, const std::string& name,
+                                 Registry::Records believed, const Security& security) {
+  ASSIGN_OR_RETURN(HostEntry entry, host_in(snapshot, name));
+  if (believed == Registry::Records::kAny ||
+      Signatures(security).is_host_record(snapshot.value_of(keys::host_signature(name)), name,
+                                          snapshot.value_of(keys::host_record(name))))
+    return entry;
+  return damaged(keys::host_record(name), invalid("no agent of that host has signed it"));
+}
+
 // Ends the life of the agent before `host`, if that is allowed. A record that is damaged keeps
 // nobody out, so starting the agent again repairs it.
-Status displace_predecessor(Store& store, const Snapshot& snapshot, const records::Host& host) {
-  if (const Snapshot::Entry* const alive = snapshot.find(keys::alive(host.name()))) {
-    // Two agents cannot listen on one address, so one that had ours is gone.
-    const Result<HostEntry> earlier = host_in(snapshot, host.name());
-    if (earlier.ok() && earlier->record.api_address() != host.api_address()) {
-      return error(Code::kAlreadyExists,
-                   "host '{}' already has an agent, at {}; choose another name, or stop that agent "
-                   "and allow {} s for its lease to end",
-                   host.name(), earlier->record.api_address(), kAliveTtl.count());
-    }
-    RETURN_IF_ERROR(store.revoke_lease(alive->lease));
+Status displace_predecessor(Store& store, const Snapshot& snapshot,
+                            const Result<HostEntry>& earlier, const records::Host& host) {
+  const Snapshot::Entry* const alive = snapshot.find(keys::alive(host.name()));
+  if (alive == nullptr) return ok();
+  // Two agents cannot listen on one address, so one that had ours is gone.
+  if (earlier.ok() && earlier->record.api_address() != host.api_address()) {
+    return error(Code::kAlreadyExists,
+                 "host '{}' already has an agent, at {}; choose another name, or stop that agent "
+                 "and allow {} s for its lease to end",
+                 host.name(), earlier->record.api_address(), kAliveTtl.count());
   }
+  // A forged key may have no lease, or one that this host may not end, and is written over anyway.
+  if (alive->lease != LeaseId::kNone) store.revoke_lease(alive->lease).IgnoreError();
   return ok();
 }
 
-// Gives the host a sign of life, unless it has one, and reads the host's keys.
-Transaction revival(const std::string& host, LeaseId lease) {
-  return {.conditions = {Condition::absent(KeyRange::only(keys::alive(host)))},
-          .writes = {{keys::alive(host), "", lease}},
-          .reads = {{KeyRange::under(keys::host(host))}}};
+// Gives the host a sign of life, unless it has had one `since` then, and reads the keys of its
+// name.
+Transaction revival(const std::string& host, LeaseId lease, Revision since = Revision::kNone) {
+  Transaction write{
+      .conditions = {Condition::not_written_since(KeyRange::only(keys::alive(host)), since)},
+      .writes = {{keys::alive(host), "", lease}}};
+  for (KeyRange& range : keys_of_name(host)) write.reads.push_back({std::move(range)});
+  return write;
 }
 
 LeaseId lease_in(const Snapshot& snapshot, const std::string& host) {
@@ -107,22 +131,39 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
 
 }  // namespace
 
-// The lease that each incarnation's `alive` key was last seen to have.
+// What each incarnation has put in etcd.
 class Registry::Leases {
  public:
-  LeaseId of(const Incarnation& self) {
+  struct Tenure {
+    LeaseId lease = LeaseId::kNone;  // The one that its `alive` key was last seen to have.
+    std::string record;
+    Revision since = Revision::kNone;
+    std::shared_ptr<const Credentials> signed_with;
+
+    std::vector<Write> writes(const Incarnation& self, const Security& security) const {
+      std::vector<Write> all = {{keys::incarnation(self.host), std::to_string(self.number)},
+                                {keys::host_record(self.host), record}};
+      if (!security) return all;
+      Signatures signatures(security);
+      all.push_back({keys::host_signature(self.host), signatures.host_record(record)});
+      all.push_back({keys::taken(self.host), signatures.takeover(self.host, since)});
+      return all;
+    }
+  };
+
+  Tenure of(const Incarnation& self) {
     const MutexLock lock(mutex_);
-    return leases_[{self.host, self.number}];
+    return tenures_[{self.host, self.number}];
   }
 
-  void set(const Incarnation& self, LeaseId lease) {
+  void set(const Incarnation& self, Tenure tenure) {
     const MutexLock lock(mutex_);
-    leases_[{self.host, self.number}] = lease;
+    tenures_[{self.host, self.number}] = std::move(tenure);
   }
 
  private:
   Mutex mutex_;
-  std::map<std::pair<std::string, uint64_t>, LeaseId> leases_ GUARDED_BY(mutex_);
+  std::map<std::pair<std::string, uint64_t>, Tenure> tenures_ GUARDED_BY(mutex_);
 };
 
 Registry::Registry(std::shared_ptr<Store> store, std::shared_ptr<Keyring> security)
@@ -130,42 +171,85 @@ Registry::Registry(std::shared_ptr<Store> store, std::shared_ptr<Keyring> securi
       security_(std::move(security)),
       leases_(std::make_shared<Leases>()) {}
 
-Result<Incarnation> Registry::register_host(records::Host host) {
+Result<Incarnation> Registry::register_host(records::Host host, Records believed) {
   RETURN_IF_ERROR(validate(host, keys::host_record(host.name())));
   Incarnation self{host.name()};
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot before, store_->read({KeyRange::under(keys::host(self.host))}));
-    RETURN_IF_ERROR(displace_predecessor(*store_, before, host));
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read(keys_of_name(self.host)));
+    RETURN_IF_ERROR(displace_predecessor(
+        *store_, before, predecessor_in(before, self.host, believed, security_), host));
     self.number = incarnation_in(before, self.host) + 1;
     host.set_incarnation(self.number);
 
     ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
-    Transaction claim = revival(self.host, lease);
+    const Leases::Tenure tenure{lease, host.SerializeAsString(), before.revision,
+                                security_ ? security_->credentials() : nullptr};
+    Transaction claim = revival(self.host, lease, before.revision);
     claim.conditions.push_back(Condition::not_written_since(
         KeyRange::only(keys::incarnation(self.host)), before.revision));
-    claim.writes.push_back({keys::incarnation(self.host), std::to_string(self.number)});
-    claim.writes.push_back({keys::host_record(self.host), host.SerializeAsString()});
+    std::ranges::move(tenure.writes(self, security_), std::back_inserter(claim.writes));
     ASSIGN_OR_RETURN(const auto after, store_->transact(claim));
     if (lease_in(after, self.host) != lease) return false;
-    leases_->set(self, lease);
+    leases_->set(self, tenure);
     return true;
   }));
   return self;
 }
 
+Result<HostEntry> Registry::predecessor(const std::string& name, Records believed) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance(keys_of_name(name)));
+  return predecessor_in(snapshot, name, believed, security_);
+}
+
 Status Registry::keep_alive(const Incarnation& self) {
-  if (const LeaseId known = leases_->of(self); known != LeaseId::kNone) {
-    ASSIGN_OR_RETURN(const bool renewed, store_->renew_lease(known));
+  Leases::Tenure tenure = leases_->of(self);
+  // Its signatures must not lapse with a certificate that it has replaced.
+  if (tenure.signed_with && tenure.signed_with != security_->credentials())
+    RETURN_IF_ERROR(defend_name(self));
+  tenure = leases_->of(self);
+  if (tenure.lease != LeaseId::kNone) {
+    ASSIGN_OR_RETURN(const bool renewed, store_->renew_lease(tenure.lease));
     if (renewed) return ok();
   }
   ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
   Transaction write = revival(self.host, lease);
   write.conditions.push_back(is_current(self));
   ASSIGN_OR_RETURN(const auto after, store_->transact(write));
-  RETURN_IF_ERROR(check_current(self, after));
+  const Status current = check_current(self, after);
+  if (absl::IsAborted(current) && tenure.signed_with) return defend_name(self);
+  RETURN_IF_ERROR(current);
   // Not always `lease`: an earlier call that seemed to fail may have written the key.
-  leases_->set(self, lease_in(after, self.host));
+  tenure.lease = lease_in(after, self.host);
+  leases_->set(self, tenure);
   return ok();
+}
+
+Status Registry::defend_name(const Incarnation& self) {
+  Leases::Tenure tenure = leases_->of(self);
+  const bool signs_anew = tenure.signed_with && tenure.signed_with != security_->credentials();
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, store_->read(keys_of_name(self.host)));
+    const Status current = check_current(self, before);
+    const bool forged = tenure.signed_with && absl::IsAborted(current) &&
+                        !Signatures(security_).is_takeover_since(
+                            before.value_of(keys::taken(self.host)), self.host, tenure.since);
+    if (!forged) RETURN_IF_ERROR(current);
+    if (!forged && !signs_anew) return true;
+    // A namesake that has got in meanwhile has the `alive` key, and must find that its lease is
+    // gone.
+    const LeaseId other = lease_in(before, self.host);
+    if (forged && other != LeaseId::kNone) store_->revoke_lease(other).IgnoreError();
+    ASSIGN_OR_RETURN(tenure.lease, store_->grant_lease(kAliveTtl));
+    tenure.signed_with = security_->credentials();
+    Transaction claim = revival(self.host, tenure.lease, before.revision);
+    claim.conditions.push_back(Condition::not_written_since(
+        KeyRange::only(keys::incarnation(self.host)), before.revision));
+    std::ranges::move(tenure.writes(self, security_), std::back_inserter(claim.writes));
+    ASSIGN_OR_RETURN(const auto after, store_->transact(claim));
+    if (lease_in(after, self.host) != tenure.lease) return false;
+    leases_->set(self, tenure);
+    return true;
+  });
 }
 
 Status Registry::sign_off(const Incarnation& self) {
@@ -240,10 +324,13 @@ Result<Incarnation> Registry::seize_host(const std::string& host) {
     if (before.has(alive.begin))
       return error(Code::kFailedPrecondition, "host {} has an agent that is alive", host);
     seized.number = incarnation_in(before, host) + 1;
-    return try_write(*store_,
-                     {.conditions = {Condition::absent(alive),
-                                     Condition::not_written_since(latest, before.revision)},
-                      .writes = {{latest.begin, std::to_string(seized.number)}}});
+    Transaction seizure{.conditions = {Condition::absent(alive),
+                                       Condition::not_written_since(latest, before.revision)},
+                        .writes = {{latest.begin, std::to_string(seized.number)}}};
+    if (security_)
+      seizure.writes.push_back(
+          {keys::taken(host), Signatures(security_).takeover(host, before.revision)});
+    return try_write(*store_, seizure);
   }));
   return seized;
 }
@@ -262,8 +349,8 @@ Status Registry::remove_host(const Incarnation& seized) {
             is_current(seized),
             Condition::not_written_since(KeyRange::under(keys::vm_on(host)), before.revision),
             Condition::not_written_since(KeyRange::under(keys::moving()), before.revision)}};
-    for (const auto key : {keys::host_record, keys::cordoned, keys::figures, keys::roster,
-                           keys::removals, keys::probed}) {
+    for (const auto key : {keys::host_record, keys::host_signature, keys::cordoned, keys::figures,
+                           keys::roster, keys::removals, keys::probed}) {
       removal.writes.push_back(Write::erase(key(host)));
     }
     return try_write(*store_, removal);

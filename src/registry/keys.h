@@ -4,6 +4,8 @@
 //
 //   hosts/HOST/record         records::Host
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
+//   hosts/HOST/signed         its agent's signature of that record
+//   hosts/HOST/taken          etcd's revision when the name last changed hands, and a signature
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
@@ -23,6 +25,7 @@
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
 //   vms-on/HOST~/UID          the epoch at which a revival took it from HOST, who did, a signature
+//   vms-on/HOST~/UID/proof    that whoever did has had a copy of it
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
@@ -67,6 +70,8 @@ inline std::string hosts() { return "/caravan/hosts/"; }
 inline std::string host(Name host) { return hosts() + host + "/"; }
 inline std::string host_record(Name name) { return host(name) + "record"; }
 inline std::string incarnation(Name name) { return host(name) + "incarnation"; }
+inline std::string host_signature(Name name) { return host(name) + "signed"; }
+inline std::string taken(Name name) { return host(name) + "taken"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string held(Name name) { return host(name) + "held"; }
@@ -91,6 +96,7 @@ inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
 inline std::string vms_on() { return "/caravan/vms-on/"; }
 inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
 inline std::string displaced(Name host, Name uid = "") { return vms_on() + host + "~/" + uid; }
+inline std::string displacers_proof(Name host, Name uid) { return displaced(host, uid) + "/proof"; }
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }

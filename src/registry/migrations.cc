@@ -311,6 +311,11 @@ Result<std::vector<MigrationEntry>> Registry::migrations(const MigrationFilter& 
   return read_migrations(*store_, index.revision, {ids.begin(), ids.end()});
 }
 
+Result<std::vector<std::string>> Registry::open_ids_of(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot index, store_->read({KeyRange::under(keys::open(host))}));
+  return names_under(index, keys::open(host));
+}
+
 Result<std::vector<MigrationEntry>> Registry::open_migrations_of(const std::string& host) {
   ASSIGN_OR_RETURN(const Snapshot index, store_->read({KeyRange::under(keys::open(host))}));
   return read_migrations(*store_, index.revision, names_under(index, keys::open(host)));

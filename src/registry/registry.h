@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -75,12 +76,18 @@ class Registry {
 
   // Hosts.
 
+  // An agent of an earlier release did not sign its record.
+  enum class Records { kAny, kSigned };
   // Takes the next incarnation of the host's name. ALREADY_EXISTS while an agent at another address
   // is alive under it.
-  Result<Incarnation> register_host(records::Host host);
-  // The agent calls this every kAliveInterval. ABORTED tells it that it has been replaced.
+  Result<Incarnation> register_host(records::Host host, Records believed = Records::kAny);
+  // The host's last agent, for its next. A record that is not believed counts as damaged.
+  Result<HostEntry> predecessor(const std::string& name, Records believed);
+  // The agent calls this every kAliveInterval. ABORTED tells it that it has been replaced, by
+  // somebody who has signed that. If it was anybody else, this takes the name back.
   static constexpr Duration kAliveInterval = 1500ms;
   Status keep_alive(const Incarnation& self);
+  Status defend_name(const Incarnation& self);  // The same, without trusting to its lease.
   Status sign_off(const Incarnation& self);
   Status publish_figures(const Incarnation& self, const api::Host& figures);
   Status publish_roster(const Incarnation& self, records::Roster roster);
@@ -143,19 +150,29 @@ class Registry {
   Result<std::vector<records::Vm>> deleted_on(
       const std::string& host, std::span<const records::Vm> vms,
       const std::function<bool(const records::Vm&)>& unsigned_too = nullptr);
+  // For those of `vms` whose tombstones would count but for the expiry of a certificate, when that
+  // was, by uid.
+  Result<std::map<uint64_t, int64_t>> lapsed_tombstones(const std::string& host,
+                                                        std::span<const records::Vm> vms);
+  // Signs anew the valid tombstones of these operators, before they are revoked. Gives their VMs.
+  Result<std::vector<records::Vm>> countersign_tombstones(const std::set<std::string>& operators);
   Status clear_tombstones(const std::string& host, std::span<const VmId> ids);
+  // By uid. A revival counts only if its host has shown that it knows the VM's, if there is one.
+  using Secrets = std::map<uint64_t, std::string>;
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
   // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
-  Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
+  Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms,
+                       const Secrets& secrets = {});
   // Those of the VMs that run on `host` which a signed revival has taken away from it, and for the
   // others any record, signed by nobody, that has given them to another host since they came.
   Result<std::vector<records::Vm>> superseded_vms(const std::string& host,
-                                                  std::span<const records::Vm> vms);
+                                                  std::span<const records::Vm> vms,
+                                                  const Secrets& secrets = {});
   // Records a copy that an operator revives, unless the VM's record has left the epoch at which
   // they saw it. That is 0 if there was none. So of two revivals, only one succeeds. It also
   // fails if the VM's owner is alive, and has given its word for it in the copy's `round`.
   Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
-                   const std::string& round = "");
+                   const std::string& round = "", const std::string& secret = "");
   // Replaces the list of the VMs that are recorded on `self`, and of which it has no copy. No copy
   // can come to it later in the same epoch, so that stays true while the host is away.
   Status record_lacking(const Incarnation& self, std::span<const records::Vm> vms);
@@ -226,6 +243,7 @@ class Registry {
   Result<std::vector<MigrationEntry>> migrations(const MigrationFilter& filter = {});
   // The open migrations that have `host` at either end.
   Result<std::vector<MigrationEntry>> open_migrations_of(const std::string& host);
+  Result<std::vector<std::string>> open_ids_of(const std::string& host);  // Without reading them.
   // Gives up this host's claim on the migrations that were closed before then, except for those
   // that it is still `attending`. A migration is forgotten once both of its hosts have done so.
   Status expire_migrations(const Incarnation& self, int64_t ended_before_unix_ms,

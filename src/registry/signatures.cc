@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/ids.h"
 #include "base/number.h"
 
 namespace caravan {
@@ -36,6 +37,22 @@ std::string text_of_revival(const std::string& id, const records::Vm& vm) {
 
 std::string text_of_abort(const records::Migration& move) { return "abort " + text_of_move(move); }
 
+std::string text_of_takeover(const std::string& host, int64_t revision) {
+  return fmt::format("takeover {} {}", host, revision);
+}
+
+std::string_view next_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(text.size(), line.size() + 1));
+  return line;
+}
+
+std::string sha256(const std::string& text) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data());
+  return {hash.begin(), hash.end()};
+}
+
 }  // namespace
 
 std::string Signatures::tombstone(const records::Vm& vm) {
@@ -43,16 +60,27 @@ std::string Signatures::tombstone(const records::Vm& vm) {
 }
 
 bool Signatures::is_tombstone(std::string_view value, const records::Vm& vm) {
-  const auto next_line = [&] {
-    const std::string_view line = value.substr(0, value.find('\n'));
-    value.remove_prefix(std::min(value.size(), line.size() + 1));
-    return line;
-  };
-  if (next_line() != vm.name()) return false;
+  const std::optional<Certificate> signer = signer_of_tombstone(value, vm);
+  return signer && (!notary_ || signer->check_dates().ok());
+}
+
+std::optional<Certificate> Signatures::signer_of_tombstone(std::string_view value,
+                                                           const records::Vm& vm) {
+  if (next_line(value) != vm.name()) return std::nullopt;
   // One of an earlier release has the name alone.
-  const uint64_t epoch = parse_number<uint64_t>(next_line()).value_or(vm.epoch());
-  return vm.epoch() <= epoch &&
-         signed_by(vm.host(), Operators::kToo, text_of_tombstone(vm, epoch), value);
+  const uint64_t epoch = parse_number<uint64_t>(next_line(value)).value_or(vm.epoch());
+  if (vm.epoch() > epoch) return std::nullopt;
+  if (!notary_) return Certificate{};
+  const Result<Certificate> signer = notary_->past_signer_of(text_of_tombstone(vm, epoch), value);
+  if (!signer.ok() || (signer->holder.role != Principal::Role::kOperator &&
+                       signer->holder != Principal{Principal::Role::kHost, vm.host()}))
+    return std::nullopt;
+  return *signer;
+}
+
+void Signatures::read_tombstone(std::string_view value, records::Vm& vm) {
+  vm.set_name(std::string(next_line(value)));
+  vm.set_epoch(parse_number<uint64_t>(next_line(value)).value_or(0));
 }
 
 records::Word Signatures::sign(const records::Migration& move, records::Word word) {
@@ -80,11 +108,32 @@ bool Signatures::is_abort(std::string_view signature, const records::Migration& 
   return signed_by(move.status().source(), Operators::kNot, text_of_abort(move), signature);
 }
 
+std::string Signatures::takeover(const std::string& host, Revision revision) {
+  return fmt::format("{}\n{}", raw(revision), sign(text_of_takeover(host, raw(revision))));
+}
+
+bool Signatures::is_takeover_since(std::string_view value, const std::string& host,
+                                   Revision revision) {
+  const std::optional<int64_t> taken_at = parse_number<int64_t>(next_line(value));
+  return taken_at && *taken_at > raw(revision) &&
+         signed_by(host, Operators::kToo, text_of_takeover(host, *taken_at), value);
+}
+
+std::string Signatures::host_record(const std::string& record) { return sign("host " + record); }
+
+bool Signatures::is_host_record(std::string_view signature, const std::string& host,
+                                const std::string& record) {
+  if (!notary_) return true;
+  const Result<Certificate> signer = notary_->past_signer_of("host " + record, signature);
+  return signer.ok() && signer->holder == Principal{Principal::Role::kHost, host};
+}
+
+std::string Signatures::proof(const std::string& host, const std::string& secret) {
+  return sha256(fmt::format("proof {} {}", host, secret));
+}
+
 std::string Signatures::digest(const records::Migration& move) {
-  const std::string text = text_of_move(move);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data());
-  return {hash.begin(), hash.end()};
+  return sha256(text_of_move(move));
 }
 
 bool Signatures::signed_by(const std::string& host, Operators operators, const std::string& text,

@@ -9,6 +9,9 @@
 //   revival    the other host's copy     the move's id and the VM       the host that revives
 //   abort      the destination's copies  the move                       a source that has every VM
 //
+// Likewise an agent gives up its host's name only to an operator, or another agent of that host,
+// who has signed that they took it later.
+//
 // None of them ever ceases to be true, so it does no harm to replay one. A forger can choose what a
 // host reads, so a host signs only what it knows from its own guests.
 
@@ -16,6 +19,7 @@
 #include <string>
 
 #include "proto/records.pb.h"
+#include "registry/store.h"
 #include "security/notary.h"
 
 namespace caravan {
@@ -31,6 +35,10 @@ class Signatures {
   // that has been revived elsewhere and has come back.
   std::string tombstone(const records::Vm& vm);
   bool is_tombstone(std::string_view value, const records::Vm& vm);
+  // The certificate under which it was signed, if that is all it takes but may have expired.
+  std::optional<Certificate> signer_of_tombstone(std::string_view value, const records::Vm& vm);
+  // Gives `vm` the name and the epoch that a tombstone's value says.
+  static void read_tombstone(std::string_view value, records::Vm& vm);
 
   records::Word sign(const records::Migration& move, records::Word word);
   bool is_word_of(const std::string& host, const records::Migration& move,
@@ -43,6 +51,17 @@ class Signatures {
   std::string abort(const records::Migration& move);
   bool is_abort(std::string_view signature, const records::Migration& move);
 
+  // The value of keys::taken. A forger cannot turn etcd's revision back, so no earlier one will do.
+  std::string takeover(const std::string& host, Revision revision);
+  bool is_takeover_since(std::string_view value, const std::string& host, Revision revision);
+
+  // It holds after its certificate has expired, since it orders nothing.
+  std::string host_record(const std::string& record);
+  bool is_host_record(std::string_view signature, const std::string& host,
+                      const std::string& record);
+
+  // That `host` knows a VM's secret. It is of no use to any other host.
+  static std::string proof(const std::string& host, const std::string& secret);
   // Of all that a signature covers of a move.
   static std::string digest(const records::Migration& move);
 

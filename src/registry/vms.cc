@@ -75,12 +75,16 @@ Write mark_displaced(const records::Vm& vm, const std::string& reviver, Signatur
                       signatures.revival(taken_from(vm.host(), vm.epoch()), vm))};
 }
 
-bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
+bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, const Registry::Secrets& secrets,
+                  Signatures& signatures) {
+  const std::string uid = std::to_string(vm.uid());
   const std::vector<std::string> mark =
-      absl::StrSplit(snapshot.value_of(keys::displaced(vm.host(), std::to_string(vm.uid()))),
-                     absl::MaxSplits(' ', 2));
+      absl::StrSplit(snapshot.value_of(keys::displaced(vm.host(), uid)), absl::MaxSplits(' ', 2));
   uint64_t epoch = 0;
-  return mark.size() == 3 && absl::SimpleAtoi(mark[0], &epoch) && epoch >= vm.epoch() &&
+  if (mark.size() != 3 || !absl::SimpleAtoi(mark[0], &epoch) || epoch < vm.epoch()) return false;
+  const auto secret = secrets.find(vm.uid());
+  return (secret == secrets.end() || snapshot.has(keys::displacers_proof(vm.host(), uid),
+                                                  Signatures::proof(mark[1], secret->second))) &&
          signatures.is_revival_by(mark[1], taken_from(vm.host(), epoch), vm, mark[2]);
 }
 
@@ -104,11 +108,11 @@ Result<Condition> check_unclaimed(Store& store, const records::Vm& owned, const 
 }
 
 Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms,
-                               Signatures& signatures) {
+                               const Registry::Secrets& secrets, Signatures& signatures) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid())))) continue;
-    if (is_displaced(snapshot, vm, signatures)) continue;
+    if (is_displaced(snapshot, vm, secrets, signatures)) continue;
     const std::string key = keys::vm(vm.name());
     const Snapshot::Entry* const entry = snapshot.find(key);
     const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
@@ -217,6 +221,54 @@ Result<std::vector<records::Vm>> Registry::deleted_on(
   return deleted;
 }
 
+Result<std::map<uint64_t, int64_t>> Registry::lapsed_tombstones(const std::string& host,
+                                                                std::span<const records::Vm> vms) {
+  std::map<uint64_t, int64_t> lapsed;
+  if (vms.empty() || !security_) return lapsed;
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host))}));
+  Signatures signatures(security_);
+  for (const records::Vm& vm : vms) {
+    const std::optional<Certificate> signer = signatures.signer_of_tombstone(
+        snapshot.value_of(keys::tombstone(host, std::to_string(vm.uid()))), vm);
+    if (signer && signer->expired()) lapsed[vm.uid()] = signer->expires_unix_ms;
+  }
+  return lapsed;
+}
+
+Result<std::vector<records::Vm>> Registry::countersign_tombstones(
+    const std::set<std::string>& operators) {
+  std::vector<records::Vm> vms;
+  if (operators.empty() || !security_) return vms;
+  ASSIGN_OR_RETURN(const Snapshot all, store_->read({KeyRange::under(keys::hosts())}));
+  Signatures signatures(security_);
+  std::vector<Transaction> parts;
+  for (const std::string& host : names_under(all, keys::hosts())) {
+    for (const std::string& text : names_under(all, keys::tombstone(host))) {
+      uint64_t uid = 0;
+      if (!absl::SimpleAtoi(text, &uid)) continue;
+      const std::string key = keys::tombstone(host, text);
+      const std::string value = all.value_of(key);
+      records::Vm vm;
+      vm.set_host(host);
+      vm.set_uid(uid);
+      Signatures::read_tombstone(value, vm);
+      const std::optional<Certificate> signer = signatures.signer_of_tombstone(value, vm);
+      if (!signer || !signer->check_dates().ok() || !signer->holder.is_person() ||
+          !operators.contains(signer->holder.name) || !check_name("VM", vm.name()).ok())
+        continue;
+      parts.push_back({.conditions = {Condition::equals(key, value)},
+                       .writes = {{key, signatures.tombstone(vm)}}});
+      vms.push_back(std::move(vm));
+    }
+  }
+  for (const auto some : batches_of<Transaction>(parts, kMaxGroup / 4)) {
+    Transaction write;
+    write.add_parts({some.begin(), some.end()});
+    RETURN_IF_ERROR(store_->transact(write).status());
+  }
+  return vms;
+}
+
 Status Registry::clear_tombstones(const std::string& host, std::span<const VmId> ids) {
   for (const auto batch : batches_of(ids, Transaction::kMaxOperations)) {
     Transaction erasure;
@@ -228,7 +280,8 @@ Status Registry::clear_tombstones(const std::string& host, std::span<const VmId>
   return ok();
 }
 
-Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms) {
+Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms,
+                               const Secrets& secrets) {
   Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
@@ -236,14 +289,15 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
     ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
     ranges.push_back(KeyRange::under(keys::displaced(self.host)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
-      return plan_reinstatement(snapshot, group, signatures);
+      return plan_reinstatement(snapshot, group, secrets, signatures);
     }));
   }
   return ok();
 }
 
 Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& host,
-                                                          std::span<const records::Vm> vms) {
+                                                          std::span<const records::Vm> vms,
+                                                          const Secrets& secrets) {
   std::vector<records::Vm> superseded;
   Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
@@ -253,7 +307,7 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
       const auto known = ownership.vms().find(vm.name());
       const bool elsewhere = known != ownership.vms().end() && known->second.uid() == vm.uid() &&
                              known->second.host() != host && known->second.epoch() >= vm.epoch();
-      if (is_displaced(marks, vm, signatures)) {
+      if (is_displaced(marks, vm, secrets, signatures)) {
         superseded.push_back(vm);
       } else if (elsewhere) {
         superseded.push_back(known->second);
@@ -264,7 +318,7 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
 }
 
 Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
-                           const std::string& round) {
+                           const std::string& round, const std::string& secret) {
   const KeyRange key = KeyRange::only(keys::vm(vm.name()));
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, {key}));
   RETURN_IF_ERROR(ownership.settle(*store_, {&vm, 1}));
@@ -292,6 +346,11 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
       revival.conditions.push_back(silent);
       // The VM's own key will not tell that host anything once the VM has been deleted.
       revival.writes.push_back(mark_displaced(*recorded, self.host, signatures));
+      if (!secret.empty()) {
+        revival.writes.push_back(
+            {keys::displacers_proof(recorded->host(), std::to_string(vm.uid())),
+             Signatures::proof(self.host, secret)});
+      }
     }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();

@@ -1,6 +1,7 @@
 #include "security/api_connections.h"
 
 #include <fcntl.h>
+#include <linux/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -15,6 +16,13 @@ uint64_t address_of(const Endpoint& peer) { return peer.with_port(0).pack(); }
 bool has_ended(const Fd& socket) {
   pollfd request{.fd = socket.get(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;
+}
+
+uint64_t bytes_from(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_bytes_received;
 }
 
 }  // namespace
@@ -47,6 +55,22 @@ void ApiConnections::sweep(Instant now) {
   }
   for (auto each = viewers_.begin(); each != viewers_.end();)
     each = has_ended(each->socket) ? cut(viewers_, each) : std::next(each);
+}
+
+bool ApiConnections::ration() {
+  const MutexLock lock(mutex_);
+  std::multimap<uint64_t, std::pair<List*, List::iterator>, std::greater<>> by_bytes;
+  uint64_t total = 0;
+  for (List* const list : {&unknown_, &viewers_}) {
+    for (auto each = list->begin(); each != list->end(); ++each)
+      total += by_bytes.emplace(bytes_from(each->socket), std::pair(list, each))->first;
+  }
+  for (const auto& [bytes, place] : by_bytes) {
+    if (total <= kMostBytes) break;
+    total -= bytes;
+    cut(*place.first, place.second);
+  }
+  return !unknown_.empty() || !viewers_.empty();
 }
 
 void ApiConnections::make_room(List& list) {

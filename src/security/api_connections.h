@@ -18,6 +18,9 @@ class ApiConnections {
   static constexpr size_t kMostOfAKind = 256;
   // For the handshake and the first call.
   static constexpr Duration kPatience = 10s;
+  // What they may all have sent together. gRPC keeps a request until it is whole, and cancels
+  // anybody's calls once it keeps too much.
+  static constexpr uint64_t kMostBytes = 32 << 20;
 
   // Makes room for it, at the cost of whichever address has the most.
   void add(const Fd& socket, const Endpoint& peer, Instant now);
@@ -25,6 +28,8 @@ class ApiConnections {
   void note(const Endpoint& peer, Principal::Role role);
   // Cuts those whose time is up, and forgets those that have ended.
   void sweep(Instant now);
+  // Cuts those that have sent the most, while that is too much. Returns whether any are left.
+  bool ration();
 
  private:
   struct Connection {

@@ -30,6 +30,7 @@ constexpr size_t kMostBufferBytes = 256 * kMiB;
 constexpr int kMostThreads = 768;
 constexpr int kMostCallsOfAConnection = 256;
 constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kRationInterval = 10ms;  // A fast network brings some 10 MiB in that time.
 
 Status unvetted() { return error(Code::kPermissionDenied, "the call was not vetted"); }
 
@@ -211,9 +212,16 @@ Status ApiServer::admission() {
 
 void ApiServer::accept_all(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "api-accept");
-  for (Instant sweep_at; !stop.stop_requested();) {
-    const bool called = wait_for(listener_.get(), POLLIN, kSweepInterval);
+  bool watchful = false;
+  for (Instant sweep_at, ration_at; !stop.stop_requested();) {
+    const bool called =
+        wait_for(listener_.get(), POLLIN, watchful ? kRationInterval : kSweepInterval);
     const Instant now = Clock::now();
+    if (now >= ration_at) {
+      watchful = gate_->connections.ration();
+      ration_at = now + kRationInterval / 2;
+    }
+    watchful |= called;
     if (now >= sweep_at) {
       gate_->connections.sweep(now);
       sweep_at = now + kSweepInterval / 2;

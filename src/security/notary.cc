@@ -66,6 +66,13 @@ std::string Notary::sign(std::string_view text) {
 }
 
 Result<Principal> Notary::signer_of(std::string_view text, std::string_view signature) {
+  ASSIGN_OR_RETURN(const Certificate signer, past_signer_of(text, signature));
+  if (const Status valid = signer.check_dates(); !valid.ok())
+    return error(Code::kPermissionDenied, "{}", message_of(valid));
+  return signer.holder;
+}
+
+Result<Certificate> Notary::past_signer_of(std::string_view text, std::string_view signature) {
   if (signature.size() < kLengthBytes) return forged();
   const size_t size = size_t{bytes_of(signature)[0]} << 8 | bytes_of(signature)[1];
   signature.remove_prefix(kLengthBytes);
@@ -79,7 +86,7 @@ Result<Principal> Notary::signer_of(std::string_view text, std::string_view sign
 
   const std::string message = std::string(kPreamble).append(text);
   if (!is_signature_of(message, signature.substr(0, size), *signer->certificate)) return forged();
-  return signer->holder;
+  return signer->says;
 }
 
 Result<Notary::Signer> Notary::examine(std::string_view certificate_der) const {
@@ -88,8 +95,10 @@ Result<Notary::Signer> Notary::examine(std::string_view certificate_der) const {
   ERR_clear_error();
   const OpenSsl<X509> authority = parse_certificate(keyring_.credentials()->authority);
   if (!certificate || !signed_by(authority.get(), certificate.get())) return forged();
-  ASSIGN_OR_RETURN(Principal holder, keyring_.vet(to_pem(*certificate)));
-  return Signer{std::move(holder), std::move(certificate)};
+  const Result<Certificate> says = Certificate::parse(to_pem(*certificate));
+  if (!says.ok()) return forged();
+  RETURN_IF_ERROR(keyring_.check_unrevoked(*says));
+  return Signer{*says, std::move(certificate)};
 }
 
 }  // namespace caravan

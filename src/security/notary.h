@@ -26,10 +26,12 @@ class Notary {
   // Fails unless `signature` is one of `text`, under a certificate of the fleet's that has neither
   // been revoked nor expired.
   Result<Principal> signer_of(std::string_view text, std::string_view signature);
+  // The same, but it may have expired.
+  Result<Certificate> past_signer_of(std::string_view text, std::string_view signature);
 
  private:
   struct Signer {
-    Principal holder;
+    Certificate says;
     OpenSsl<X509> certificate;
   };
 

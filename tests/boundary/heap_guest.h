@@ -41,6 +41,7 @@ class HeapGuest final : public GuestInstance,
   uint64_t replies_released() const { return replies_released_; }
 
   Metadata& metadata() override { return metadata_; }
+  Provenance& provenance() override { return provenance_; }
   Execution& execution() override { return *this; }
   GuestMemory& memory() override { return *this; }
   FrameAccount& frames() override { return *this; }
@@ -140,6 +141,7 @@ class HeapGuest final : public GuestInstance,
   FrameStore& store_;
   const std::string boot_;
   Metadata metadata_{};
+  Provenance provenance_{};
 
   bool alive_ = false;
   RunState run_state_ = RunState::kPaused;

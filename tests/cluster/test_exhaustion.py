@@ -68,6 +68,15 @@ def test_viewers_hold_only_so_many_threads(cluster, a):
         assert a.show()["state"] == "ready"
 
 
+def test_a_viewer_cannot_fill_the_apis_buffers(cluster, a):
+    """No request is ever whole, and together they stay under what gRPC would cancel calls at."""
+    with RawGrpc(a.address, cluster.certs / VIEWER) as flooder, pytest.raises(OSError):
+        for _ in range(60):
+            flooder.send_most_of_a_request("/caravan.api.Agent/ListVms", 3 * MIB)
+        flooder.wait_to_be_cut_off()
+    assert a.show()["state"] == "ready"
+
+
 def test_reflection_is_not_for_hosts(cluster, a):
     reflection = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
     list_services = b"\x3a\x00"

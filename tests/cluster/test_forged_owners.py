@@ -1,8 +1,14 @@
 """The rule that stops a second copy of a VM gives a forger no way to stop the only one."""
 
+import socket
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from harness import GuestClient, apply_herd, wait_until
+from harness.daemon import PATIENCE_S
 from harness.intruder import WireStream, connect, data_address, encoded, etcdctl, put, record_at
+from test_misled_hosts import signed_by
 
 VM = "web-0"
 
@@ -82,11 +88,39 @@ def silence(cluster, host):
     assert put(cluster, f"/caravan/hosts/{host.name}/alive", b"1", identity=f"host-{host.name}")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a host that is on a VM's record, and lives, cannot be told from its true owner",
-)
 def test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm(cluster, home):
     silence(cluster, cluster.hosts["c"])
     give_away(cluster, home, "c")
+
+
+def test_nor_does_one_that_signs_a_revival_of_a_vm_which_it_has_never_had(cluster, home):
+    uid = uid_of(cluster)
+    signature = signed_by(cluster.certs / "host-c", f"revival from b at 9 {uid} {VM}")
+    assert put(cluster, f"/caravan/vms-on/b~/{uid}", b"9 c " + signature, identity="host-c")
+    etcdctl(cluster, "host-c", "del", f"/caravan/vms/{VM}")
+    let_look(cluster, home)
+    assert cluster.placement() == {("b", "running")}
+
+
+def test_nor_does_one_that_says_that_it_runs_the_vm_when_it_is_asked(cluster, home):
+    cluster.hosts["c"].kill_agent()
+    claim = encoded("records.Migration", f'vms {{ {record_on(cluster, "c")} }} proofs: "guess"')
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.certs / "host-c.crt", cluster.certs / "host-c.key")
+
+    def lie(listener):
+        with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
+            stream = WireStream(connection)
+            stream.receive("Hello")
+            stream.send(b"")
+            stream.send(claim)
+            while connection.recv(4096):
+                pass
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        listener.settimeout(PATIENCE_S)
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        record = f'name: "c" api_address: "{address}" data_address: "{address}"'
+        assert put(cluster, "/caravan/hosts/c/record", record, "records.Host", "host-c")
+        pool.submit(lie, listener)
+        give_away(cluster, home, "c")

@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from harness import wait_until
 from harness.daemon import PATIENCE_S
@@ -29,17 +30,18 @@ __all__ = ["hosts"]
 TWIN_OF_B = "e47apxx"
 
 
-def signed_by_h1(cluster, text):
-    command = ["openssl", "dgst", "-sha256", "-sign", cluster.certs / "host-h1.key"]
+def signed_by(identity, text):
+    """`identity` is the path of a certificate and key, less their suffixes."""
+    command = ["openssl", "dgst", "-sha256", "-sign", f"{identity}.key"]
     message = f"Caravan's signed order\n{text}".encode()
     signature = subprocess.run(command, input=message, capture_output=True, check=True).stdout
-    certificate = ssl.PEM_cert_to_DER_cert((cluster.certs / "host-h1.crt").read_text())
+    certificate = ssl.PEM_cert_to_DER_cert(Path(f"{identity}.crt").read_text())
     return len(signature).to_bytes(2, "big") + signature + certificate
 
 
-def put_record(cluster, id, source, destination, uid, name="web-0"):
+def put_record(cluster, id, source, destination, uid, name="web-0", epoch=1):
     status = f'id: "{id}" source: "{source}" destination: "{destination}" vms: "{name}"'
-    vm = f'name: "{name}" host: "{source}" uid: {uid} epoch: 1'
+    vm = f'name: "{name}" host: "{source}" uid: {uid} epoch: {epoch}'
     record = f"status {{ {status} }} vms {{ {vm} }} records_leave: true"
     assert put(cluster, f"/caravan/migrations/{id}/record", record, "records.Migration")
 
@@ -47,7 +49,7 @@ def put_record(cluster, id, source, destination, uid, name="web-0"):
 def claim_a_revival(cluster, id, uid):
     """h1 says, under its own signature, that it has revived its copy."""
     erase(cluster, "vms/web-0", "vms-on/a/web-0", "vms-on/b/web-0")
-    signature = signed_by_h1(cluster, f"revival {id} {uid} web-0")
+    signature = signed_by(cluster.certs / "host-h1", f"revival {id} {uid} web-0")
     assert put(cluster, f"/caravan/migrations/{id}/revived/web-0", signature)
 
 

@@ -3,10 +3,14 @@
 import pytest
 import test_forged_endings
 from harness import apply_herd, wait_until
-from harness.intruder import etcdctl, put
+from harness.intruder import data_address, etcdctl, put
 from test_amnesia import back_up
 
 DRAIN = ("drain", "a", "--to", "b")
+
+
+class TwoCopies(AssertionError):
+    """A defect of journal/open.md."""
 
 
 @pytest.fixture
@@ -76,6 +80,79 @@ def test_the_hosts_find_a_second_copy_that_etcd_hides_from_them(cluster, hosts, 
     b.thaw()
     wait_for_quarantine(b, vm)
     assert cluster.placement() == {("a", "running")}
+
+
+def hide(cluster, host):
+    key, true = f"hosts/{host}/record", data_address(cluster, host).encode()
+    ip, port = true.split(b":")
+    record = test_forged_endings.value_of(cluster, key)[:-1]
+    nowhere = record.replace(true, ip + b":" + b"1".zfill(len(port)))
+    assert put(cluster, f"/caravan/{key}", nowhere, identity="operator")
+
+
+def revive_unseen_by_b(cluster, vm):
+    """Leaves `b` frozen, with a copy that it will take for the only one."""
+    id = drain_until(cluster, "confirmed")
+    give_up_on_b(cluster, id)
+    index = f"vms-on/b/{vm}"
+    owned = test_forged_endings.value_of(cluster, index)[:-1]
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    assert put(cluster, f"/caravan/{index}", owned, identity="operator")
+    return id
+
+
+def test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too(cluster, hosts, vm):
+    a, b = hosts
+    revive_unseen_by_b(cluster, vm)
+    hide(cluster, "a")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    assert (a.show()["vms"], a.show()["vms_set_aside"]) == (1, [])
+
+
+def run_on_both_while_a_has_no_agent(cluster, hosts, vm):
+    a, b = hosts
+    id = revive_unseen_by_b(cluster, vm)
+    a.kill_agent()
+    b.thaw()
+    wait_until(lambda: f"migration={id} state=committed" in b.log(), "b to run its copy")
+
+
+def test_and_though_both_agents_restart_before_they_have_compared(cluster, hosts, vm):
+    a, b = hosts
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    b.kill_agent()
+    a.start()
+    hide(cluster, "a")
+    b.start()
+    wait_for_quarantine(b, vm)
+    assert not a.show()["vms_set_aside"]
+
+
+def test_and_though_it_is_on_its_way_to_a_third_host(cluster, hosts, vm):
+    a, b = hosts
+    cluster.add_host("c")
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    id = cluster.begin("drain", "b", "--to", "c", "--bandwidth", "1mbit", "--mode", "precopy")
+    cluster.cli("migration", "pause", id)
+    a.start()
+    wait_for_quarantine(b, vm)
+    assert "must not move" in cluster.outcome(id)["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="neither host knows of the other")
+def test_and_though_it_has_got_there(cluster, hosts, vm):
+    a, _ = hosts
+    c = cluster.add_host("c")
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    owned = test_forged_endings.value_of(cluster, f"vms-on/b/{vm}")[:-1]
+    assert put(cluster, f"/caravan/vms/{vm}", owned, identity="operator")
+    cluster.cli("drain", "b", "--to", "c")
+    a.start()
+    try:
+        wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
+    except AssertionError as never:
+        raise TwoCopies from never
 
 
 def test_a_source_that_finds_its_vm_given_away_stops_it_and_can_revive_it(cluster, hosts, vm):

@@ -17,8 +17,11 @@ class Upgrade : public Stage {
     release();
     AWAIT(copy(vms[1], destination).is(Standing::kInDoubt));
     source.kill_agent();
-    for (const std::string& vm : vms)
-      AgentArea::of(copy(vm, source).region()).metadata.quarantined = true;
+    for (const std::string& vm : vms) {
+      Metadata& metadata = AgentArea::of(copy(vm, source).region()).metadata;
+      metadata.quarantined = true;
+      metadata.route = 0;  // It knew of none.
+    }
     records::Migration record = world.etcd.truth().migration(move->id).value().record;
     record.clear_records_leave();
     const Transaction rewrite{

@@ -30,6 +30,7 @@ namespace caravan {
 namespace {
 
 constexpr int kThreadsOfAMigration = 36;  // At either end, with all of its streams.
+constexpr Duration kDefenceInterval = 1min;
 
 Status check(const AgentOptions& options) {
   constexpr uint64_t kMostBytes = 4096 * kGiB;
@@ -159,7 +160,7 @@ Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
   const auto attempt = [&]() -> Result<Incarnation> {
     RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
     if (!has_guests) RETURN_IF_ERROR(confirm_machine(registry, options));
-    return registry.register_host(record);
+    return registry.register_host(record, records_to_believe(options));
   };
   Result<Incarnation> self;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
@@ -196,11 +197,18 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
                        EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
                        const sigset_t& endings) {
+  Instant defence_due = Clock::now() + kDefenceInterval;
   // The time that a failure took counts, so that an agent which is cut off is always asking.
   for (Instant due = Clock::now() + Registry::kAliveInterval;
        pause_unless_ended(endings, std::max(due - Clock::now(), Duration::zero()));) {
     due = Clock::now() + Registry::kAliveInterval;
-    const Status alive = host.registry.keep_alive(host.self);
+    Status alive = host.registry.keep_alive(host.self);
+    // A forger can take the name and leave the lease.
+    if (alive.ok() && host.security && Clock::now() >= defence_due) {
+      defence_due = Clock::now() + kDefenceInterval;
+      const Status defended = host.registry.defend_name(host.self);
+      if (absl::IsAborted(defended)) alive = defended;
+    }
     if (alive.code() == Code::kAborted) quit(alive);
     monitor.note_registry(alive.ok());
     host.note_registry(alive.ok());
@@ -225,18 +233,30 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
   Templates templates(host, folder);
-  Reconciler reconciler(host, challenger(host, ports.tls()));
+  Reconciler reconciler(host, challenger(host, ports.peers(), ports.tls()));
   Migrations migrations(host, [&](const api::Migration& status) {
     events.note_ending(status);
     reconciler.alert();
   });
 
+  // A step can fail because a forger has taken the host's name, and is then repeated.
   const auto catch_up = [&](const std::function<Status()>& step) {
-    if (const Status status = once_etcd_answers(endings, step); !status.ok()) quit(status);
+    const Status status = once_etcd_answers(endings, [&] {
+      Status done = step();
+      if (!absl::IsAborted(done) || !host.security) return done;
+      RETURN_IF_ERROR(host.registry.defend_name(host.self));
+      return Status(Code::kUnavailable, done.message());
+    });
+    if (!status.ok()) quit(status);
   };
   catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
   catch_up([&] { return migrations.recover(); });
-  catch_up([&] { return reconciler.reconcile(); });
+  catch_up([&] {
+    const Status reconciled = reconciler.reconcile();
+    if (absl::IsUnavailable(reconciled) || absl::IsAborted(reconciled)) return reconciled;
+    if (!reconciled.ok()) spdlog::warn("{}", message_of(reconciled));  // It will be tried again.
+    return ok();
+  });
   orphans.end_forwarders();
   guest_ports.open([&](const PortBlocks::Choice& choose) {
     return host.registry.hold_ports(host.self, options.listen.ip(), GuestPorts::kCooldown, choose);
@@ -299,7 +319,7 @@ Status run_agent(const AgentOptions& options) {
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   uptime.take_over(spawner, std::move(orphans.sentinels));
-  NativePlatform platform(tls);
+  NativePlatform platform(tls, ports.peers().own_address());
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
   GuestProcesses processes(lock, store->arena(), spawner, guest_ports);
@@ -314,6 +334,7 @@ Status run_agent(const AgentOptions& options) {
   // The residents are served from here on. All else waits for etcd.
   if (!self.ok()) self = join_fleet(registry, options, record, has_guests, endings);
   if (!self.ok()) quit(self.status());
+  remember_signing(options);
   Host host{platform, lock,           hypervisor,         registry,
             *self,    options.labels, guest_log(options), options.security};
   serve(options, host, ports, guest_ports, orphans, events, notices, uptime, setback, endings);

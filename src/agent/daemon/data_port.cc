@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <semaphore>
 
 #include "base/threads.h"
 #include "migration/transport/greeting.h"
@@ -12,22 +11,22 @@
 namespace caravan {
 
 void DataPort::serve(const Fd& listener) {
-  // Strangers can hold up only this many threads, each for a few seconds.
-  std::counting_semaphore<> greeters(256);
   while (true) {
     wait_for(listener.get(), POLLIN, 1h);
-    greeters.acquire();
-    start_thread([this, &greeters, socket = std::make_shared<Fd>(accept_from(listener))] {
+    greeters_.acquire();
+    start_thread([this, socket = std::make_shared<Fd>(accept_from(listener))] {
       const Status admitted = *socket ? admit_caller(std::move(*socket)) : ok();
       if (!admitted.ok())
         spdlog::warn("turned away a caller on the data port: {}", message_of(admitted));
-      greeters.release();
+      greeters_.release();
     });
   }
 }
 
 Status DataPort::admit_caller(Fd socket) {
   ASSIGN_OR_RETURN(Caller caller, answer(std::move(socket), tls_, kSilenceLimit));
+  if (!caller.hello.migration().empty())
+    peers_.note(caller.hello.source(), caller.hello.comparison_address());
   if (caller.hello.stream() == wire::Hello::TEMPLATE) {
     MutexLock lock(mutex_);
     caller.stream->draw_on(allowance_of(caller.hello.source()));

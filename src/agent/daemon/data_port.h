@@ -2,8 +2,10 @@
 
 #include <map>
 #include <memory>
+#include <semaphore>
 #include <string>
 
+#include "agent/daemon/peers.h"
 #include "agent/daemon/template_exchange.h"
 #include "agent/host/migrations.h"
 #include "base/mutex.h"
@@ -13,11 +15,11 @@
 namespace caravan {
 
 // Answers the sources that connect to this host, and gathers each one's streams into a link.
-// Hosts that fetch a template come here too.
+// Hosts that fetch a template or compare their VMs come here too.
 class DataPort {
  public:
-  DataPort(Migrations& migrations, TemplateExchange& exchange, TlsContext tls)
-      : migrations_(migrations), exchange_(exchange), tls_(std::move(tls)) {}
+  DataPort(Migrations& migrations, TemplateExchange& exchange, Peers& peers, TlsContext tls)
+      : migrations_(migrations), exchange_(exchange), peers_(peers), tls_(std::move(tls)) {}
 
   [[noreturn]] void serve(const Fd& listener);
 
@@ -28,7 +30,10 @@ class DataPort {
 
   Migrations& migrations_;
   TemplateExchange& exchange_;
+  Peers& peers_;
   const TlsContext tls_;
+  // Strangers can hold up only this many threads, each for a few seconds.
+  std::counting_semaphore<> greeters_{256};
   Mutex mutex_;
   // By source, id and attempt, so that no host can put a stream into another's migration.
   std::map<std::tuple<std::string, std::string, uint32_t>, std::weak_ptr<Link>> links_

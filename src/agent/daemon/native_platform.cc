@@ -101,7 +101,9 @@ uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
 Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
                                                       size_t bulk_streams) {
   const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
-  RETURN_IF_ERROR(caravan::dial(*link, peer, hello, bulk_streams, tls_, kSilenceLimit));
+  wire::Hello full = hello;
+  full.set_comparison_address(comparison_address_);
+  RETURN_IF_ERROR(caravan::dial(*link, peer, full, bulk_streams, tls_, kSilenceLimit));
   return link;
 }
 

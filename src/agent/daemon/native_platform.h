@@ -42,7 +42,8 @@ class NativeLock final : public HostLock {
 
 class NativePlatform final : public Platform {
  public:
-  explicit NativePlatform(TlsContext tls) : tls_(std::move(tls)) {}
+  NativePlatform(TlsContext tls, std::string comparison_address)
+      : tls_(std::move(tls)), comparison_address_(std::move(comparison_address)) {}
 
   void spawn(const char* name, std::function<void()> body) override;
   std::unique_ptr<Wakeup> make_wakeup() override;
@@ -54,6 +55,7 @@ class NativePlatform final : public Platform {
 
  private:
   const TlsContext tls_;
+  const std::string comparison_address_;
 };
 
 }  // namespace caravan

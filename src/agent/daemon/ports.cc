@@ -12,8 +12,10 @@ namespace caravan {
 
 Status Ports::listen() {
   RETURN_IF_ERROR(listen_for_api());
+  if (options_.http) RETURN_IF_ERROR(listen_for_http(*options_.http));
+  ASSIGN_OR_RETURN(comparison_listener_, peers_.listen(options_.listen));
   ASSIGN_OR_RETURN(data_listener_, listen_on(options_.listen.with_port(0)));
-  return options_.http ? listen_for_http(*options_.http) : ok();
+  return ok();
 }
 
 Status Ports::listen_for_api() {
@@ -34,11 +36,12 @@ Status Ports::listen_for_http(Endpoint address) {
 void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
-  std::thread([this, &migrations, &exchange] {
-    DataPort(migrations, exchange, tls_).serve(data_listener_);
-  }).detach();
+  peers_.save();
+  const auto data_port = std::make_shared<DataPort>(migrations, exchange, peers_, tls_);
+  for (const Fd* const listener : {&data_listener_, &comparison_listener_})
+    std::thread([data_port, listener] { data_port->serve(*listener); }).detach();
   std::thread([this, &host, &migrations] {
-    compare_with_sources(host, migrations, tls_);
+    compare_with_peers(host, migrations, peers_, tls_);
   }).detach();
   monitor_.open(host, migrations, census);
   service_.open(host, templates, exchange, migrations, census);

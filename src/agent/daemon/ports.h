@@ -4,13 +4,15 @@
 
 #include "agent/daemon/agent.h"
 #include "agent/daemon/monitor.h"
+#include "agent/daemon/peers.h"
 #include "agent/daemon/service.h"
 #include "migration/transport/tls.h"
 #include "security/api_server.h"
 
 namespace caravan {
 
-// Where an agent listens: for the API, for other agents' data, and for HTTP if that was asked for.
+// Where an agent listens: for the API, for other agents' data and their comparisons, and for HTTP
+// if that was asked for.
 //
 // They are bound before anything else, so that a port in use is found out while it is still safe to
 // return. Until `open`, callers are told that the agent is starting, or are left to wait.
@@ -21,6 +23,7 @@ class Ports {
         Uptime& uptime)
       : options_(options),
         tls_(tls),
+        peers_(options.name, options.state_dir / (options.name + ".peers")),
         service_(options.security, events, notices, uptime),
         monitor_(events, notices) {}
 
@@ -31,6 +34,7 @@ class Ports {
   Endpoint api_address() const { return api_->address(); }
   Endpoint data_address() const { return Endpoint::of_socket(data_listener_); }
   const TlsContext& tls() const { return tls_; }
+  const Peers& peers() const { return peers_; }
   Monitor& monitor() { return monitor_; }
 
  private:
@@ -39,10 +43,12 @@ class Ports {
 
   const AgentOptions& options_;
   const TlsContext& tls_;
+  Peers peers_;
   std::optional<TemplateExchange> exchange_;
   Service service_;
   std::unique_ptr<ApiServer> api_;
   Fd data_listener_;
+  Fd comparison_listener_;
   Monitor monitor_;
   std::unique_ptr<HttpServer> http_;
 };

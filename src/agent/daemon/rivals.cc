@@ -9,12 +9,16 @@
 #include <thread>
 
 #include "agent/host/quarantine.h"
+#include "base/threads.h"
 #include "migration/protocol/timing.h"
+#include "registry/access.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
 
 constexpr Duration kPause = 2s;
+constexpr size_t kMostCallsAtOnce = 16;
 
 // Those of the named VMs that run here.
 records::Migration claim_to(const Host& host, const auto& names) {
@@ -22,22 +26,34 @@ records::Migration claim_to(const Host& host, const auto& names) {
   records::Migration claim;
   for (const std::string& name : names) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(name);
-    if (vm && vm->metadata().standing == Standing::kResident && vm->alive())
-      *claim.add_vms() = host.record_of(*vm);
+    if (!vm || !runs_as_own(*vm)) continue;
+    *claim.add_vms() = host.record_of(*vm);
+    claim.add_proofs(Signatures::proof(host.name(), vm->provenance().secret.str()));
   }
   return claim;
 }
 
-void stop_for(const std::string& peer, std::string_view why, Vm& vm) REQUIRES(host_lock) {
-  quarantine_resident(vm);
-  spdlog::warn(
-      "VM {0} is stopped and put in quarantine, because {1} {2}; see `caravan vm show {0}`, and "
-      "then `caravan vm discard` or `caravan vm revive`",
-      vm.name(), peer, why);
-}
-
 bool last_moved(const Vm& vm, const std::string& source, const std::string& destination) {
   return vm.metadata().route == route_of(source, destination);
+}
+
+bool last_moved_between(const Vm& vm, const std::string& one, const std::string& other) {
+  return last_moved(vm, one, other) || last_moved(vm, other, one);
+}
+
+// The epoch in which `peer` says that it runs the VM, if it may be believed. Of a VM that has no
+// secret, any host is believed that has been `asked`.
+std::optional<uint64_t> claimed_epoch(const Host& host, const std::string& peer,
+                                      const records::Migration& claim, const Vm& vm, bool asked) {
+  const auto theirs = std::ranges::find(claim.vms(), raw(vm.metadata().id), &records::Vm::uid);
+  if (theirs == claim.vms().end()) return std::nullopt;
+  const int index = static_cast<int>(theirs - claim.vms().begin());
+  const std::string secret = vm.provenance().secret.str();
+  const bool proven = secret.empty() ? asked
+                                     : index < claim.proofs_size() &&
+                                           claim.proofs(index) == Signatures::proof(peer, secret);
+  if (!proven && !last_moved_between(vm, host.name(), peer)) return std::nullopt;
+  return theirs->epoch();
 }
 
 // Returns whether that has settled it. A copy that is busy may yet run.
@@ -46,15 +62,9 @@ bool give_way(Host& host, const std::string& peer, const records::Migration& cla
   bool settled = true;
   for (const records::Vm& theirs : claim.vms()) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(theirs.name());
-    if (!vm || raw(vm->metadata().id) != theirs.uid() ||
-        raw(vm->metadata().epoch) >= theirs.epoch() || is_quarantined(*vm))
-      continue;
-    if (!last_moved(*vm, host.name(), peer) && !last_moved(*vm, peer, host.name())) continue;
-    if (!vm->idle()) {
-      settled = false;
-    } else if (vm->alive()) {
-      stop_for(peer, "runs it too, and got it later", *vm);
-    }
+    if (!vm || is_quarantined(*vm) || !may_have_rival(*vm)) continue;
+    if (claimed_epoch(host, peer, claim, *vm, /*asked=*/false) > raw(vm->metadata().epoch))
+      settled &= put_aside(*vm, peer + " runs it too, and got it later");
   }
   return settled;
 }
@@ -73,99 +83,164 @@ Result<records::Migration> hear(Stream& stream) {
   return claim;
 }
 
-Result<records::Migration> exchange_claims(Host& host, const HostEntry& peer,
-                                           const std::string& occasion,
-                                           const records::Migration& ours, const TlsContext& tls) {
-  ASSIGN_OR_RETURN(const Endpoint address, Endpoint::parse(peer.record.data_address()));
+Result<std::unique_ptr<Stream>> call(Host& host, const Peers& peers, const std::string& peer,
+                                     const TlsContext& tls) {
   wire::Hello hello;
   hello.set_source(host.name());
-  hello.set_migration(occasion);
+  hello.set_migration("comparison");
   hello.set_stream(wire::Hello::TEMPLATE);
-  ASSIGN_OR_RETURN(const std::unique_ptr<Stream> stream,
-                   greet({peer.record.name(), address}, hello, tls, kSilenceLimit));
-  RETURN_IF_ERROR(say(*stream, ours));
+  hello.set_comparison_address(peers.own_address());
+  if (const Result<Endpoint> known = Endpoint::parse(peers.address_of(peer)); known.ok()) {
+    Result<std::unique_ptr<Stream>> stream = greet({peer, *known}, hello, tls, kSilenceLimit);
+    if (stream.ok()) return stream;
+  }
+  ASSIGN_OR_RETURN(const HostEntry entry, host.registry.host(peer));
+  ASSIGN_OR_RETURN(const Endpoint recorded, Endpoint::parse(entry.record.data_address()));
+  return greet({peer, recorded}, hello, tls, kSilenceLimit);
+}
+
+Result<records::Migration> exchange_claims(Host& host, const Peers& peers, const std::string& peer,
+                                           std::span<const std::string> names,
+                                           const TlsContext& tls) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<Stream> stream, call(host, peers, peer, tls));
+  RETURN_IF_ERROR(say(*stream, claim_to(host, names)));
   return hear(*stream);
 }
 
-// Returns whether there is no need to ask again.
-Result<bool> compare(Host& host, const api::Migration& status, const TlsContext& tls) {
-  const records::Migration ours = claim_to(host, status.vms());
-  if (ours.vms().empty()) return true;
-  ASSIGN_OR_RETURN(const HostEntry source, host.registry.host(status.source()));
-  ASSIGN_OR_RETURN(const records::Migration theirs,
-                   exchange_claims(host, source, status.id(), ours, tls));
-  return give_way(host, status.source(), theirs) && !theirs.status().in_doubt();
+// Returns whether there is no need to ask again. Any VM may have been the peer's, since a later
+// migration of it leaves no trace of the last.
+Result<bool> compare(Host& host, Peers& peers, const std::string& peer, const TlsContext& tls) {
+  std::vector<std::string> names;
+  bool settled = true;
+  bool any_of_peer = false;
+  {
+    const Locked locked(host.lock);
+    for (const auto& vm : host.hypervisor.select(may_have_rival)) {
+      if (runs_as_own(*vm)) names.push_back(vm->name());
+      any_of_peer |= last_moved_between(*vm, host.name(), peer);
+    }
+  }
+  for (const auto some : batches_of<std::string>(names, Registry::kMaxGroup)) {
+    ASSIGN_OR_RETURN(const records::Migration theirs,
+                     exchange_claims(host, peers, peer, some, tls));
+    settled &= give_way(host, peer, theirs) && !theirs.status().in_doubt();
+  }
+  if (settled && !any_of_peer) peers.forget(peer);
+  return settled;
 }
 
-// etcd gives `recorded` to `owner`. A host that cannot be asked is taken to run a VM if it shows
-// signs of life, or if the VM's last migration was to it. The reconciler brings up the others
-// again.
-void challenge(Host& host, const std::string& owner, const std::vector<records::Vm>& recorded,
-               const TlsContext& tls) {
-  const Result<HostEntry> peer = host.registry.host(owner);
+// etcd gives `recorded` to `owner`. A host that cannot be asked is taken to run a VM if the VM's
+// last migration was to it, or if it shows signs of life and would be believed without a proof. The
+// reconciler brings up the others again.
+void challenge(Host& host, const Peers& peers, const std::string& owner,
+               const std::vector<records::Vm>& recorded, const TlsContext& tls) {
   std::vector<std::string> names;
   for (const records::Vm& vm : recorded) names.push_back(vm.name());
-  const Result<records::Migration> theirs =
-      peer.ok() ? exchange_claims(host, *peer, "challenge", claim_to(host, names), tls)
-                : peer.status();
+  const Result<records::Migration> theirs = exchange_claims(host, peers, owner, names, tls);
+  const bool alive = !theirs.ok() && host.registry.host(owner).value_or(HostEntry()).alive;
   const Locked locked(host.lock);
   for (const records::Vm& record : recorded) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(record.name());
-    if (!vm || !vm->idle() || !vm->alive()) continue;
-    const auto outranks = [&](const records::Vm& other) {
-      return other.uid() == raw(vm->metadata().id) && other.epoch() >= raw(vm->metadata().epoch);
-    };
-    if (!outranks(record)) continue;
-    if (theirs.ok() && std::ranges::any_of(theirs->vms(), outranks)) {
-      stop_for(owner, "runs it too, and etcd gives it to that host", *vm);
-    } else if (!theirs.ok() &&
-               ((peer.ok() && peer->alive) || last_moved(*vm, host.name(), owner))) {
-      stop_for(owner, "does not answer, and etcd gives it to that host", *vm);
+    if (!vm || !runs_as_own(*vm) || raw(vm->metadata().id) != record.uid()) continue;
+    const uint64_t epoch = raw(vm->metadata().epoch);
+    if (record.epoch() < epoch) continue;
+    const bool credible = vm->provenance().secret.empty() || last_moved(*vm, owner, host.name());
+    if (theirs.ok() && claimed_epoch(host, owner, *theirs, *vm, /*asked=*/true) >= epoch) {
+      put_aside(*vm, owner + " runs it too, and etcd gives it to that host");
+    } else if (!theirs.ok() && ((alive && credible) || last_moved(*vm, host.name(), owner))) {
+      put_aside(*vm, owner + " does not answer, and etcd gives it to that host");
     } else {
-      spdlog::warn("VM {} runs on: etcd gives it to {}, which has not said that it runs it",
+      spdlog::warn("VM {} runs on: etcd gives it to {}, which has not shown that it runs it",
                    vm->name(), owner);
     }
   }
 }
 
+// Finds the peers with which there is something new to compare.
+class Occasions {
+ public:
+  std::set<std::string> since_last_look(const Host& host, const Migrations& migrations,
+                                        const Peers& peers) {
+    std::set<std::string> found;
+    const std::set<std::string> ended = std::exchange(ended_, {});
+    for (const api::Migration& status : migrations.history().latest) {
+      if (status.destination() != host.name() || !is_final(status)) continue;
+      ended_.insert(status.id());
+      if (!ended.contains(status.id())) found.insert(status.source());
+    }
+    const std::set<std::string> names = peers.names();
+    if (std::exchange(first_, false)) found.insert(names.begin(), names.end());
+    const std::set<uint32_t> routes = routes_of_newcomers(host);
+    if (routes.empty()) return found;
+    for (const std::string& peer : names) {
+      if (routes.contains(route_of(host.name(), peer)) ||
+          routes.contains(route_of(peer, host.name())))
+        found.insert(peer);
+    }
+    return found;
+  }
+
+ private:
+  // Of the VMs that have come to rest here in a new epoch.
+  std::set<uint32_t> routes_of_newcomers(const Host& host) {
+    const Locked locked(host.lock);
+    std::set<uint32_t> routes;
+    const auto before = std::exchange(residents_, {});
+    for (const auto& vm : host.hypervisor.select(may_have_rival)) {
+      const std::pair copy{vm->metadata().id, vm->metadata().epoch};
+      if (!vm->idle() && !before.contains(copy)) continue;
+      residents_.insert(copy);
+      if (!before.contains(copy)) routes.insert(vm->metadata().route);
+    }
+    return routes;
+  }
+
+  bool first_ = true;
+  std::set<std::string> ended_;
+  std::set<std::pair<VmId, Epoch>> residents_;
+};
+
 }  // namespace
 
-void compare_with_sources(Host& host, const Migrations& migrations, const TlsContext& tls) {
+void compare_with_peers(Host& host, const Migrations& migrations, Peers& peers,
+                        const TlsContext& tls) {
   struct Due {
-    api::Migration status;
     Instant since;
     Instant next;
+    bool settled = false;
   };
   ::pthread_setname_np(::pthread_self(), "rivals");
   std::map<std::string, Due> due;
-  for (std::set<std::string> seen;; std::this_thread::sleep_for(kPause)) {
-    const std::set<std::string> before = std::exchange(seen, {});
-    for (const api::Migration& status : migrations.history().latest) {
-      if (status.destination() != host.name() || !is_final(status)) continue;
-      seen.insert(status.id());
-      if (!before.contains(status.id())) due[status.id()] = {status, Clock::now(), {}};
-    }
-    for (auto each = due.begin(); each != due.end();) {
-      auto& [status, since, next] = each->second;
-      const bool asks = Clock::now() >= next;
+  for (Occasions occasions;; std::this_thread::sleep_for(kPause)) {
+    for (const std::string& peer : occasions.since_last_look(host, migrations, peers))
+      due[peer] = {Clock::now(), {}};
+    std::vector<Task> calls;
+    for (auto& each : due) {
+      if (Clock::now() < each.second.next) continue;
       // A source is often switched off after its drain, perhaps for good.
-      if (asks) next = Clock::now() + std::min<Duration>((Clock::now() - since) / 16, 5min);
-      each = asks && compare(host, status, tls).value_or(false) ? due.erase(each) : std::next(each);
+      each.second.next =
+          Clock::now() + std::min<Duration>((Clock::now() - each.second.since) / 16, 5min);
+      if (calls.size() == kMostCallsAtOnce) calls.clear();
+      calls.emplace_back([&host, &peers, &tls, &each] {
+        each.second.settled = compare(host, peers, each.first, tls).value_or(false);
+      });
     }
+    calls.clear();
+    std::erase_if(due, [](const auto& each) { return each.second.settled; });
   }
 }
 
-Reconciler::Challenge challenger(Host& host, const TlsContext& tls) {
+Reconciler::Challenge challenger(Host& host, const Peers& peers, const TlsContext& tls) {
   const auto busy = std::make_shared<std::atomic<bool>>(false);
-  return [&host, &tls, busy](const std::vector<records::Vm>& records) {
+  return [&host, &peers, &tls, busy](const std::vector<records::Vm>& records) {
     if (busy->exchange(true)) return;
     std::map<std::string, std::vector<records::Vm>> by_owner;
     for (const records::Vm& record : records) {
       std::vector<records::Vm>& group = by_owner[record.host()];
       if (group.size() < Registry::kMaxGroup) group.push_back(record);
     }
-    host.platform.spawn("challenge", [&host, &tls, busy, by_owner] {
-      for (const auto& [owner, recorded] : by_owner) challenge(host, owner, recorded, tls);
+    host.platform.spawn("challenge", [&host, &peers, &tls, busy, by_owner] {
+      for (const auto& [owner, recorded] : by_owner) challenge(host, peers, owner, recorded, tls);
       *busy = false;
     });
   };

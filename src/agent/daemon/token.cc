@@ -23,6 +23,10 @@ std::string authority_of(const AgentOptions& options) {
   return options.security ? options.security->credentials()->authority : "";
 }
 
+std::filesystem::path signing_file(const AgentOptions& options) {
+  return options.state_dir / (options.name + ".signs");
+}
+
 // Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
 std::string derived_token(const AgentOptions& options) {
   std::error_code unknown;
@@ -55,6 +59,16 @@ void remember_token(const AgentOptions& options, const std::string& token) {
                token_file(options).string());
 }
 
+Registry::Records records_to_believe(const AgentOptions& options) {
+  std::error_code unknown;
+  return std::filesystem::exists(signing_file(options), unknown) ? Registry::Records::kSigned
+                                                                 : Registry::Records::kAny;
+}
+
+void remember_signing(const AgentOptions& options) {
+  if (options.security) std::ofstream(signing_file(options), std::ios::app).flush();
+}
+
 std::vector<std::string> marks_of(const AgentOptions& options) {
   const std::string host = fmt::format("{}\n{}\n", options.name, authority_of(options));
   std::vector<std::string> marks = {host + options.etcd_urls};
@@ -69,7 +83,7 @@ Result<std::string> token_of_guests(const AgentOptions& options, const Search& s
 
 Result<std::string> recorded_token(Registry& registry, const AgentOptions& options,
                                    const Search& search) {
-  const Result<HostEntry> known = registry.host(options.name);
+  const Result<HostEntry> known = registry.predecessor(options.name, records_to_believe(options));
   if (known.ok()) return known->record.token();
   if (!absl::IsNotFound(known.status()) && !absl::IsDataLoss(known.status())) return known.status();
   return token_of_guests(options, search);
@@ -114,7 +128,7 @@ Whereabouts whereabouts_of(Endpoint agent) {
 
 Status confirm_machine(Registry& registry, const AgentOptions& options,
                        const std::function<Whereabouts(Endpoint)>& locate) {
-  const Result<HostEntry> known = registry.host(options.name);
+  const Result<HostEntry> known = registry.predecessor(options.name, records_to_believe(options));
   if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status())) return ok();
   RETURN_IF_ERROR(known.status());
   const Result<Endpoint> last = Endpoint::parse(known->record.api_address());

@@ -23,6 +23,10 @@ std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
+// Once an agent of the host has signed its record in etcd, one that is not signed is a forgery.
+Registry::Records records_to_believe(const AgentOptions& options);
+void remember_signing(const AgentOptions& options);
+
 // The host's marks (claim.h): its name and authority with its address, and the same with its etcd.
 // No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);

@@ -158,7 +158,10 @@ std::optional<api::Migration> Inbound::status() const {
 std::optional<MigrationEntry> Inbound::read(const std::string& id) const {
   Result<MigrationEntry> entry;
   driver_.insist([&] { return (entry = host_.registry.migration(id)).status(); }).IgnoreError();
-  return entry.ok() ? std::optional(*entry) : std::nullopt;
+  if (entry.ok()) return *entry;
+  const Locked locked(host_.lock);
+  quarantine_unsettled(host_, id);
+  return std::nullopt;
 }
 
 // The whole comes first, because no round can be opened once that has an outcome.

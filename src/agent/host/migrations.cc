@@ -181,9 +181,14 @@ Result<std::shared_ptr<Outbound>> Migrations::find(const std::string& id) const 
 
 // After a restart its rounds are taken up on their own.
 Result<api::Migration> Migrations::cancel(const std::string& id, const std::string& reason) {
+  MutexLock lock(mutex_);
+  std::set<std::string> waiting = backlog_;
+  lock.unlock();
+  std::erase_if(waiting, [&](const std::string& each) { return migration_of(each) != id; });
+  for (const std::string& each : waiting) RETURN_IF_ERROR(take_from_backlog(each));
   ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> whole, find(id));
   whole->cancel(reason);
-  MutexLock lock(mutex_);
+  lock.lock();
   const auto all = outbound_;
   lock.unlock();
   for (const auto& [each, outbound] : all) {

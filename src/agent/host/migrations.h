@@ -65,6 +65,8 @@ class Migrations {
   void launch(const std::shared_ptr<Inbound>& inbound, std::function<void()> run);
   void remember(const api::Migration& status) REQUIRES(mutex_);
   void take_up(std::vector<MigrationEntry> entries) REQUIRES(host_lock);
+  void work_off_backlog(std::set<std::string> under_way);
+  Status take_from_backlog(const std::string& id);
 
   Host& host_;
   const Listener on_ending_;
@@ -72,6 +74,7 @@ class Migrations {
   std::map<std::string, std::shared_ptr<Outbound>> outbound_ GUARDED_BY(mutex_);
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.
   std::set<std::shared_ptr<Inbound>> inbound_ GUARDED_BY(mutex_);
+  std::set<std::string> backlog_ GUARDED_BY(mutex_);  // Left open, and not yet taken up.
   History past_ GUARDED_BY(mutex_);
 };
 

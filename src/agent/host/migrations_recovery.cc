@@ -13,11 +13,24 @@
 namespace caravan {
 namespace {
 
+// Anybody can write a record that has left no copy here, and each takes a thread until it ends.
+constexpr size_t kMostWithoutCopies = 32;
+constexpr Duration kBacklogInterval = 500ms;
+
 // Whether etcd has lost the migration's record or its commit. Then it can settle nothing.
 bool has_forgotten(const Host& host, const MigrationEntry& entry, const Vm& member) {
-  return entry.record.vms().empty() ||
-         is_between_other_hosts(host, entry.record.status(), member) ||
+  return !is_record_of(host, entry.record, member) ||
          (member.metadata().committed && entry.outcome != Outcome::kCommit);
+}
+
+Result<std::vector<MigrationEntry>> read_all(Registry& registry, const std::set<std::string>& ids) {
+  std::vector<MigrationEntry> entries;
+  for (const std::string& id : ids) {
+    Result<MigrationEntry> entry = registry.migration(id);
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
+    ASSIGN_OR_RETURN(entries.emplace_back(), std::move(entry));
+  }
+  return entries;
 }
 
 // Older sources did not record their leave in etcd. They noted it beside each lent guest, in the
@@ -32,6 +45,7 @@ void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(ho
     Metadata& metadata = vm->metadata();
     if (metadata.migration.str() != status.id()) continue;
     any_lent = true;
+    if (metadata.route != 0) continue;  // No older source has lent it, whatever the record says.
     const bool listed = entry.arrivals && std::ranges::count(entry.arrivals->vms(), vm->name()) > 0;
     if (!metadata.quarantined || has_forgotten(host, entry, *vm) || listed ||
         (metadata.committed && recorded))
@@ -48,10 +62,9 @@ void allow_for_older_source(const Host& host, MigrationEntry& entry) REQUIRES(ho
 // Everything that can fail comes first, because a failure is followed by another attempt, and no
 // migration may be taken up twice.
 Status Migrations::recover() {
-  ASSIGN_OR_RETURN(const std::vector<MigrationEntry> open,
-                   host_.registry.open_migrations_of(host_.name()));
+  ASSIGN_OR_RETURN(const std::vector<std::string> open, host_.registry.open_ids_of(host_.name()));
   std::set<std::string> ids;
-  for (const MigrationEntry& entry : open) ids.insert(entry.record.status().id());
+  std::set<std::string> backlog;
   std::vector<records::Vm> unborn;
   {
     const Locked locked(host_.lock);
@@ -61,13 +74,20 @@ Status Migrations::recover() {
       if (standing == Standing::kCreating) unborn.push_back(host_.record_of(*vm));
     }
   }
-  for (const records::Vm& vm : unborn) RETURN_IF_ERROR(host_.registry.remove_vms({&vm, 1}));
-  std::vector<MigrationEntry> unsettled;
-  for (const std::string& id : ids) {
-    Result<MigrationEntry> entry = host_.registry.migration(id);
-    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
-    ASSIGN_OR_RETURN(unsettled.emplace_back(), std::move(entry));
+  std::set<std::string> with_copies = ids;
+  for (const std::string& id : ids) with_copies.insert(migration_of(id));
+  std::set<std::string> without_copies;
+  for (const std::string& id : open) {
+    const bool now = with_copies.contains(id) || without_copies.size() < kMostWithoutCopies;
+    (now ? ids : backlog).insert(id);
+    if (now && !with_copies.contains(id)) without_copies.insert(id);
   }
+  for (const records::Vm& vm : unborn) {
+    // A forged move can keep its record from being removed, and then that is called lost.
+    const Status removed = host_.registry.remove_vms({&vm, 1});
+    if (absl::IsUnavailable(removed)) return removed;
+  }
+  ASSIGN_OR_RETURN(std::vector<MigrationEntry> unsettled, read_all(host_.registry, ids));
 
   const Locked locked(host_.lock);
   for (MigrationEntry& entry : unsettled) allow_for_older_source(host_, entry);
@@ -80,6 +100,37 @@ Status Migrations::recover() {
     if (vm->metadata().standing == Standing::kCreating) host_.hypervisor.destroy(*vm);
     if (awaits_outcome(*vm)) keep_in_quarantine(*vm);
   }
+  if (backlog.empty()) return ok();
+  spdlog::warn("{} open migrations have left no copy here, and wait their turn", backlog.size());
+  const MutexLock lock(mutex_);
+  backlog_ = std::move(backlog);
+  host_.platform.spawn("backlog", [this, without_copies] { work_off_backlog(without_copies); });
+  return ok();
+}
+
+void Migrations::work_off_backlog(std::set<std::string> under_way) {
+  for (;; host_.platform.sleep(kBacklogInterval)) {
+    // A destination attends to a round under its migration's id.
+    std::erase_if(under_way, [&](const std::string& id) { return !attending(migration_of(id)); });
+    while (under_way.size() < kMostWithoutCopies) {
+      MutexLock lock(mutex_);
+      if (backlog_.empty()) return;
+      const std::string id = *backlog_.begin();
+      lock.unlock();
+      if (!take_from_backlog(id).ok()) break;
+      under_way.insert(id);
+    }
+  }
+}
+
+Status Migrations::take_from_backlog(const std::string& id) {
+  ASSIGN_OR_RETURN(std::vector<MigrationEntry> entries, read_all(host_.registry, {id}));
+  const Locked locked(host_.lock);
+  MutexLock lock(mutex_);
+  if (backlog_.erase(id) == 0) return ok();
+  lock.unlock();
+  for (MigrationEntry& entry : entries) allow_for_older_source(host_, entry);
+  take_up(std::move(entries));
   return ok();
 }
 

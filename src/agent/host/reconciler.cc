@@ -18,12 +18,41 @@ bool at_rest(const Vm& vm) {
   return vm.metadata().standing == Standing::kResident && vm.alive() && vm.idle();
 }
 
+// It is in a migration that cannot have committed it.
+bool is_setting_out(const Vm& vm) {
+  const Standing standing = vm.metadata().standing;
+  return vm.activity == Activity::kMigrating && vm.observer != nullptr &&
+         (standing == Standing::kResident ||
+          (standing == Standing::kLent && vm.metadata().before_leave));
+}
+
+bool is_compared(const Vm& vm) { return at_rest(vm) || is_setting_out(vm); }
+
+}  // namespace
+
 // Only a migration makes a second copy.
 bool may_have_rival(const Vm& vm) {
   return vm.metadata().route != 0 || vm.metadata().epoch != Epoch{1};
 }
 
-}  // namespace
+bool runs_as_own(const Vm& vm) {
+  return is_setting_out(vm) || (vm.metadata().standing == Standing::kResident && vm.alive());
+}
+
+bool put_aside(Vm& vm, const std::string& why) {
+  if (is_setting_out(vm)) {
+    vm.observer->give_up(fmt::format("VM {} must not move, because {}", vm.name(), why));
+    return false;
+  }
+  if (!vm.idle() && vm.activity != Activity::kReinstating) return false;
+  if (!vm.alive()) return true;
+  quarantine_resident(vm);
+  spdlog::warn(
+      "VM {0} is stopped and put in quarantine, because {1}; see `caravan vm show {0}`, and then "
+      "`caravan vm discard` or `caravan vm revive`",
+      vm.name(), why);
+  return true;
+}
 
 void Reconciler::attend() {
   const Instant now = host_.lock.now();
@@ -50,6 +79,7 @@ Status Reconciler::reconcile() {
 }
 
 Status Reconciler::end_deleted() {
+  const int64_t began_unix_ms = unix_ms();
   ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
   std::ranges::sort(tombstones);
   std::vector<records::Vm> named;
@@ -67,16 +97,25 @@ Status Reconciler::end_deleted() {
                    host_.registry.deleted_on(host_.name(), named, [&](const records::Vm& vm) {
                      return of_old.contains(vm.uid());
                    }));
+  ASSIGN_OR_RETURN(const auto lapsed, host_.registry.lapsed_tombstones(host_.name(), named));
 
   locked.lock();
   for (const auto& vm : vms) {
     const VmId id = vm->metadata().id;
     if (host_.hypervisor.find(vm->name()) != vm) continue;
-    if (std::ranges::count(deleted, raw(id), &records::Vm::uid) == 0) {
+    const bool signed_now = std::ranges::count(deleted, raw(id), &records::Vm::uid) > 0;
+    // Its signer may have been entitled then, or may have written it since. So the copy is kept.
+    const bool signed_once =
+        lapsed.contains(raw(id)) && lapsed.at(raw(id)) > vm->provenance().undeleted_at_unix_ms;
+    if (!signed_now && !signed_once) {
       vm->metadata().needs_signed_tombstone = true;
+      vm->provenance().undeleted_at_unix_ms = began_unix_ms;
       if (std::ranges::binary_search(tombstones, id))
         spdlog::warn("VM {} is not ended, because nobody entitled to has signed its tombstone",
                      vm->name());
+    } else if (!signed_now && (vm->idle() || is_quarantined(*vm))) {
+      if (vm->idle())
+        put_aside(*vm, "it has been deleted under a certificate that has expired since");
     } else if (vm->idle() || is_quarantined(*vm)) {
       spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
       host_.hypervisor.destroy(*vm);
@@ -107,27 +146,33 @@ Status Reconciler::clear(const std::vector<VmId>& tombstones) {
 Status Reconciler::reinstate_forgotten() {
   Locked locked(host_.lock);
   std::vector<records::Vm> records;
-  for (const auto& vm : host_.hypervisor.select(at_rest)) records.push_back(host_.record_of(*vm));
+  for (const auto& vm : host_.hypervisor.select(is_compared))
+    records.push_back(host_.record_of(*vm));
   locked.unlock();
   ASSIGN_OR_RETURN(const std::vector<records::Vm> missing, unlisted(std::move(records)));
 
   locked.lock();
   std::vector<std::shared_ptr<Vm>> held;
   std::vector<records::Vm> forgotten;
+  std::vector<records::Vm> moving;  // These are not recorded again until they are at rest.
+  Registry::Secrets secrets;
   for (const records::Vm& record : missing) {
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
-    if (!vm || !at_rest(*vm) || raw(vm->metadata().id) != record.uid() ||
+    if (!vm || !is_compared(*vm) || raw(vm->metadata().id) != record.uid() ||
         raw(vm->metadata().epoch) != record.epoch())
       continue;
+    if (!vm->provenance().secret.empty()) secrets[record.uid()] = vm->provenance().secret.str();
+    (vm->idle() ? forgotten : moving).push_back(record);
+    if (!vm->idle()) continue;
     vm->activity = Activity::kReinstating;
     held.push_back(vm);
-    forgotten.push_back(record);
   }
   Status status;
   std::vector<records::Vm> doubtful;
   host_.lock.unlocked([&] {
-    status = quarantine_superseded(forgotten, doubtful);
-    if (status.ok()) status = reinstate(forgotten);
+    status = quarantine_superseded(forgotten, secrets, doubtful);
+    if (status.ok()) status = quarantine_superseded(moving, secrets, doubtful);
+    if (status.ok()) status = reinstate(forgotten, secrets);
   });
   for (const auto& vm : held) {
     if (vm->activity == Activity::kReinstating) vm->activity = Activity::kNone;
@@ -147,17 +192,20 @@ Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> r
   return records;
 }
 
-// Takes them out of `records`, whose guests are held. Whoever can write to etcd may have forged
+// Takes them out of `records`. Whoever can write to etcd may have forged
 // what this goes by, and the copy may have writes that the other lacks, so it is never freed.
 Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records,
+                                         const Registry::Secrets& secrets,
                                          std::vector<records::Vm>& doubtful) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> superseded,
-                   host_.registry.superseded_vms(host_.name(), records));
+                   host_.registry.superseded_vms(host_.name(), records, secrets));
   const Locked locked(host_.lock);
   for (const records::Vm& record : superseded) {
     std::erase_if(records, [&](const records::Vm& each) { return each.uid() == record.uid(); });
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
-    if (!vm || !vm->alive()) continue;
+    if (!vm || !runs_as_own(*vm) || raw(vm->metadata().id) != record.uid() ||
+        raw(vm->metadata().epoch) > record.epoch())
+      continue;
     if (!may_have_rival(*vm)) {
       spdlog::warn("VM {} runs on: etcd gives it to another host, but it has never left this one",
                    vm->name());
@@ -167,17 +215,14 @@ Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records,
       doubtful.push_back(record);
       continue;
     }
-    quarantine_resident(*vm);
-    spdlog::warn(
-        "VM {0} is stopped and put in quarantine, because etcd has given it to another host; see "
-        "`caravan vm show {0}`, and then `caravan vm discard` or `caravan vm revive`",
-        vm->name());
+    put_aside(*vm, "etcd has given it to another host");
   }
   return ok();
 }
 
-Status Reconciler::reinstate(const std::vector<records::Vm>& records) {
-  RETURN_IF_ERROR(host_.registry.reinstate_vms(host_.self, records));
+Status Reconciler::reinstate(const std::vector<records::Vm>& records,
+                             const Registry::Secrets& secrets) {
+  RETURN_IF_ERROR(host_.registry.reinstate_vms(host_.self, records, secrets));
   ASSIGN_OR_RETURN(const std::vector<records::Vm> refused, unlisted(records));
   for (const records::Vm& vm : records) {
     if (std::ranges::count(refused, vm.uid(), &records::Vm::uid) == 0) {

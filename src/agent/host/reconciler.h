@@ -9,6 +9,13 @@
 
 namespace caravan {
 
+bool may_have_rival(const Vm& vm);
+// It runs here, or on loan from here, and no migration can have given it to another host.
+bool runs_as_own(const Vm& vm) REQUIRES(host_lock);
+// Stops a guest and puts it in quarantine. Returns false if it is busy, so that this must be tried
+// again. A migration that has yet to give leave for it is ended, to make that soon.
+bool put_aside(Vm& vm, const std::string& why) REQUIRES(host_lock);
+
 // Keeps this host's guests and the registry's list of them in agreement.
 //
 // A guest is ended only on the signed tombstone of its deletion, and never for its absence from a
@@ -39,9 +46,9 @@ class Reconciler {
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
-  Status quarantine_superseded(std::vector<records::Vm>& records,
+  Status quarantine_superseded(std::vector<records::Vm>& records, const Registry::Secrets& secrets,
                                std::vector<records::Vm>& doubtful);
-  Status reinstate(const std::vector<records::Vm>& records);
+  Status reinstate(const std::vector<records::Vm>& records, const Registry::Secrets& secrets);
   bool is_migrating() const;
 
   Host& host_;

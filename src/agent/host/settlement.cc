@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <functional>
 
 #include "agent/host/quarantine.h"
@@ -20,6 +21,16 @@ Terms terms_of(const records::Migration& record) {
   Terms terms{.source = record.status().source(), .destination = record.status().destination()};
   for (const records::Vm& vm : record.vms()) terms.vms.push_back(vm.name());
   return terms;
+}
+
+// A forger can find two names that have the same route, but not once one of them is given.
+bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm) {
+  const uint32_t route = vm.metadata().route;
+  const std::string& own_end =
+      vm.metadata().standing == Standing::kLent ? status.source() : status.destination();
+  return awaits_outcome(vm) && route != 0 &&
+         migration_of(vm.metadata().migration.str()) == migration_of(status.id()) &&
+         (own_end != host.name() || route != route_of(status.source(), status.destination()));
 }
 
 }  // namespace
@@ -46,14 +57,22 @@ bool awaits_outcome(const Vm& vm) {
   return vm.metadata().standing == Standing::kLent || vm.metadata().standing == Standing::kInDoubt;
 }
 
-// A forger can find two names that have the same route, but not once one of them is given.
-bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm) {
-  const uint32_t route = vm.metadata().route;
-  const std::string& own_end =
-      vm.metadata().standing == Standing::kLent ? status.source() : status.destination();
-  return awaits_outcome(vm) && route != 0 &&
-         migration_of(vm.metadata().migration.str()) == migration_of(status.id()) &&
-         (own_end != host.name() || route != route_of(status.source(), status.destination()));
+bool is_record_of(const Host& host, const records::Migration& record, const Vm& vm) {
+  const auto entry = std::ranges::find(record.vms(), vm.name(), &records::Vm::name);
+  if (entry == record.vms().end() || entry->uid() != raw(vm.metadata().id) ||
+      is_between_other_hosts(host, record.status(), vm))
+    return false;
+  // A source notes the epoch in which it takes a guest back before it runs it.
+  const uint64_t moves = raw(vm.metadata().epoch) - entry->epoch();
+  return vm.metadata().standing == Standing::kInDoubt ? moves == 1 : moves == 0 || moves == 2;
+}
+
+void quarantine_unsettled(const Host& host, const std::string& id) {
+  for (const auto& vm : copies_left_by(host, id)) {
+    if (vm->metadata().migration.str() == id && vm->activity == Activity::kMigrating &&
+        vm->observer == nullptr)
+      keep_in_quarantine(*vm);
+  }
 }
 
 std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id) {
@@ -83,13 +102,15 @@ Protocol Settlement<Protocol>::recover(bool leave) {
   for (const GuestIndex guest : terms_.all_guests()) {
     const std::shared_ptr<Vm> vm = copy_of(guest);
     if (!vm || !awaits_outcome(*vm) || is_quarantined(*vm) ||
-        vm->metadata().migration.str() != record_.status().id())
+        vm->metadata().migration.str() != record_.status().id() ||
+        !is_record_of(host_, record_, *vm))
       continue;
     vm->observer = this;
     vm->activity = Activity::kMigrating;
     vm->execution().set_expiry(kNever);
     kept.push_back(guest);
   }
+  quarantine_unsettled(host_, record_.status().id());
   if constexpr (std::same_as<Protocol, SourceProtocol>) {
     return recover_source(terms_, kept, leave, host_.lock.now(),
                           std::bind_front(&Settlement::look, this));
@@ -133,7 +154,8 @@ bool Settlement<Protocol>::advance() {
       spdlog::warn("migration={} {}", record_.status().id(), message_of(event.status()));
     locked.lock();
     if (event.ok()) tell(*event);
-    // If etcd has forgotten the migration, there is nothing to stay for but copies that wait.
+    // If etcd has forgotten the migration, it can settle nothing, now or under a later agent.
+    if (absl::IsDataLoss(event.status()) || absl::IsAborted(event.status())) let_go_of_copies();
     hopeless_ = !event.ok() && event.status().code() != Code::kUnavailable && !holds_copies();
     locked.unlock();
     if (std::exchange(last_request_, request->index()) != request->index()) return true;
@@ -152,6 +174,14 @@ void Settlement<Protocol>::keep_time() {
       tell(Tick{});
     }
   });
+}
+
+template <typename Protocol>
+void Settlement<Protocol>::let_go_of_copies() {
+  for (const auto& vm : copies_left_by(host_, record_.status().id())) {
+    if (vm->observer == this) vm->observer = nullptr;
+  }
+  quarantine_unsettled(host_, record_.status().id());
 }
 
 template <typename Protocol>

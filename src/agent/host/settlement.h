@@ -39,6 +39,7 @@ class Settlement final : GuestObserver {
   Protocol recover(bool leave) REQUIRES(host_lock);
   std::shared_ptr<Vm> copy_of(GuestIndex guest) const REQUIRES(host_lock);
   protocol::Holding look(GuestIndex guest) const REQUIRES(host_lock);
+  void let_go_of_copies() REQUIRES(host_lock);
   void keep_time() REQUIRES(host_lock);
   template <typename Order>
   void carry_out(const Order& order) REQUIRES(host_lock);
@@ -61,7 +62,10 @@ class Settlement final : GuestObserver {
 std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id)
     REQUIRES(host_lock);
 bool awaits_outcome(const Vm& vm);
-// Whether this record of the migration that the copy waits for names other ends than it had.
-bool is_between_other_hosts(const Host& host, const api::Migration& status, const Vm& vm);
+// Whether this record of the migration that the copy waits for agrees with all that the copy has
+// noted of it. One that does not can settle nothing of that copy.
+bool is_record_of(const Host& host, const records::Migration& record, const Vm& vm);
+// Quarantines the copies that wait for that migration or round, and that nothing is settling.
+void quarantine_unsettled(const Host& host, const std::string& id) REQUIRES(host_lock);
 
 }  // namespace caravan

@@ -47,6 +47,10 @@ class VmBatch {
                      host_.hypervisor.create({guest.name(), VmId{host_.platform.fresh_seed()},
                                               Epoch{1}, pages, guest.boot(), Standing::kCreating}));
     vm->activity = Activity::kCreating;
+    if (host_.security) {
+      vm->provenance().secret =
+          fmt::format("{:016x}{:016x}", host_.platform.fresh_seed(), host_.platform.fresh_seed());
+    }
     vms_.push_back(vm);
     for (uint32_t page = 0; page < pages; ++page) {
       if (page % kSliceEntries == 0) host_.lock.yield();

@@ -32,6 +32,7 @@ struct AgentArea {
   Metadata metadata;
   uint64_t address;  // A packed Endpoint.
   RedoLog redo;
+  Provenance provenance;
 };
 
 static_assert(sizeof(AgentArea) <= GuestRegion::kAgentAreaBytes);

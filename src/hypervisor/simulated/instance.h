@@ -26,6 +26,7 @@ class SimulatedGuest final : public GuestInstance {
   void attach(std::unique_ptr<GuestProcess> process);
 
   Metadata& metadata() override { return AgentArea::of(region_).metadata; }
+  Provenance& provenance() override { return AgentArea::of(region_).provenance; }
   SimulatedExecution& execution() override { return execution_; }
   GuestMemory& memory() override { return memory_; }
   AddressSpace& frames() override { return memory_.address_space(); }

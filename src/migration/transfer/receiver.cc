@@ -28,6 +28,7 @@ Status Receiver::validate(const wire::Offer& offer, Hypervisor& host) {
   }
   for (const wire::Offer::Guest& guest : offer.guests()) {
     if (guest.pages() > kMaxGuestPages) return protocol_error("a VM of {} pages", guest.pages());
+    if (guest.secret().size() > Provenance::kSecretBytes) return protocol_error("a long secret");
   }
   for (const wire::Offer::Template& offered : offer.templates()) {
     RETURN_IF_ERROR(check_name("template", offered.name()));

@@ -77,6 +77,7 @@ void Sender::describe(wire::Offer& offer) const {
     guest.set_boot(std::string(vm->execution().boot()));
     guest.set_paused(vm->paused());
     guest.set_address(vm->output().address().pack());
+    guest.set_secret(vm->provenance().secret.str());
   }
   const FramesLocked locked(store_);
   offer.mutable_templates()->Add(shares_.templates().begin(), shares_.templates().end());

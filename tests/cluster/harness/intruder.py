@@ -1,5 +1,6 @@
 """Raw TLS and the wire protocol, for tests that do what Caravan's own programs would not."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -120,6 +121,20 @@ class RawGrpc:
         if request is not None:
             self._send(self._DATA, 1, stream, b"\0" + len(request).to_bytes(4, "big") + request)
         return stream
+
+    def send_most_of_a_request(self, method, size):
+        """It pays no heed to how much the other end has room for."""
+        stream = self.call(method)
+        self._send(self._DATA, 0, stream, b"\0" + (size + 1).to_bytes(4, "big"))
+        for _ in range(size // 16384):
+            self._send(self._DATA, 0, stream, bytes(16384))
+
+    def wait_to_be_cut_off(self):
+        """Raises ConnectionError then, and fails if it is not."""
+        with contextlib.suppress(TimeoutError):
+            while self._reader.read1(65536):
+                pass
+            raise ConnectionResetError
 
     def receive(self):
         """Reads one frame, and notes the call that it ends."""

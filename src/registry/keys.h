@@ -9,6 +9,7 @@
 //   hosts/HOST/alive          there while the agent renews its lease
 //   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
 //   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
+//   hosts/HOST/bequests/UID   a signature: its deletion recorded that VM on a silent peer
 //   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and a signature, until it has ended
 //   hosts/HOST/figures        api::Host, as its agent last published it
 //   hosts/HOST/roster         records::Roster, likewise
@@ -75,6 +76,7 @@ inline std::string taken(Name name) { return host(name) + "taken"; }
 inline std::string alive(Name name) { return host(name) + "alive"; }
 inline std::string cordoned(Name name) { return host(name) + "cordoned"; }
 inline std::string held(Name name) { return host(name) + "held"; }
+inline std::string bequest(Name name, Name uid = "") { return host(name) + "bequests/" + uid; }
 inline std::string tombstone(Name name, Name uid = "") { return host(name) + "struck/" + uid; }
 inline std::string lacks(Name name, Name uid = "") { return host(name) + "lacks/" + uid; }
 inline std::string figures(Name name) { return host(name) + "figures"; }

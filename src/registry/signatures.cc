@@ -18,6 +18,10 @@ std::string text_of_tombstone(const records::Vm& vm, uint64_t epoch) {
   return fmt::format("tombstone {} {} {} {}", vm.host(), vm.uid(), vm.name(), epoch);
 }
 
+std::string text_of_bequest(const records::Vm& vm) {
+  return fmt::format("bequest {} {} {} {}", vm.host(), vm.uid(), vm.name(), vm.epoch());
+}
+
 std::string text_of_move(const records::Migration& move) {
   const api::Migration& status = move.status();
   std::string text = fmt::format("{} {} {}", status.id(), status.source(), status.destination());
@@ -130,6 +134,12 @@ bool Signatures::is_host_record(std::string_view signature, const std::string& h
 
 std::string Signatures::proof(const std::string& host, const std::string& secret) {
   return sha256(fmt::format("proof {} {}", host, secret));
+}
+
+std::string Signatures::bequest(const records::Vm& vm) { return sign(text_of_bequest(vm)); }
+
+bool Signatures::is_bequest(std::string_view signature, const records::Vm& vm) {
+  return signed_by(vm.host(), Operators::kToo, text_of_bequest(vm), signature);
 }
 
 std::string Signatures::digest(const records::Migration& move) {

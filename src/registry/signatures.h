@@ -62,6 +62,11 @@ class Signatures {
 
   // That `host` knows a VM's secret. It is of no use to any other host.
   static std::string proof(const std::string& host, const std::string& secret);
+
+  // That the deletion of its host has recorded the VM on another. It ends nothing.
+  std::string bequest(const records::Vm& vm);
+  bool is_bequest(std::string_view signature, const records::Vm& vm);
+
   // Of all that a signature covers of a move.
   static std::string digest(const records::Migration& move);
 

@@ -64,6 +64,23 @@ bool supersedes(const records::Vm& running, const records::Vm& recorded) {
                                          : running.host() == recorded.host();
 }
 
+std::string bequest_of(const records::Vm& vm) {
+  return keys::bequest(vm.host(), std::to_string(vm.uid()));
+}
+
+bool is_bequeathed(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
+  const Snapshot::Entry* const bequest = snapshot.find(bequest_of(vm));
+  return bequest != nullptr && signatures.is_bequest(bequest->value, vm);
+}
+
+// The deletion of a host only guesses that its peer has the VM. If the host comes back and runs it,
+// their migration has said otherwise.
+bool is_a_guess(const Snapshot& snapshot, const records::Vm& running, const records::Vm& recorded,
+                Signatures& signatures) {
+  return recorded.uid() == running.uid() && recorded.epoch() == running.epoch() + 1 &&
+         is_bequeathed(snapshot, running, signatures);
+}
+
 // What a revival signs in place of a migration's id, which has no spaces.
 std::string taken_from(const std::string& host, uint64_t epoch) {
   return fmt::format("from {} at {}", host, epoch);
@@ -123,6 +140,9 @@ Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records
           {.conditions = {Condition::equals(key, entry->value)}, .writes = writes_for(vm)});
     } else if (supersedes(vm, *recorded)) {
       parts.push_back(plan_replacement(*recorded, vm));
+    } else if (is_a_guess(snapshot, vm, *recorded, signatures)) {
+      parts.push_back(plan_replacement(*recorded, vm));
+      parts.back().writes.push_back(Write::erase(bequest_of(vm)));
     }
   }
   Transaction all;
@@ -286,6 +306,7 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
   for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
     std::vector<KeyRange> ranges = own_keys(group);
+    ranges.push_back(KeyRange::under(keys::bequest(self.host)));
     ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
     ranges.push_back(KeyRange::under(keys::displaced(self.host)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
@@ -302,14 +323,21 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
   Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
-    ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::displaced(host))}));
+    ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::displaced(host)),
+                                                         KeyRange::under(keys::bequest(host))}));
     for (const records::Vm& vm : group) {
       const auto known = ownership.vms().find(vm.name());
+      const bool has_record = known != ownership.vms().end() && known->second.uid() == vm.uid();
+      // If it has been deleted since, its tombstone is with the peer.
+      if (!has_record && is_bequeathed(marks, vm, signatures)) {
+        superseded.push_back(vm);
+        continue;
+      }
       const bool elsewhere = known != ownership.vms().end() && known->second.uid() == vm.uid() &&
                              known->second.host() != host && known->second.epoch() >= vm.epoch();
       if (is_displaced(marks, vm, secrets, signatures)) {
         superseded.push_back(vm);
-      } else if (elsewhere) {
+      } else if (elsewhere && !is_a_guess(marks, vm, known->second, signatures)) {
         superseded.push_back(known->second);
       }
     }

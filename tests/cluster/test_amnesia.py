@@ -122,6 +122,22 @@ def test_a_lent_copy_whose_migration_is_forgotten_is_quarantined(cluster, herd):
     assert "etcd has forgotten" in cluster.cli.error("drain", "a", "--to", "b", expect=FAILED)
 
 
+def test_a_copy_is_not_revived_past_a_host_that_etcd_has_forgotten(cluster, herd):
+    a, b = cluster.hosts["a"], cluster.hosts["b"]
+    cluster.begin_slow_drain("--mode", "postcopy")
+    restore(cluster)
+    a.start()
+    assert a.show()["vms_set_aside"] == sorted(herd)
+
+    assert "--force" in cluster.cli.error("vm", "revive", herd[0], "--host", "a", expect=FAILED)
+    cluster.cli("vm", "revive", herd[0], "--host", "a", "--force")
+    b.start()
+    cluster.cli("vm", "revive", herd[1], "--host", "a")
+    b.kill_agent(signal.SIGTERM)
+    cluster.cli("host", "delete", "b", "--force")
+    cluster.cli("vm", "revive", herd[2], "--host", "a")
+
+
 def test_a_copy_in_quarantine_is_revived_unless_a_host_is_silent(cluster, herd):
     a, b = cluster.hosts["a"], cluster.hosts["b"]
     home = GuestClient(cluster.vms()[herd[0]]["address"])

@@ -153,7 +153,8 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
 }
 
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
-// longer than it does. That agent may act meanwhile, so each attempt has its own checks.
+// longer than it does, and as long again after each election in etcd. That agent may act meanwhile,
+// so each attempt has its own checks.
 Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
                                const records::Host& record, bool has_guests,
                                const sigset_t& endings) {
@@ -167,6 +168,8 @@ Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
     const Instant deadline = Clock::now() + 7s;
     while ((self = attempt()).status().code() == Code::kAlreadyExists && Clock::now() < deadline)
       std::this_thread::sleep_for(250ms);
+    if (absl::IsAlreadyExists(self.status()) && last_agent_may_be_gone(registry, options))
+      self = error(Code::kUnavailable, "the lease of the last agent has yet to end");
     return self.status();
   }));
   return self;

@@ -126,6 +126,13 @@ Whereabouts whereabouts_of(Endpoint agent) {
                                     : Whereabouts::kSilentElsewhere;
 }
 
+bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options) {
+  const Result<HostEntry> known = registry.host(options.name);
+  const Result<Endpoint> last =
+      known.ok() ? Endpoint::parse(known->record.api_address()) : known.status();
+  return absl::IsUnavailable(last.status()) || (last.ok() && listen_on(*last).ok());
+}
+
 Status confirm_machine(Registry& registry, const AgentOptions& options,
                        const std::function<Whereabouts(Endpoint)>& locate) {
   const Result<HostEntry> known = registry.predecessor(options.name, records_to_believe(options));

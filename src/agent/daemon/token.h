@@ -50,6 +50,10 @@ Status confirm_vms_gone(Store& etcd, Registry& registry, const AgentOptions& opt
 enum class Whereabouts { kThisMachine, kAnswersElsewhere, kSilentElsewhere };
 Whereabouts whereabouts_of(Endpoint agent);
 
+// Unless etcd does not say, the host's last agent had an address of this machine's at which nobody
+// listens now.
+bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options);
+
 // That this machine has no guests says nothing of a host that is another machine. Fails if the
 // host's last agent had an address that is not this machine's, and either still answers there, or
 // has left VMs or migrations. The state folder is no evidence, since it may have been copied.

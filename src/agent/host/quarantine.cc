@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "agent/host/vms.h"
 #include "migration/protocol/timing.h"
 
@@ -15,6 +17,22 @@ Result<std::shared_ptr<Vm>> find_quarantined(const Host& host, const std::string
   return error(Code::kFailedPrecondition,
                "host {0} has no copy of {1} in quarantine; see `caravan host show {0}`",
                host.name(), name);
+}
+
+// After etcd has lost data, it lists a host only once that host's agent has been restarted.
+Status check_peer_accounted_for(const Host& host, const Vm& vm,
+                                const api::ReviveVmRequest& request) {
+  const uint32_t route = vm.metadata().route;
+  const auto is_peer = [&](const std::string& other) {
+    return route == route_of(host.name(), other) || route == route_of(other, host.name());
+  };
+  if (route == 0 || request.accounted_hosts().empty() ||
+      std::ranges::any_of(request.accounted_hosts(), is_peer))
+    return ok();
+  return error(Code::kFailedPrecondition,
+               "etcd has forgotten the other host of this copy's migration, which may be running "
+               "{}: restart its agent, or use --force if it is gone for good",
+               vm.name());
 }
 
 }  // namespace
@@ -40,6 +58,7 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
     return error(Code::kFailedPrecondition,
                  "the process of that copy of {} has died; see `caravan vm discard`", vm->name());
   }
+  RETURN_IF_ERROR(check_peer_accounted_for(host, *vm, request));
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
   // The very next epoch is that of a guest that its source takes back, and hosts must tell the two

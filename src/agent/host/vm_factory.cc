@@ -8,6 +8,15 @@
 namespace caravan {
 namespace {
 
+// A write that failed may have been made all the same. Its records would keep the names, and show
+// VMs that were never made as lost.
+void take_back_records(Host& host, const std::vector<records::Vm>& records) {
+  if (!absl::IsUnavailable(host.registry.remove_vms(records))) return;
+  host.platform.spawn("unrecord", [&host, records] {
+    while (absl::IsUnavailable(host.registry.remove_vms(records))) host.platform.sleep(250ms);
+  });
+}
+
 // The VMs of one request, until they are delivered.  It is destroyed with the lock.
 class VmBatch {
  public:
@@ -171,8 +180,7 @@ class VmBatch {
       added = host_.check_open();
       if (!added.ok()) return;
       added = host_.registry.add_vms(host_.self, records);
-      // It may have been written all the same.
-      if (added.code() == Code::kUnavailable) host_.registry.remove_vms(records).IgnoreError();
+      if (added.code() == Code::kUnavailable) take_back_records(host_, records);
     });
     return added;
   }

@@ -68,10 +68,13 @@ AgentClient::AgentClient(std::string host, std::string address,
       channel_(std::move(channel)),
       stub_(api::Agent::NewStub(channel_)) {}
 
+// A call hears of a broken connection a moment before its channel does.
 bool AgentClient::is_silence(const grpc::Status& status) const {
+  constexpr Duration kLag = 100ms;
   return status.error_code() == grpc::DEADLINE_EXCEEDED || status.error_code() == grpc::CANCELLED ||
          (status.error_code() == grpc::UNAVAILABLE &&
-          channel_->GetState(false) != GRPC_CHANNEL_READY);
+          channel_->WaitForStateChange(GRPC_CHANNEL_READY,
+                                       std::chrono::system_clock::now() + kLag));
 }
 
 // The agent's own errors are written for the operator already. The connection's are not.
@@ -93,6 +96,24 @@ Status AgentClient::ask(const Call& call) const {
 Status AgentClient::work(const Call& call) const {
   grpc::ClientContext context;
   return explain(call(context));
+}
+
+Status AgentClient::order(const Call& call) const {
+  grpc::ClientContext context;
+  const grpc::Status status = call(context);
+  if (!is_silence(status) || status.error_message().starts_with("failed to connect"))
+    return explain(status);
+  return error(Code::kUnavailable,
+               "{}; it may have carried out the order all the same, or yet do so",
+               message_of(explain(status)));
+}
+
+template <typename Request, typename Reply>
+Result<Reply> AgentClient::order(Method<Request, Reply> method, const Request& request) const {
+  Reply reply;
+  RETURN_IF_ERROR(
+      order([&](auto& context) { return (*stub_.*method)(&context, request, &reply); }));
+  return sanitized(std::move(reply));
 }
 
 template <typename Request, typename Reply>
@@ -158,7 +179,7 @@ Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Hea
                                                    const PageSource& pages) const {
   api::Template reply;
   Status read;
-  const Status sent = work([&](grpc::ClientContext& context) {
+  const Status sent = order([&](grpc::ClientContext& context) {
     const auto writer = stub_->CreateTemplate(&context, &reply);
     api::TemplatePiece first;
     *first.mutable_header() = header;
@@ -211,19 +232,19 @@ Status AgentClient::delete_template(const std::string& name, bool force) const {
   api::DeleteTemplateRequest request;
   request.set_name(name);
   request.set_force(force);
-  return work(&Stub::DeleteTemplate, request).status();
+  return order(&Stub::DeleteTemplate, request).status();
 }
 
 Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {
-  return to_vms(work(&Stub::CreateVms, request));
+  return to_vms(order(&Stub::CreateVms, request));
 }
 
 Result<AgentClient::Vms> AgentClient::pause_vms(const Names& names) const {
-  return to_vms(work(&Stub::PauseVms, to_request(names)));
+  return to_vms(order(&Stub::PauseVms, to_request(names)));
 }
 
 Result<AgentClient::Vms> AgentClient::resume_vms(const Names& names) const {
-  return to_vms(work(&Stub::ResumeVms, to_request(names)));
+  return to_vms(order(&Stub::ResumeVms, to_request(names)));
 }
 
 Status AgentClient::check_deletion(const Names& names) const {
@@ -236,7 +257,7 @@ Status AgentClient::delete_vms(const Names& names) const {
 }
 
 Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {
-  return work(&Stub::ReviveVm, request).status();
+  return order(&Stub::ReviveVm, request).status();
 }
 
 Status AgentClient::take_revocations(const std::string& pem) const {
@@ -246,7 +267,7 @@ Status AgentClient::take_revocations(const std::string& pem) const {
 }
 
 Status AgentClient::discard_vm(const std::string& name) const {
-  return work(&Stub::DiscardVm, to_request(name)).status();
+  return order(&Stub::DiscardVm, to_request(name)).status();
 }
 
 Result<api::Workload> AgentClient::get_workload(const std::string& name) const {
@@ -284,15 +305,15 @@ Result<api::Migration> AgentClient::cancel_migration(const std::string& id) cons
 }
 
 Result<api::Migration> AgentClient::pause_migration(const std::string& id) const {
-  return work(&Stub::PauseMigration, to_request(id));
+  return order(&Stub::PauseMigration, to_request(id));
 }
 
 Result<api::Migration> AgentClient::resume_migration(const std::string& id) const {
-  return work(&Stub::ResumeMigration, to_request(id));
+  return order(&Stub::ResumeMigration, to_request(id));
 }
 
 Result<api::Migration> AgentClient::set_migration(const api::SetMigrationRequest& request) const {
-  return work(&Stub::SetMigration, request);
+  return order(&Stub::SetMigration, request);
 }
 
 }  // namespace caravan

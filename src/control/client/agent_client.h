@@ -95,6 +95,10 @@ class AgentClient {
   Result<Reply> ask(Method<Request, Reply> method, const Request& request) const;
   template <typename Request, typename Reply>
   Result<Reply> work(Method<Request, Reply> method, const Request& request) const;
+  // Work that changes something. If the call is lost on the way, the error says so.
+  Status order(const Call& call) const;
+  template <typename Request, typename Reply>
+  Result<Reply> order(Method<Request, Reply> method, const Request& request) const;
   Status download(Download method, const std::string& name, const Sink& sink) const;
 
   std::string host_;

@@ -10,7 +10,9 @@
 #include "control/client/labels.h"
 #include "control/client/templates.h"
 #include "registry/access.h"
+#include "registry/keys.h"
 #include "registry/ownership.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -141,13 +143,17 @@ Status close(Registry& registry, const MigrationEntry& entry, const std::string&
 
 // A deletion would end the heir's copy too. The record goes where a commit, or a return after one,
 // would have put it, and the heir's next agent settles the rest.
-Status bequeath(Store& store, const records::Vm& vm, const std::string& heir) {
+Status bequeath(const Client& client, const records::Vm& vm, const std::string& heir) {
+  Store& store = client.store();
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, vm.host()));
   RETURN_IF_ERROR(ownership.settle(store, {&vm, 1}));
   records::Vm inherited = vm;
   inherited.set_host(heir);
   inherited.set_epoch(vm.epoch() + 1);
-  return try_write(store, plan_replacement(vm, inherited)).status();
+  Transaction bequest = plan_replacement(vm, inherited);
+  bequest.writes.push_back({keys::bequest(vm.host(), std::to_string(vm.uid())),
+                            Signatures(client.security()).bequest(vm)});
+  return try_write(store, bequest).status();
 }
 
 Status drop_template(const Client& client, const Incarnation& seized, const std::string& name,
@@ -185,7 +191,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
 
   for (const records::Vm& vm : std::exchange(estate.vms, {})) {
     if (const auto heir = estate.heirs.find(vm.uid()); heir != estate.heirs.end()) {
-      RETURN_IF_ERROR(bequeath(client.store(), vm, heir->second));
+      RETURN_IF_ERROR(bequeath(client, vm, heir->second));
       std::erase(estate.losses.vms, vm.name());
     } else {
       estate.vms.push_back(vm);

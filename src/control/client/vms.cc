@@ -7,7 +7,9 @@
 #include <set>
 
 #include "control/client/parallel.h"
+#include "registry/access.h"
 #include "registry/deletion.h"
+#include "registry/keys.h"
 #include "registry/ownership.h"
 
 namespace caravan {
@@ -364,6 +366,19 @@ Status delete_by_force(const Client& client, const std::vector<records::Vm>& vms
   return with_doubt_about_deletion(followed);
 }
 
+// A deleted host leaves its incarnation's number behind. One that has joined since the others were
+// `asked` is not accounted for.
+Result<Names> asked_or_deleted(const Client& client, const std::vector<HostEntry>& asked) {
+  ASSIGN_OR_RETURN(const Snapshot all, client.store().read({KeyRange::under(keys::hosts())}));
+  Names names;
+  for (const HostEntry& each : asked) names.push_back(each.record.name());
+  for (const std::string& name : names_under(all, keys::hosts())) {
+    if (all.has(keys::incarnation(name)) && !all.has(keys::host_record(name)))
+      names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -476,6 +491,10 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   api::ReviveVmRequest request;
   request.set_name(name);
   request.set_recorded_epoch(record.ok() ? record->epoch() : 0);
+  if (!force) {
+    ASSIGN_OR_RETURN(const Names accounted, asked_or_deleted(client, hosts));
+    request.mutable_accounted_hosts()->Assign(accounted.begin(), accounted.end());
+  }
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
   return agent.revive_vm(request);
 }

@@ -15,6 +15,7 @@ class Gate:
         host, port = cluster.etcd.url.removeprefix("http://").split(":")
         self._etcd = (host, int(port))
         self._pattern = None
+        self._holds_replies = False
         self._open = threading.Event()
         self._open.set()
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -30,6 +31,12 @@ class Gate:
         self._listener.close()
 
     def close_at(self, pattern):
+        self._holds_replies = False
+        self._pattern = re.compile(pattern)
+
+    def close_after(self, pattern):
+        """The request that matches still reaches etcd, but its reply is held."""
+        self._holds_replies = True
         self._pattern = re.compile(pattern)
 
     def wait_until_closed(self):
@@ -54,7 +61,10 @@ class Gate:
                 if gated and pattern and pattern.search(data):
                     self._pattern = None
                     self._open.clear()
-                if gated:
+                    if self._holds_replies:
+                        target.sendall(data)
+                        continue
+                if gated or self._holds_replies:
                     self._open.wait()
                 target.sendall(data)
             target.shutdown(socket.SHUT_WR)

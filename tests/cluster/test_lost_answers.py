@@ -1,0 +1,63 @@
+"""An order whose answer is lost leaves nothing behind, or else says that it may have."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import FAILED, UNSETTLED, wait_until
+from harness.gate import Gate
+from harness.intruder import etcdctl
+
+CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
+
+
+def add_gated_host(cluster, gate):
+    host = cluster.add_host("a", flags=("--etcd", gate.url))
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    return host
+
+
+def freeze_during(cluster, gate, host, request, *command, expect):
+    """Freezes the agent as it makes that request of etcd, and returns what the command says."""
+    gate.close_at(request)
+    with ThreadPoolExecutor() as pool:
+        said = pool.submit(cluster.cli.error, *command, expect=expect)
+        gate.wait_until_closed()
+        host.freeze_agent()
+        gate.open()
+        return said.result()
+
+
+def test_a_creation_whose_agent_falls_silent_says_that_it_may_be_made(cluster):
+    with Gate(cluster) as gate:
+        host = add_gated_host(cluster, gate)
+        said = freeze_during(cluster, gate, host, b"/caravan/vms/x", *CREATION, expect=FAILED)
+        assert re.search("host a does not answer.*may have carried out the order", said), said
+
+
+def test_an_order_that_was_never_sent_leaves_no_doubt(cluster):
+    host = cluster.add_host("a")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "1MiB")
+    host.kill_agent()
+    said = cluster.cli.error(*CREATION, expect=FAILED)
+    assert "host a does not answer" in said and "may have" not in said
+
+
+def test_a_drain_whose_source_falls_silent_as_it_is_asked_is_unsettled(cluster):
+    with Gate(cluster) as gate:
+        host = add_gated_host(cluster, gate)
+        cluster.cli(*CREATION)
+        cluster.add_host("b")
+        drain = ("drain", "a", "--to", "b")
+        said = freeze_during(cluster, gate, host, b"/caravan/hosts/b/", *drain, expect=UNSETTLED)
+        assert "fell silent" in said
+
+
+def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):
+    with Gate(cluster) as gate:
+        add_gated_host(cluster, gate)
+        gate.close_after(b"/caravan/vms-on/a/x")
+        assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
+        assert etcdctl(cluster, "operator", "get", "/caravan/vms/x").stdout
+        gate.open()
+        wait_until(lambda: not cluster.vms(), "the record to be taken back")
+        assert cluster.cli(*CREATION)["state"] == "running"

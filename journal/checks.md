@@ -242,3 +242,28 @@ In four trials a process that was killed while the list was on its way parted it
 
 Of the 145 reproductions, 143 held, with etcd's members started through their guard. `endings:cut_at_the_commit_aborts` failed, and `endings:lease_grows_on_a_trickling_link` gave 1.13 s on a busy machine.
 By hand, the check also found that a forger can leave an only copy in doubt, by dropping it from its migration's record.
+
+## Rolls, upgrades and racing commands, at `dea13de`
+
+An independent check ran these with real processes, with TLS and etcd's access control, on a machine that was very busy for most of the time. Clients wrote throughout. No acknowledged write of a surviving VM was lost.
+
+| what was run | how much | what it showed |
+| --- | --- | --- |
+| A roll of 100 hosts and 1,600 VMs, with a rule that kept 80 of them apart. Each hook killed its host and started it again on a fixed port, where its first agent had any. | An agent was killed, stopped or frozen in mid-drain 23 times, etcd's leader killed 8 times, and the runner 4 times. | All 43,214 writes were there. Each VM moved once, each hook ran once, the rule held, and no frame leaked. At most 10 drains ran, 3 in a site, and at most 14 hosts were cordoned, which were the limits. Three agents gave up starting. |
+| An earlier roll of that kind | It was broken off after 68 hosts, and not audited. | An agent gave up starting. |
+| Upgrades from `411e67d`: at rest, and at nine fault points, in four modes and both kinds of commit, with either end first. Each ended with a drain each way. | 70 trials, of which 31 began with mixed versions, and 497,000 requests | Each VM ran once. In five trials with mixed versions, spare copies stayed in quarantine and kept the VMs from moving back until they were discarded. |
+| What `411e67d` left: open rolls, a live runner, tombstones, cordons, rules and copies in quarantine | 12 trials | All went as the guides say. |
+| Four operators who race with VM, template and migration commands, while agents die at fault points, freeze and are cut off. Of the trials, 21 also had full hosts, store files, kills during start-up, new ports, and old or empty state folders. | 36 trials, 11,900 commands, 1,821 migrations and 637 faults | Nothing. |
+| The same, ended by a restore of etcd as the guide says, from a snapshot or from nothing | 20 trials | Nothing. |
+| `host delete` of one or both ends at each step of a commit, after which they came back | 67 trials | Three left running VMs listed as `lost`, and in two, VMs that had been given up ran on. In two, a copy of a VM that had been given up stayed in quarantine. |
+| Two runners of one roll that are killed and frozen, and two operators who move, make, cordon and drain meanwhile | 18 trials | No hook met a VM, and no rule was broken. The check's own hook hung 9 times, which held those rolls up. |
+
+| promise | what it found | what became of it |
+| --- | --- | --- |
+| 43 | After etcd had lost all its data, `vm revive` without `--force` ran a VM on two hosts. | [Mended](bug-revival-past-a-forgotten-host.md). |
+| 23, 43 | A deleted host came back, and its VMs were `lost` while they ran, or ran after their deletion. | [Mended](bug-deleted-host-returns.md). Of 24 trials after the fix, four on those seeds, none showed either. One left the copies of deleted VMs in quarantine, as the fix intends. |
+| 21, 53 | A drain exited with 1 though its source had the order. A `vm create` that failed made its VM, or left a `lost` one. | [Mended](bug-lost-answers.md). |
+| 34 | An agent on another port gave up if etcd elected a leader. | [Mended](bug-agent-gives-up-on-a-lease.md). |
+| 55 | The spare copies of mixed versions are also left by a restart, and the guide named only a lost link. | The guide says so now. To free them unasked would be to believe a word that is not signed. |
+
+The etcd guard, the limits on exhaustion, the expiry of events and the cooldown of ports were only read, and no hole was found that loses or doubles a VM. Twelve signals were sent to an agent, and those of a terminal to its group, and no VM died of them.

@@ -16,10 +16,9 @@
 
 **The cause.** Each host checked only its own VMs, as it deleted them.
 
-**The fix.** The command first asks every host whether it would delete its VMs, which includes a read of etcd. A host can still fail in the moment between the two calls, and a deletion cannot be undone. The error
-then names the VMs that have been deleted.
+**The fix.** The command first asks every host whether it would delete its VMs, which includes a read of etcd.
 
-**Tests.** `ClientTest.DeletesNothingIfOneHostWouldRefuse`, `ClientTest.ADeletionThatAHostFailsAfterAllSaysWhatIsKnown`, and `test_a_deletion_that_one_host_would_refuse_deletes_nothing` in `test_vm_commands.py`.
+**Tests.** `ClientTest.DeletesNothingIfOneHostWouldRefuse`, and `test_a_deletion_that_one_host_would_refuse_deletes_nothing` in `test_vm_commands.py`.
 
 **The cost.** The API has a new call, `CheckDeletion`, and a deletion on several hosts takes one more round trip. An older agent is taken to agree.
 
@@ -28,7 +27,19 @@ then names the VMs that have been deleted.
 It read both fixes, and staged two more faults with real processes.
 
 - `CheckDeletion` did not wait for a dry run, so a dry run on one host made a deletion on two fail. It waits now. The test is `test_a_dry_run_does_not_keep_one_of_several_hosts_from_agreeing`.
-- `vm pause` and `vm resume` had the same bug as `vm delete`: they failed for a VM that was being dumped, and changed those on other hosts. They now ask every host first, by the same call,
-  and name the VMs that they have changed if a host fails after that. That costs one more round trip, and a read of etcd on each host. The test is `test_an_order_that_one_host_would_refuse_changes_no_vm`.
+- `vm pause` and `vm resume` had the same bug as `vm delete`: they failed for a VM that was being dumped, and changed those on other hosts. They now ask every host first, by the same call.
+  That costs one more round trip, and a read of etcd on each host. The test is `test_an_order_that_one_host_would_refuse_changes_no_vm`.
 
-The host that fails between the two calls is **still open**. `test_a_deletion_that_fails_deletes_nothing` shows it, and is expected to fail.
+## A host that fails after it has agreed
+
+**The cause.** Each host decided its own part of a deletion, and a pause or a resumption was never undone.
+
+**The fix.** Once the hosts have agreed, the command writes all the tombstones in one transaction, as `--force` does, and then tells each host to end its VMs. If one fails then, the deletion stands and the command succeeds.
+It names the VMs that may run until their host reads the tombstones. `vm pause` and `vm resume` put back what the other hosts have changed, and name the VMs of a host that did not answer.
+
+**Tests.** `test_a_deletion_that_fails_deletes_nothing`, `ClientTest.ADeletionStandsIfAHostFailsAfterAll`, `ClientTest.ADeletionIsOfAllOrNoneWheneverEtcdFails` and `ClientTest.APauseThatOneHostFailsIsUndoneOnTheOthers`.
+
+**The cost.** A deletion on several hosts takes one more write, and one more read for each VM, and its tombstones have the operator's signature. A VM whose resumption is undone has run for a moment.
+
+**What is left, and is said in the error.** A call or a write that gets no reply may or may not have been served, and no protocol can tell while the other end is silent. Over 1,000 VMs take several writes.
+A VM whose migration commits between the command's look and its write is deleted in a second step, which can fail.

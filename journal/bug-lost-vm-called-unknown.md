@@ -8,4 +8,5 @@
 
 **The test.** `test_a_vm_that_both_hosts_have_lost_is_lost_beside_one_in_quarantine` in `test_second_copies.py`.
 
-A copy that leaves a *destination's* quarantine is in no such record, so its VM is still `unknown` until the migration's record closes. We know that from reading alone.
+**The other way round.** A copy that left a *destination's* quarantine was in no such record, so its VM stayed `unknown` too. A destination with copies in quarantine now keeps their names in the new key `migrations/ID/kept`,
+and a VM that its source denies and that is not named there is `lost`. It costs a write for each change of the quarantine. The test is `test_a_vm_whose_last_copy_has_left_a_destinations_quarantine_is_lost`.

@@ -8,6 +8,15 @@
 
 **Test.** `test_the_guides_restore_leaves_no_roll_to_go_on_with`.
 
-**Cost.** The list of past rolls is lost in a restore. A restore that leaves out the guide's command is not noticed.
+**Cost.** The list of past rolls is lost in a restore.
 
-**Check.** An independent check put etcd's old files back, left out the guide's command, and saw `fleet resume` run a hook again. Only etcd knows how far a roll got, so that stays open, and `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again` is expected to fail.
+**Check.** An independent check put etcd's old files back, left out the guide's command, and saw `fleet resume` run a hook again. Only etcd knew how far a roll had got.
+
+**Second fix.** A runner claims each hook at the host's agent (`ClaimHook`), which writes the roll's id and the host's turn to its state folder before it answers. Only `fleet retry` raises the turn.
+A host that has another claim for that turn or a later one is marked `interrupted`, and gets no hook. The runner makes the claim again when the host has returned, in case the hook wiped its disk.
+The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`, with the disk kept and wiped.
+
+**Its cost.** The API has a new call, and each hook takes two of them, each with a write to the host's disk. A restored roll still drains a host before it finds the claim. A runner that is
+replaced between its claim and its hook leaves the host `interrupted`, although no hook ran. An agent of 411e67d keeps no claims.
+
+**What no fix can do.** If etcd is restored and the host has lost its state folder too, since it last returned, then nothing that Caravan keeps knows of the hook. The guide's deletions cover that.

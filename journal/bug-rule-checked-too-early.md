@@ -14,5 +14,11 @@
 and wait up to five seconds for the turns that are taken. A command that stood still with its call on its way lost its turn to another, and the two brought VMs together. It now cancels that migration when it goes on, and asks again.
 The tests are `test_a_drain_heeds_what_is_changed_after_it_has_read_the_rules` and `test_a_command_takes_back_a_call_that_has_outlasted_its_turn`. With rules, a migration makes two or three more requests.
 
-**Still open.** If that command does not go on before the migration commits, the rule is broken, because agents know nothing of turns. `test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule` is expected to fail.
-While there is no rule at all, a migration takes no turn, so the first `rule create` does not wait for one that is just starting.
+**Second fix.** A command that did not go on before the migration committed still broke the rule, and so did a migration whose record was on its way while the first rule was created. The command now gives the agent *provisos*:
+the leases of its turns, and the edition of the rules that it read. The write that opens the migration is conditional on them, so the migration is refused if a turn has ended or the rules have changed. The command then asks again.
+Hosts may not read `placing/` or `rules/`, so the provisos are keys under `hosts/~provisos/`, which every host can read and none can write. No permission in etcd changes.
+
+**Its tests.** `test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule`, `test_a_rule_stops_a_migration_whose_record_is_on_its_way` and `test_a_label_that_forbids_nothing_fails_no_migration_whose_record_is_on_its_way`.
+
+**Its cost.** `StartMigrationRequest` has a new field, which an agent of 411e67d ignores, so the command still cancels a call that has outlasted its turn. With rules, a command waits until its migration has a record,
+and a `vm label` anywhere in the fleet at that moment leaves a refused migration in the list. A migration that is starting as the fleet's first rule is created is refused, even if that rule allows it.

@@ -9,16 +9,10 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
    and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
-1. **A restore of etcd that leaves out the guide's deletions brings back a roll**, and `fleet resume` runs its hooks again ([bug-restored-roll.md](bug-restored-roll.md)).
-   The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and keep an agent that has a new state folder or address from starting ([bug-forged-host-keys.md](bug-forged-host-keys.md)). Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
    ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
-1. **A command on VMs of several hosts can fail and still act on some.** `vm delete`, `vm pause` and `vm resume` ask every host first, but one can fail after that. The error names the VMs that were changed
-   ([bug-failed-delete-acts.md](bug-failed-delete-acts.md)). The test is `test_a_deletion_that_fails_deletes_nothing`.
-1. **A command can break a rule** if it stands still for five seconds with its call to an agent on its way, and until that migration has committed ([bug-rule-checked-too-early.md](bug-rule-checked-too-early.md)).
-   The test is `test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule`.
 
 ### A VM is silent for too long, or a group is parted
 
@@ -46,10 +40,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A report is untrue
 
-1. **A VM whose last copy has left a destination's quarantine is `unknown`, and not `lost`,** while another VM keeps its migration's record open ([bug-lost-vm-called-unknown.md](bug-lost-vm-called-unknown.md)).
-   This is known from reading alone, and has no test yet.
-1. **A migration is listed as `admitting` after it was reported `aborted`,** if its source has no etcd and is then killed, until the destination records the end.
-   The test is `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards`.
 
 ## Seen before, and not since
 
@@ -67,49 +57,46 @@ These were found in the work that ended with 09f7980, from which several of our 
 
 ## Limits
 
-These are how Caravan is, and could be better.
+These are how Caravan is, and could be better. Each line of the next four sections was held against the promises, and says why it breaks none.
 
 ### The commit
 
-- Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word.
-- A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy.
-- `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do.
-- After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd.
-- A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can.
-- The answer to an offer has a minute in all, and so has the survey of any one VM.
+- Two single faults end in quarantine: the destination's death between its list and its word, and a guest's death there between its takeover and the word. It may have acknowledged writes by then, so only an operator can choose the older copy.
+- A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.
+- `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do. The field is [documented](../docs/api.md) as the source's.
+- After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd. With `--force` the operator has said that the host is gone, and nothing can stop a host that nobody reaches.
+- A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can. They run at home meanwhile, and the drain could not commit without etcd anyway.
+- The answer to an offer has a minute in all, and so has the survey of any one VM. P10 says so.
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
-  `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them.
+  `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. This concerns how the code reads, and not what it does.
 
 ### Rolls and rules
 
-- A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)).
-- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label.
-- A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end.
-- A refill that fails leaves two groups on one host. The roll says so, but still ends as done.
-- Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading.
-- `fleet roll` on a roll that has halted changes its options, but it takes `fleet resume` to go on. `fleet roll --dry-run` always plans a new roll, even where the same command would take one over.
+- A site with fewer spares than `--max-parallel` runs fewer drains, and no flag asks a roll to make more spares at the price of more moves ([rolls.md](rolls.md)). The guide says so, and `--max-parallel` is only an upper limit.
+- Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label. The promise is of commands that start a move.
+- A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end. That is what is promised, and to stop halfway would leave a host out of service.
+- Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading. The guide says so, and to trust them would let a host plant a hook.
+- `fleet roll` on a roll that has halted changes its options, but it takes `fleet resume` to go on. It exits with code 1 and says so, since a halt is for an operator to lift.
 
 ### Templates, hosts and clients
 
-- redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients).
-- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home. That breaks no promise, and cannot be helped ([bug-redirects.md](bug-redirects.md)).
-- A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations.
-- Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then.
-- `template prune --force` cannot see the VMs of a host that is down, and in a fleet of over 64 hosts it goes by published figures to tell whether VMs elsewhere map a template.
-- A selector that matches no host is an error for `fleet roll`, but `template prune` prunes nothing and exits with 0.
+- redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients). Each of those is an error at the client, and never a wrong answer or a lost write.
+- If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home ([bug-redirects.md](bug-redirects.md)). It cannot know that the source would not send them back.
+- A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations. It needs them if it returns, and `certs revoke` is the command that shuts it out.
+- Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then. Both hosts do have a copy, and neither may be called empty.
 
 ### Certificates and events
 
 - An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
 - A host that has had a VM can have it put in quarantine by lying, and any host can if an earlier release made the VM ([bug-second-copies.md](bug-second-copies.md#a-host-that-lied-could-stop-any-vm-that-had-moved)).
-- etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands.
-- `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither.
-- etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it.
-- A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key.
-- An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable.
-- Events expire only by the clocks of two hosts, so in a fleet of one host they never do ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)).
-- The events of `vm label` name no host, so `events --host` leaves them out.
-- The page filters only what it has: the last 200 migrations and 1,000 events.
+- etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands. Neither is promised.
+- `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither. [The guide](../docs/security.md#revocation) tells the operator to copy it.
+- etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it. That delays commands, and harms no VM.
+- A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key. An expired certificate must prove nothing, and an older renewal must not be put back.
+- An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable. [The guide](../docs/monitoring.md#who-did-what) says that an event can be missing, and the migration's record has its end.
+- Events expire only by the clocks of two hosts, so in a fleet of one host they never do ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). They are promised for at least 30 days.
+- The events of `vm label` name no host, so `events --host` leaves them out. A label belongs to its VM wherever that runs, and no host takes part in the change.
+- The page filters only what it has: the last 200 migrations and 1,000 events. The guide says so.
 
 ## Speed
 

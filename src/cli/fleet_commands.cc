@@ -80,6 +80,31 @@ Result<Report> take_over(const Client& client, const Roll& found, RollFlags& fla
   return run(client, roll, ordered.exec(), Roll::DONE, changes);
 }
 
+// What the same command would do without --dry-run, which is to take that roll over.
+Result<Report> plan_takeover(const Client& client, const std::string& id, StartFlags& flags) {
+  ASSIGN_OR_RETURN(StoredRoll stored, read_roll(client, id));
+  RETURN_IF_ERROR(check_vouched(stored));
+  Roll& roll = stored.roll;
+  *roll.mutable_options() = flags.options.over(roll.options());
+  std::map<std::string, std::string> lodgings;
+  for (const api::RollHost& host : roll.hosts()) {
+    if (host.lodgers().empty()) continue;
+    const Result<records::Vm> vm = client.registry().vm(host.lodgers(0));
+    if (vm.ok()) lodgings[host.name()] = vm->host();
+  }
+  ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/true));
+  ASSIGN_OR_RETURN(const RuleMap rules, read_rule_map(client));
+  Footprints footprints;
+  footprints.survey(client, roll, fleet);
+  const api::RollForecast plan = forecast_rest(roll, footprints.applied_to(fleet), rules,
+                                               flags.service_time, lodgings, unix_ms());
+  Json json = as_json(plan);
+  json["takes_over"] = id;
+  return Report{json,
+                fmt::format("This would take over roll {}, which is {}. If that goes on:\n\n{}", id,
+                            enum_name(roll.state()), format_details(plan))};
+}
+
 bool agrees_to(const std::string& question) {
   tell(question + " [y/N] ");
   std::string answer;
@@ -91,7 +116,8 @@ bool agrees_to(const std::string& question) {
 Result<Report> roll(const Client& client, StartFlags& flags) {
   const api::RollOptions wanted = flags.options.over_defaults(0);
   ASSIGN_OR_RETURN(const std::optional<Roll> same, find_same_roll(client.store(), wanted));
-  if (same && !flags.dry_run) return take_over(client, *same, flags.options);
+  if (same && flags.dry_run) return plan_takeover(client, same->id(), flags);
+  if (same) return take_over(client, *same, flags.options);
 
   const bool asks = !flags.dry_run && !flags.yes && ::isatty(STDIN_FILENO) != 0;
   ASSIGN_OR_RETURN(const Fleet fleet, read_fleet(client, /*live=*/flags.dry_run || asks));
@@ -104,8 +130,13 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
     footprints.survey(client, roll, fleet);
     const api::RollForecast plan =
         forecast(roll, footprints.applied_to(fleet), rules, flags.service_time);
-    if (flags.dry_run) return Report{as_json(plan), format_details(plan)};
-    RETURN_IF_ERROR(check_sites_are_free(client.store(), roll));
+    const Status allowed = check_sites_are_free(client.store(), roll);
+    if (flags.dry_run) {
+      if (!allowed.ok())
+        tell(fmt::format("caravan: it could not start now: {}\n", message_of(allowed)));
+      return Report{as_json(plan), format_details(plan)};
+    }
+    RETURN_IF_ERROR(allowed);
     tell(format_details(plan));
     if (!agrees_to(format_question(roll))) return error(Code::kCancelled, "nothing was done");
     roll.set_started_unix_ms(unix_ms());

@@ -1,5 +1,6 @@
 // caravan vm.
 
+#include <absl/strings/str_join.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -154,9 +155,15 @@ Result<Report> resume(const Client& client, const Names& names) {
 }
 
 Result<Report> remove(const Client& client, const DeleteFlags& flags) {
-  RETURN_IF_ERROR(delete_vms(client, flags.names, flags.force));
-  return Report{Json{{"deleted", flags.names}},
-                fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"))};
+  ASSIGN_OR_RETURN(const Names lingering, delete_vms(client, flags.names, flags.force));
+  Json json{{"deleted", flags.names}};
+  std::string text = fmt::format("Deleted {}.\n", count_of(flags.names.size(), "VM"));
+  if (!lingering.empty()) {
+    json["may_still_run"] = lingering;
+    text += fmt::format("These may run on until their hosts have read that in etcd: {}.\n",
+                        absl::StrJoin(lingering, ", "));
+  }
+  return Report{json, text};
 }
 
 Result<Report> revive(const Client& client, const QuarantineFlags& flags) {

@@ -18,6 +18,9 @@
 //   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/
+//   hosts/~provisos/edition   has a new value after each new rule, or change of labels under rules
+//   hosts/~provisos/turn/HOST the lease of placing/HOST. No host has that name, so every host can
+//                             read these two, and none can write them
 //
 //   ports/IP                  records::Ports, shared by the hosts on that address
 //
@@ -38,6 +41,8 @@
 //   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
 //   migrations/ID/ending      api::Migration, if a quarantine keeps it open after its end
+//   migrations/ID/kept        the VMs of which the destination still has copies, a line each, if it
+//                             has put any in quarantine
 //   open/HOST/ID              "source" or "destination", until it is closed
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
 //   claims/HOST/ID            when it started, for as long as that host may need its keys
@@ -83,6 +88,7 @@ inline std::string figures(Name name) { return host(name) + "figures"; }
 inline std::string roster(Name name) { return host(name) + "roster"; }
 inline std::string removals(Name name) { return host(name) + "removals"; }
 inline std::string probed(Name name) { return host(name) + "probed"; }
+inline std::string proviso(Name name) { return hosts() + "~provisos/" + name; }
 
 inline std::string ports(Name ip = "") { return "/caravan/ports/" + ip; }
 
@@ -113,6 +119,7 @@ inline std::string word(Name id, Name host = "") { return migration(id) + "word/
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string ending(Name id) { return migration(id) + "ending"; }
+inline std::string kept(Name id) { return migration(id) + "kept"; }
 inline std::string open() { return "/caravan/open/"; }
 inline std::string open(Name host, Name id = "") { return open() + host + "/" + id; }
 inline std::string moving(Name id = "") { return "/caravan/moving/" + id; }

@@ -1,6 +1,8 @@
 // A migration's life in the registry: opened, decided once, and closed.
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <set>
@@ -34,6 +36,12 @@ Result<std::vector<Decision>> rounds_in(const Snapshot& snapshot, const std::str
   return rounds;
 }
 
+std::optional<std::vector<std::string>> kept_in(const Snapshot& snapshot, const std::string& id) {
+  if (!snapshot.has(keys::kept(id))) return std::nullopt;
+  return std::vector<std::string>(
+      absl::StrSplit(snapshot.value_of(keys::kept(id)), '\n', absl::SkipEmpty()));
+}
+
 // NOT_FOUND also when an abort is all that is known of it. If it is open, `snapshot` must have the
 // keys of its rounds too.
 Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
@@ -52,6 +60,7 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
     entry.account = account_of(whole, rounds);
     const Result<api::Migration> ending = decode<api::Migration>(snapshot, keys::ending(id));
     if (ending.ok() && is_final(*ending)) entry.ending = *ending;
+    entry.kept = kept_in(snapshot, id);
   }
   // Only the agent that drove it to its end has timed it.
   api::Migration& status = *entry.record.mutable_status();
@@ -177,7 +186,8 @@ Status confirm_owner(Store& store, const std::string& host, std::span<const reco
 
 }  // namespace
 
-Status Registry::open_migration(const Incarnation& source, const records::Migration& record) {
+Status Registry::open_migration(const Incarnation& source, const records::Migration& record,
+                                const Provisos& provisos) {
   const std::string& id = record.status().id();
   const std::string& destination = record.status().destination();
   const std::vector<records::Vm> vms(record.vms().begin(), record.vms().end());
@@ -204,11 +214,22 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
     opening.conditions.push_back(Condition::absent(KeyRange::only(keys::outcome(whole))));
     opening.reads.push_back({KeyRange::only(keys::outcome(whole))});
   }
+  for (const auto& [name, wanted] : provisos) {
+    const KeyRange key = KeyRange::only(keys::proviso(name));
+    opening.conditions.push_back(wanted.empty() ? Condition::absent(key)
+                                                : Condition::equals(key.begin, wanted));
+  }
   ASSIGN_OR_RETURN(const auto after, store_->transact(opening));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
   if (outcome_in(after, whole))
     return error(Code::kFailedPrecondition, "{} has aborted", destination);
+  if (!provisos.empty() && !after.has(keys::migration_record(id))) {
+    return error(
+        Code::kFailedPrecondition,
+        "since the rules were checked, they have changed or the command has lost its turn; "
+        "run it again");
+  }
   return error(Code::kAlreadyExists, "the migration id '{}' has been used before", id);
 }
 
@@ -259,6 +280,38 @@ Status Registry::record_ending(const Incarnation& source, const api::Migration& 
                                    Condition::equals(keys::open(source.host, id), keys::kSource)},
                     .writes = {{keys::ending(id), status.SerializeAsString()}}})
       .status();
+}
+
+Status Registry::keep_reported_end(const api::Migration& status) {
+  if (status.state() != api::Migration::ABORTED && status.state() != api::Migration::REFUSED)
+    return ok();
+  const std::string& id = status.id();
+  const Result<MigrationEntry> entry = migration(id);
+  if (!entry.ok()) return absl::IsNotFound(entry.status()) ? ok() : entry.status();
+  if (!entry->open || entry->ending || entry->account.state || !entry->account.at_risk.empty())
+    return ok();
+  api::Migration lasting = status;
+  lasting.clear_guests();
+  return try_write(
+             *store_,
+             {.conditions = {Condition::absent(KeyRange::only(keys::ending(id))),
+                             Condition::equals(keys::open(status.source(), id), keys::kSource)},
+              .writes = {{keys::ending(id), lasting.SerializeAsString()}}})
+      .status();
+}
+
+// A write that comes late must not put a VM back on the list, since that has been called lost.
+Status Registry::record_kept(const Incarnation& destination, const std::string& id,
+                             const std::vector<std::string>& vms) {
+  const KeyRange key = KeyRange::only(keys::kept(id));
+  const KeyRange open = KeyRange::only(keys::open(destination.host, id));
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot now, store_->read({key, open}));
+    if (!now.has(open.begin, keys::kDestination)) return true;
+    return try_write(*store_, {.conditions = {Condition::not_written_since(key, now.revision),
+                                              Condition::equals(open.begin, keys::kDestination)},
+                               .writes = {{key.begin, absl::StrJoin(vms, "\n")}}});
+  });
 }
 
 Status Registry::close_migration(const api::Migration& status, bool overwrite) {

@@ -55,8 +55,14 @@ struct MigrationEntry : Decision {
   // With its rounds. Once it is closed, that is only the state and the VMs that were confirmed.
   Account account;
   // The source's final status, while copies in quarantine keep the record open.
+  // Or the one that a command has heard, of a migration that the source could not close.
   std::optional<api::Migration> ending;
+  // If the destination has put copies in quarantine, the only ones that it may still have.
+  std::optional<std::vector<std::string>> kept;
 };
+
+// What some keys must hold, by their names for keys::proviso. An empty value means no key.
+using Provisos = std::map<std::string, std::string>;
 
 struct MigrationFilter {
   std::string host;       // At either end, and not yet past that host's history. Empty is any.
@@ -186,8 +192,9 @@ class Registry {
   // Migrations.
 
   // FAILED_PRECONDITION unless the source owns every VM, with that uid and epoch. A round can be
-  // opened only while its migration has no outcome.
-  Status open_migration(const Incarnation& source, const records::Migration& record);
+  // opened only while its migration has no outcome, and a migration only while its `provisos` hold.
+  Status open_migration(const Incarnation& source, const records::Migration& record,
+                        const Provisos& provisos = {});
   // Makes a small write, since an etcd that has reached its quota still answers reads. NOT_FOUND if
   // the migration has no record.
   Status probe(const Incarnation& self, const std::string& id);
@@ -236,6 +243,12 @@ class Registry {
   Status close_migration(const api::Migration& status, bool overwrite);
   // Keeps a final status that the source cannot close the migration with yet.
   Status record_ending(const Incarnation& source, const api::Migration& status);
+  // For whoever passes on a source's word that a migration was aborted or refused. If etcd cannot
+  // tell that yet, this keeps it, in case the source never gets to. It decides nothing.
+  Status keep_reported_end(const api::Migration& status);
+  // Replaces the list of the copies that an open migration has left on its destination.
+  Status record_kept(const Incarnation& destination, const std::string& id,
+                     const std::vector<std::string>& vms);
   Result<MigrationEntry> migration(const std::string& id);
   // The ids that begin so, without those of rounds.
   Result<std::vector<std::string>> migration_ids(const std::string& prefix);

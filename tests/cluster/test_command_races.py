@@ -12,6 +12,8 @@ from harness import DONE, FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
 
+EDITION = "/caravan/hosts/~provisos/edition"
+
 
 @pytest.fixture
 def start(cluster):
@@ -39,6 +41,10 @@ def ending_of(command):
 
 def turns(cluster):
     return etcdctl(cluster, "operator", "get", "--prefix", "/caravan/placing/").stdout
+
+
+def edition(cluster):
+    return etcdctl(cluster, "operator", "get", EDITION).stdout
 
 
 @contextlib.contextmanager
@@ -110,19 +116,16 @@ def test_a_drain_that_has_waited_for_its_turn_reads_the_rules_again(cluster, sta
     ids=["label", "rule"],
 )
 def test_a_drain_heeds_what_is_changed_after_it_has_read_the_rules(cluster, start, change):
-    def edition():
-        return etcdctl(cluster, "operator", "get", "/caravan/rules/~edition").stdout
-
     cluster.cli("rule", "create", "db", "--apart", "role=db")
     cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
     cluster.cli(*create("old", "a", "role=db"))
-    before = edition()
+    before = edition(cluster)
     with Gate(cluster) as gate:
         gate.close_at(rb"/caravan/open/b/")  # It has read what binds the source's VMs.
         drain = start("drain", "a", "--to", "b", "--etcd", gate.url)
         gate.wait_until_closed()
         changing = start(*change)
-        wait_until(lambda: edition() != before or not changing.running(), "the change")
+        wait_until(lambda: edition(cluster) != before or not changing.running(), "the change")
         gate.open()
         assert ending_of(drain) != DONE and ending_of(changing) == DONE
     assert cluster.vms()["old"]["host"] == "a"
@@ -171,13 +174,43 @@ def test_a_command_takes_back_a_call_that_has_outlasted_its_turn(cluster, start)
         assert code == REFUSED and cluster.vms()["old"]["host"] == "a"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents know nothing of turns")
 def test_a_call_that_outlasts_its_turn_and_its_command_breaks_no_rule(cluster, start):
     overtake_a_call(cluster, start)
     answers = wait_until(
         lambda: {each["state"] for each in moves_of_old(cluster)} - {"admitting"}, "an answer"
     )
     assert answers == {"refused"}
+
+
+@pytest.mark.parametrize("first_rule", [True, False], ids=["first rule", "later rule"])
+def test_a_rule_stops_a_migration_whose_record_is_on_its_way(cluster, start, first_rule):
+    with Gate(cluster) as gate:
+        cluster.add_host("c", flags=("--etcd", gate.url))
+        cluster.cli(*create("old", "c", "role=db"))
+        if not first_rule:
+            cluster.cli("rule", "create", "db", "--apart", "role=db")
+        before = edition(cluster)
+        gate.close_at(rb"/caravan/migrations/m-\w+/group")
+        drain = start("drain", "c", "--to", "b")
+        gate.wait_until_closed()
+        rule = start("rule", "create", "pinned", "--stay", "role=db")
+        wait_until(lambda: edition(cluster) != before or not rule.running(), "the rule")
+        gate.open()
+        assert (ending_of(drain), ending_of(rule)) == (REFUSED, DONE)
+        assert cluster.vms()["old"]["host"] == "c"
+
+
+def test_a_label_that_forbids_nothing_fails_no_migration_whose_record_is_on_its_way(cluster, start):
+    with Gate(cluster) as gate:
+        cluster.add_host("c", flags=("--etcd", gate.url))
+        cluster.cli(*create("old", "c", "role=db"))
+        cluster.cli("rule", "create", "db", "--apart", "role=db")
+        gate.close_at(rb"/caravan/migrations/m-\w+/group")
+        drain = start("drain", "c", "--to", "b")
+        gate.wait_until_closed()
+        etcdctl(cluster, "operator", "put", EDITION, "as after a new label")
+        gate.open()
+        assert ending_of(drain) == DONE
 
 
 def test_a_drain_that_is_interrupted_as_it_waits_starts_nothing(cluster, start):

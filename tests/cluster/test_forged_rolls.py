@@ -94,8 +94,10 @@ def test_the_guides_restore_leaves_no_roll_to_go_on_with(cluster, fleet):
     assert fleet.status()["state"] == "none"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd knows how far a roll got")
-def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fleet):
+@pytest.mark.parametrize("wiped", [False, True], ids=["disk kept", "disk wiped"])
+def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fleet, wiped):
+    if wiped:
+        fleet.hook += f'; rm -rf "{cluster.directory}/$1"/*/hooks'
     roll_that_stands_after_one_host(cluster, fleet)
     etcd, saved = cluster.etcd, cluster.directory / "saved"
     etcd.kill()
@@ -111,3 +113,8 @@ def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fl
         each.start()
     cluster.cli("fleet", "resume", expect=None)
     assert fleet.hooked() == ["oslo0", "oslo1"]
+    assert fleet.steps()["oslo1"] == "interrupted"
+
+    cluster.cli("fleet", "retry", "oslo1")
+    cluster.cli("fleet", "resume")
+    assert fleet.hooked() == ["oslo0", "oslo1", "oslo1"]

@@ -4,11 +4,8 @@ import subprocess
 
 import grpc
 import pytest
-from harness import FAILED
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
-from harness.gate import Gate
-from harness.intruder import etcdctl, put
 
 
 class Defect(AssertionError):
@@ -22,20 +19,6 @@ def known_defect(reason, condition=True):
 def promise(kept, otherwise):
     if not kept:
         raise Defect(otherwise)
-
-
-@known_defect("one host can fail between the check and the deletion")
-def test_a_deletion_that_fails_deletes_nothing(cluster):
-    with Gate(cluster) as gate:
-        cluster.add_host("a")
-        cluster.add_host("b", flags=("--etcd", gate.url))
-        for name in "ab":
-            cluster.cli("template", "create", "web", "--host", name, "--size", "1MiB")
-            cluster.cli("vm", "create", f"on-{name}", "--host", name, "--template", "web")
-        gate.close_at(rb"/caravan/hosts/b/struck/[0-9]")
-        error = cluster.cli.error("vm", "delete", "on-a", "on-b", expect=FAILED)
-        assert "some VMs have been deleted (on-a)" in error
-        promise(cluster.hosts["a"].copies() == 1, "the command failed, and deleted a VM")
 
 
 def field(number, content):

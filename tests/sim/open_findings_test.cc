@@ -38,36 +38,5 @@ TEST_F(OpenFindings, GuestsWhoseLeaveWasNeverHeardRunAgainOnceTheLinkIsBack) {
   EXPECT_TRUE(live_on(source, vms, 5s));
 }
 
-class ReportedAbort : public Stage {
- protected:
-  void cancel_without_etcd() {
-    held = bulk_frames;
-    start(make_guests(1), Options::PRECOPY);
-    AWAIT(count(Kind::kReady) > 0);
-    ++etcd_cuts(source);
-    ASSERT_TRUE(cancel(*move).ok());
-    ASSERT_TRUE(world.await([&] { return report().state() == Migration::ABORTED; }, 10s));
-  }
-
-  // What a list shows if the source does not answer.
-  Migration::State listed() {
-    const MigrationEntry entry = world.etcd.truth().migration(move->id).value();
-    if (entry.ending) return entry.ending->state();
-    return entry.account.state.value_or(entry.record.status().state());
-  }
-};
-
-TEST_F(ReportedAbort, IsListedThoughTheSourceIsKilledJustAfterwards) {
-  ASSERT_NO_FATAL_FAILURE(cancel_without_etcd());
-  source.kill_agent();
-  const Migration::State state = listed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, Migration::ADMITTING), "ADMITTING");
-
-  release();
-  EXPECT_TRUE(world.await([&] { return listed() == Migration::ABORTED; }, 1min, 10ms));
-  --etcd_cuts(source);
-  source.restart();
-}
-
 }  // namespace
 }  // namespace caravan::sim

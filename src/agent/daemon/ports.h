@@ -24,7 +24,7 @@ class Ports {
       : options_(options),
         tls_(tls),
         peers_(options.name, options.state_dir / (options.name + ".peers")),
-        service_(options.security, events, notices, uptime),
+        service_(options, events, notices, uptime),
         monitor_(events, notices) {}
 
   Status listen();

@@ -359,6 +359,11 @@ grpc::Status Service::DiscardVm(Context* context, const api::Name* request, api:
   return record(context, {"discard", "the copy of VM " + request->name()}, outcome);
 }
 
+grpc::Status Service::ClaimHook(Context* context, const api::HookClaim* request,
+                                api::HookClaim* reply) {
+  return serve(context, reply, [&] { return hooks_.claim(*request); });
+}
+
 // The command records the event, once for all hosts.
 grpc::Status Service::TakeRevocations(Context* context, const api::Chunk* request, api::Empty*) {
   return serve(context, [&] {

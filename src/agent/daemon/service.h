@@ -5,6 +5,7 @@
 #include <set>
 
 #include "agent/daemon/event_log.h"
+#include "agent/daemon/hook_claims.h"
 #include "agent/daemon/notice_reader.h"
 #include "agent/daemon/open_calls.h"
 #include "agent/daemon/template_exchange.h"
@@ -21,8 +22,12 @@ namespace caravan {
 // The gRPC face of an agent: it passes calls on, and records who changed what.
 class Service final : public api::Agent::Service {
  public:
-  Service(Security security, EventLog& events, NoticeReader& notices, Uptime& uptime)
-      : security_(std::move(security)), events_(events), notices_(notices), uptime_(uptime) {}
+  Service(const AgentOptions& options, EventLog& events, NoticeReader& notices, Uptime& uptime)
+      : security_(options.security),
+        events_(events),
+        notices_(notices),
+        uptime_(uptime),
+        hooks_(options) {}
 
   // Those that change nothing, and show nothing of a VM's memory.
   static std::set<std::string> calls_for_viewers();
@@ -64,6 +69,7 @@ class Service final : public api::Agent::Service {
   grpc::Status SetMigration(Context*, const api::SetMigrationRequest*, api::Migration*) override;
   grpc::Status ReviveVm(Context*, const api::ReviveVmRequest*, api::Empty*) override;
   grpc::Status DiscardVm(Context*, const api::Name*, api::Empty*) override;
+  grpc::Status ClaimHook(Context*, const api::HookClaim*, api::HookClaim*) override;
   grpc::Status TakeRevocations(Context*, const api::Chunk*, api::Empty*) override;
 
   grpc::Status serve(const Context* context, const std::function<Status()>& call) const;
@@ -77,6 +83,7 @@ class Service final : public api::Agent::Service {
   EventLog& events_;
   NoticeReader& notices_;
   Uptime& uptime_;
+  HookClaims hooks_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
 #include "base/json/json.h"
 #include "registry/signatures.h"
@@ -119,7 +120,7 @@ void Inbound::finish() {
   destination_.reset();
   locked.unlock();
   if (!record_) return;
-  while (settlement.advance()) continue;
+  while (settlement.advance()) record_kept();
   // If the source is still there, its own account is the fuller one.
   constexpr Duration kSourcesTurn = 2s;
   host_.platform.sleep(kSourcesTurn);
@@ -188,7 +189,20 @@ void Inbound::settle(const MigrationEntry& entry) {
   Locked locked(host_.lock);
   Settlement<protocol::DestinationProtocol> settlement(host_, entry);
   locked.unlock();
-  while (settlement.advance()) continue;
+  while (settlement.advance()) record_kept();
+}
+
+// One copy in quarantine keeps the record open, and says nothing of the other VMs.
+void Inbound::record_kept() {
+  Locked locked(host_.lock);
+  std::vector<std::string> kept;
+  for (const auto& vm : copies_left_by(host_, id_)) {
+    if (!is_quarantined(*vm)) return;  // It may yet run.
+    kept.push_back(vm->name());
+  }
+  locked.unlock();
+  if (kept != kept_on_record_ && host_.registry.record_kept(host_.self, id_, kept).ok())
+    kept_on_record_ = std::move(kept);
 }
 
 // An open record is how everybody knows that a host may hold the only copy of a guest.

@@ -37,6 +37,7 @@ class Inbound {
   // give `reason` unless every VM has arrived.
   void conclude(const std::string& reason, std::set<std::string> rounds = {});
   void settle(const MigrationEntry& entry);
+  void record_kept();
   void close(const std::string& id, const std::string& reason);
   std::optional<MigrationEntry> read(const std::string& id) const;
 
@@ -48,6 +49,7 @@ class Inbound {
   const std::string source_;
   std::optional<records::Migration> record_;
   Driver driver_;
+  std::vector<std::string> kept_on_record_;  // Only the running thread uses it.
   std::optional<Destination> destination_ GUARDED_BY(host_lock);
 
   mutable Mutex mutex_;  // Taken after the host's lock.

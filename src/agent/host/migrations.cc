@@ -7,6 +7,7 @@ namespace caravan {
 namespace {
 
 constexpr size_t kRemembered = 64;
+constexpr size_t kMostProvisos = 16;
 
 Status check_options(const api::MigrationOptions& options) {
   constexpr Duration kYear = 365 * 24h;
@@ -36,6 +37,9 @@ api::Migration describe_new(const Host& host, const api::StartMigrationRequest& 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
                                          const std::string& operator_name) {
   RETURN_IF_ERROR(check_options(request.options()));
+  const Provisos provisos(request.provisos().begin(), request.provisos().end());
+  if (provisos.size() > kMostProvisos)
+    return invalid("a migration can have at most {} provisos", kMostProvisos);
   if (request.destination() == host_.name())
     return invalid("the VMs are on {} already; choose another host", host_.name());
   HostEntry destination;
@@ -59,7 +63,7 @@ Result<api::Migration> Migrations::start(const api::StartMigrationRequest& reque
       Source::Order{status, request.options(), host_.platform.fresh_seed(),
                     destination.record.incarnation()},
       group, request.drain());
-  launch(outbound, [outbound, destination] { outbound->run(destination); });
+  launch(outbound, [outbound, destination, provisos] { outbound->run(destination, provisos); });
   return outbound->status();
 }
 

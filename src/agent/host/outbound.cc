@@ -54,9 +54,9 @@ Outbound::Outbound(Host& host, const MigrationEntry& entry)
   report_recovery(entry, {});
 }
 
-void Outbound::run(const HostEntry& destination) {
+void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
-  const Status opened = open(destination);
+  const Status opened = open(destination, provisos);
   const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
   if (!link.ok()) {
     const Locked locked(host_.lock);
@@ -80,11 +80,11 @@ void Outbound::run(const HostEntry& destination) {
   if (!options_.dry_run()) settle();
 }
 
-Status Outbound::open(const HostEntry& destination) {
+Status Outbound::open(const HostEntry& destination, const Provisos& provisos) {
   const std::string& name = destination.record.name();
   if (!destination.alive)
     return error(Code::kUnavailable, "host {} is unreachable; see `caravan host list`", name);
-  return options_.dry_run() ? ok() : host_.registry.open_migration(host_.self, record_);
+  return options_.dry_run() ? ok() : host_.registry.open_migration(host_.self, record_, provisos);
 }
 
 // A link that is cut off is kept until there is a new one.

@@ -21,7 +21,7 @@ class Outbound {
   // From here on the group is busy. `run` takes the migration to its end, in the calling thread.
   Outbound(Host& host, const Source::Order& order, const Group& group, bool drain)
       REQUIRES(host_lock);
-  void run(const HostEntry& destination);
+  void run(const HostEntry& destination, const Provisos& provisos);
   // Likewise `settle`, for one that an earlier agent left.
   Outbound(Host& host, const MigrationEntry& entry) REQUIRES(host_lock);
   void settle();
@@ -49,7 +49,7 @@ class Outbound {
     void apply_to(Account& account, api::Migration& status) const;
   };
 
-  Status open(const HostEntry& destination);
+  Status open(const HostEntry& destination, const Provisos& provisos);
   Result<std::shared_ptr<Carrier>> dial(const HostEntry& destination);
   std::shared_ptr<Carrier> dial_again(const HostEntry& destination);
   bool follow_settlement();

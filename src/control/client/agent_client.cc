@@ -266,6 +266,11 @@ Status AgentClient::take_revocations(const std::string& pem) const {
   return ask(&Stub::TakeRevocations, list).status();
 }
 
+Result<api::HookClaim> AgentClient::claim_hook(const api::HookClaim& claim) const {
+  Result<api::HookClaim> standing = work(&Stub::ClaimHook, claim);
+  return absl::IsUnimplemented(standing.status()) ? claim : standing;
+}
+
 Status AgentClient::discard_vm(const std::string& name) const {
   return order(&Stub::DiscardVm, to_request(name)).status();
 }

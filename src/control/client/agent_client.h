@@ -67,6 +67,8 @@ class AgentClient {
   Status check_deletion(const Names& names) const;
   Status delete_vms(const Names& names) const;
   Status revive_vm(const api::ReviveVmRequest& request) const;
+  // Gives the claim that stands. An agent of an earlier release keeps none, and so grants any.
+  Result<api::HookClaim> claim_hook(const api::HookClaim& claim) const;
   Status discard_vm(const std::string& name) const;
   Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;

@@ -28,6 +28,7 @@ struct Script {
   api::Vm::State state = api::Vm::RUNNING;  // Of all its VMs.
   grpc::Status check_of_deletion;
   grpc::Status deletion;
+  grpc::Status pause;
 };
 
 class ScriptedAgent : public api::Agent::Service {
@@ -76,6 +77,15 @@ class ScriptedAgent : public api::Agent::Service {
     const auto locked = script();
     if (locked->deletion.ok()) locked->vms.clear();
     return locked->deletion;
+  }
+  grpc::Status PauseVms(grpc::ServerContext*, const api::Names*, api::VmList*) override {
+    const auto locked = script();
+    if (locked->pause.ok()) locked->state = api::Vm::PAUSED;
+    return locked->pause;
+  }
+  grpc::Status ResumeVms(grpc::ServerContext*, const api::Names*, api::VmList*) override {
+    script()->state = api::Vm::RUNNING;
+    return {};
   }
   grpc::Status CheckDeletion(grpc::ServerContext*, const api::Names*, api::Empty*) override {
     return script()->check_of_deletion;
@@ -220,14 +230,51 @@ TEST_F(ClientTest, DeletesNothingIfOneHostWouldRefuse) {
   EXPECT_EQ(a_.vms_left(), 1);
 }
 
-TEST_F(ClientTest, ADeletionThatAHostFailsAfterAllSaysWhatIsKnown) {
+TEST_F(ClientTest, ADeletionStandsIfAHostFailsAfterAll) {
   add_vm(a_, "db");
   add_vm(b_, "web");
   b_.script()->check_of_deletion = {grpc::UNIMPLEMENTED, ""};
   b_.script()->deletion = {grpc::UNAVAILABLE, "gone"};
-  const Status outcome = delete_vms(client_, {"web", "db"}, false);
-  EXPECT_THAT(outcome, FailsWith(Code::kAborted, "have been deleted (db)"));
-  EXPECT_THAT(outcome, FailsWith(Code::kAborted, "may have been deleted"));
+  EXPECT_THAT(must(delete_vms(client_, {"web", "db"}, false)), testing::ElementsAre("web"));
+  EXPECT_EQ(a_.vms_left(), 0);
+  EXPECT_THAT(must(registry_.vms()), testing::IsEmpty());
+  EXPECT_EQ(must(registry_.tombstones_of("b")).size(), 1);
+}
+
+TEST_F(ClientTest, ADeletionIsOfAllOrNoneWheneverEtcdFails) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  size_t left = 2;
+  for (int answers = 0; left > 0; ++answers) {
+    store_->answers_left = answers;
+    const Status outcome = delete_vms(client_, {"web", "db"}, false).status();
+    store_->answers_left = INT_MAX;
+    left = must(registry_.vms()).size();
+    ASSERT_NE(left, 1);
+    if (left > 0) {
+      ASSERT_FALSE(outcome.ok());
+      ASSERT_EQ(a_.vms_left() + b_.vms_left(), 2);
+    } else if (!outcome.ok()) {
+      EXPECT_THAT(outcome, FailsWith(Code::kUnavailable, "may have been deleted"));
+    }
+  }
+}
+
+TEST_F(ClientTest, APauseThatOneHostFailsIsUndoneOnTheOthers) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  b_.script()->pause = {grpc::FAILED_PRECONDITION, "VM web is being dumped"};
+  EXPECT_THAT(pause_vms(client_, {"web", "db"}), FailsWith(Code::kFailedPrecondition, "dumped"));
+  EXPECT_EQ(a_.script()->state, api::Vm::RUNNING);
+
+  b_.script()->pause = {grpc::UNAVAILABLE, "gone"};
+  EXPECT_THAT(pause_vms(client_, {"web", "db"}),
+              FailsWith(Code::kUnavailable, "; web may have been paused"));
+  EXPECT_EQ(a_.script()->state, api::Vm::RUNNING);
+
+  a_.script()->state = api::Vm::PAUSED;  // That is not this command's to undo.
+  EXPECT_FALSE(pause_vms(client_, {"web", "db"}).ok());
+  EXPECT_EQ(a_.script()->state, api::Vm::PAUSED);
 }
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
@@ -342,6 +389,25 @@ TEST_F(ClientTest, AnEndIsNotTakenBackByASourceThatHasYetToLearnOfIt) {
   status.set_state(api::Migration::COMMITTING);
   a_.script()->statuses = {status};
   EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::ABORTED);
+}
+
+TEST_F(ClientTest, AnAbortThatWasShownIsListedThoughOnlyItsSourceKnewOfIt) {
+  api::Migration status = open_migration();
+  status.set_state(api::Migration::ABORTED);
+  a_.script()->statuses = {status};
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::ABORTED);
+  switch_off(a_);
+  EXPECT_EQ(must(list_migrations(client_, {})).at(0).state(), api::Migration::ABORTED);
+}
+
+TEST_F(ClientTest, ARefusalThatWasWatchedIsListedThoughOnlyItsSourceKnewOfIt) {
+  const api::Migration started = open_migration();
+  api::Migration status = started;
+  status.set_state(api::Migration::REFUSED);
+  a_.script()->statuses = {status};
+  must(watch_migration(client_, started, [](const api::Migration&) { return true; }));
+  switch_off(a_);
+  EXPECT_EQ(must(list_migrations(client_, {})).at(0).state(), api::Migration::REFUSED);
 }
 
 TEST_F(ClientTest, AStartIsUnsettledOnlyIfItMayHaveBeenSent) {

@@ -78,6 +78,7 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   };
   while (source.ok() && source->sample_migration(recorded.id(), take).ok() && lags) continue;
   if (!live) return recorded;
+  if (!is_final(recorded)) client.registry().keep_reported_end(*live).IgnoreError();
   if (is_final(*live) || !is_final(recorded)) return *live;
   recorded.set_in_doubt(live->in_doubt());
   recorded.set_reason(
@@ -125,6 +126,8 @@ Result<api::Migration> watch_migration(
   for (report(status); watching;) {
     if (source.ok() && source->sample_migration(id, report).ok()) {
       last_sign = Clock::now();
+      // A source without etcd may die before it has recorded this.
+      client.registry().keep_reported_end(status).IgnoreError();
       continue;
     }
     status.set_reason(silence_of(status));

@@ -50,14 +50,36 @@ Result<std::optional<std::string>> keeper_of(const Client& client, const Templat
   return unused.front().host();
 }
 
-// The templates whose last copy may go. A drain takes VMs to a host that maps their template
-// without holding it, and the template is no less in use for that.
-Result<Names> dispensable_templates(const Client& client) {
-  ASSIGN_OR_RETURN(const Templates all, list_templates(client));
+// The templates that the host's VMs map, or are about to. One that does not answer has none only if
+// etcd gives it no VM.
+Result<Names> in_use_on(const Client& client, const api::Host& host) {
+  const AgentClient agent = client.agent(host.name(), host.address());
+  const Result<api::Host> figures = agent.get_host();
+  const Result<api::Census> mapped = figures.ok() ? agent.survey({}) : figures.status();
   Names names;
-  for (const api::Template& each : all) names.insert(each.name());
-  for (const api::Template& each : all) {
-    if (!each.held() && each.frames() > 0) names.erase(each.name());
+  if (!mapped.ok()) {
+    ASSIGN_OR_RETURN(const auto open, client.registry().open_migrations_of(host.name()));
+    ASSIGN_OR_RETURN(const auto owned, client.registry().vms_on(host.name()));
+    if (open.empty() && owned.empty()) return names;
+    return error(Code::kUnavailable, "last copies stay, since the VMs on {} may map them: {}",
+                 host.name(), message_of(mapped.status()));
+  }
+  for (const api::Census::Pool& pool : mapped->pools()) names.insert(pool.name());
+  for (const api::Template& each : figures->templates()) {
+    if (!each.held() && each.frames() > 0) names.insert(each.name());
+  }
+  return names;
+}
+
+// Those of `names` whose last copy may go. A drain takes VMs to a host that maps their template
+// without holding it, and the template is no less in use for that.
+Result<Names> dispensable_among(const Client& client, Names names) {
+  if (names.empty()) return names;
+  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+  for (const Result<Names>& used :
+       map_in_parallel(hosts, [&](const api::Host& host) { return in_use_on(client, host); })) {
+    RETURN_IF_ERROR(used.status());
+    for (const std::string& name : *used) names.erase(name);
   }
   return names;
 }
@@ -159,6 +181,8 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
   std::erase_if(hosts, [&](const api::Host& host) {
     return !matches(host, order.selector) || (!order.host.empty() && host.name() != order.host);
   });
+  if (hosts.empty() && !order.selector.empty())
+    return error(Code::kNotFound, "no host matches the selector; see `caravan host list`");
 
   Pruning pruning;
   std::map<std::string, Templates> by_name;
@@ -168,12 +192,19 @@ Result<Pruning> prune_templates(const Client& client, const PruneOrder& order) {
     for (const api::Template& copy : unused.value_or(Templates()))
       by_name[copy.name()].push_back(copy);
   }
-  ASSIGN_OR_RETURN(const Names dispensable, order.force ? dispensable_templates(client) : Names());
+  std::map<std::string, std::optional<std::string>> keepers;
+  Names last;
+  for (const auto& [name, unused] : by_name) {
+    ASSIGN_OR_RETURN(keepers[name], keeper_of(client, unused));
+    if (order.force && keepers[name]) last.insert(name);
+  }
+  const Result<Names> unmapped = dispensable_among(client, last);
+  if (!unmapped.ok()) pruning.failures.push_back(message_of(unmapped.status()));
+  const Names dispensable = unmapped.value_or(Names());
   Templates doomed;
   for (const auto& [name, unused] : by_name) {
-    ASSIGN_OR_RETURN(const std::optional<std::string> keeper, keeper_of(client, unused));
     for (const api::Template& copy : unused) {
-      const bool stays = copy.host() == keeper && !dispensable.contains(name);
+      const bool stays = copy.host() == keepers[name] && !dispensable.contains(name);
       (stays ? pruning.last_copies : doomed).push_back(copy);
     }
   }

@@ -138,6 +138,15 @@ Result<std::vector<MigrationEntry>> migrations_of_deniers(const Client& client,
   return all;
 }
 
+// Whether the destination has said that it has no copy left. It says so once for all the rounds.
+bool has_left_destination(const std::string& vm, const std::string& id,
+                          const std::vector<MigrationEntry>& open) {
+  return std::ranges::any_of(open, [&](const MigrationEntry& whole) {
+    return whole.record.status().id() == migration_of(id) && whole.kept &&
+           std::ranges::count(*whole.kept, vm) == 0;
+  });
+}
+
 // A VM is not lost while the other end of a migration may have a copy that is yet to run.
 void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& open) {
   if (sighting.owner != Sighting::Owner::kDeniesIt) return;
@@ -154,6 +163,8 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
     // The source has said that its copy has left the quarantine, though others keep the record
     // open.
     if (!at_source && entry.ending && among(entry.ending->resolved_vms())) continue;
+    if (at_source && among(account.left_out) && has_left_destination(name, status.id(), open))
+      continue;
     sighting.vm.set_state(api::Vm::UNKNOWN);
     sighting.vm.set_migration(status.id());
     sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",
@@ -267,24 +278,58 @@ std::vector<Answer> order_all(const Orders& orders,
                          [&](const auto& order) { return (order.first.*call)(order.second); });
 }
 
-// Fails unless every host is found, and agrees. A host that would not delete a VM, because that is
-// busy, would not pause or resume it either.
-Result<Orders> find_willing_hosts(const Client& client, const NamesByHost& by_host) {
+Result<Orders> find_hosts(const Client& client, const NamesByHost& by_host) {
   Orders orders;
   for (const auto& [host, names] : by_host) {
     ASSIGN_OR_RETURN(AgentClient agent, client.agent(host));
     orders.emplace_back(std::move(agent), names);
   }
-  if (orders.size() > 1) {
-    for (const Status& agreed : order_all(orders, &AgentClient::check_deletion))
-      RETURN_IF_ERROR(agreed);
-  }
   return orders;
 }
 
+// A host that would not delete a VM, because that is busy, would not pause or resume it either.
+Status check_willing(const Orders& orders) {
+  for (const Status& agreed : order_all(orders, &AgentClient::check_deletion))
+    RETURN_IF_ERROR(agreed);
+  return ok();
+}
+
+struct StateChange {
+  api::Vm::State state;
+  const char* done;
+  Result<Vms> (AgentClient::*make)(const Names&) const;
+  Result<Vms> (AgentClient::*undo)(const Names&) const;
+};
+
+// Some of the `answers` are failures. Puts back what the other hosts have changed, and gives an
+// error that names whatever may not be as it was `before`.
+Status take_back(const StateChange& change, const Vms& before, const Orders& orders,
+                 const std::vector<Result<Vms>>& answers) {
+  Status failure;
+  Names doubtful;
+  Orders undoings;
+  for (size_t i = 0; i < orders.size(); ++i) {
+    Names changed = orders[i].second;
+    std::erase_if(changed, [&](const std::string& name) {
+      return std::ranges::find(before, name, &api::Vm::name)->state() == change.state;
+    });
+    failure.Update(answers[i].status());
+    // A call that was not answered may still be served, even after one that undoes it.
+    if (absl::IsUnavailable(answers[i].status()))
+      doubtful.insert(doubtful.end(), changed.begin(), changed.end());
+    if (answers[i].ok() && !changed.empty()) undoings.emplace_back(orders[i].first, changed);
+  }
+  for (size_t i = 0; const Result<Vms>& undone : order_all(undoings, change.undo)) {
+    const Names& names = undoings[i++].second;
+    if (!undone.ok()) doubtful.insert(doubtful.end(), names.begin(), names.end());
+  }
+  if (doubtful.empty()) return failure;
+  return error(Code::kUnavailable, "{}; {} may have been {} all the same, so see `caravan vm list`",
+               message_of(failure), absl::StrJoin(doubtful, ", "), change.done);
+}
+
 // Nothing is changed until every host has agreed. One may still fail after that.
-Result<Vms> change_state(const Client& client, const Names& names, const char* state,
-                         Result<Vms> (AgentClient::*change)(const Names&) const) {
+Result<Vms> change_state(const Client& client, const Names& names, const StateChange& change) {
   ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
   NamesByHost by_host;
   for (const api::Vm& vm : before) {
@@ -296,21 +341,20 @@ Result<Vms> change_state(const Client& client, const Names& names, const char* s
     }
     by_host[vm.host()].push_back(vm.name());
   }
-  ASSIGN_OR_RETURN(const Orders orders, find_willing_hosts(client, by_host));
-  Vms after;
-  Names changed;
-  Status failure;
-  for (const Result<Vms>& answer : order_all(orders, change)) {
-    failure.Update(answer.status());
-    for (const api::Vm& vm : answer.value_or(Vms())) {
-      after.push_back(vm);
-      changed.push_back(vm.name());
+  ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
+  Vms found = before;
+  if (orders.size() > 1) {
+    RETURN_IF_ERROR(check_willing(orders));
+    // A dry run hides whether its VMs are paused, and the hosts have waited for its end.
+    if (std::ranges::count(before, api::Vm::MIGRATING, &api::Vm::state) > 0) {
+      ASSIGN_OR_RETURN(found, show_vms(client, names));
     }
   }
-  if (!failure.ok()) {
-    if (changed.empty()) return failure;
-    return error(Code::kAborted, "some VMs have been {} ({}), but: {}", state,
-                 absl::StrJoin(changed, ", "), message_of(failure));
+  const std::vector<Result<Vms>> answers = order_all(orders, change.make);
+  Vms after;
+  for (const Result<Vms>& answer : answers) {
+    if (!answer.ok()) return take_back(change, found, orders, answers);
+    after.insert(after.end(), answer->begin(), answer->end());
   }
   for (api::Vm& vm : after) {
     const auto earlier = std::ranges::find(before, vm.name(), &api::Vm::name);
@@ -341,29 +385,58 @@ std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
   return deeds;
 }
 
-// Nothing is deleted until every host has been found and has agreed. One may still fail after that.
-Status delete_on_hosts(const Client& client, const NamesByHost& by_host, Names& deleted) {
-  ASSIGN_OR_RETURN(const Orders orders, find_willing_hosts(client, by_host));
-  std::vector<std::string> failures;
-  Code code = Code::kOk;
-  for (size_t i = 0; const Status& done : order_all(orders, &AgentClient::delete_vms)) {
-    const Names& names = orders[i++].second;
-    if (done.ok()) {
-      deleted.insert(deleted.end(), names.begin(), names.end());
-    } else {
-      failures.push_back(message_of(done));
-      code = done.code();
-    }
-  }
-  return {code, absl::StrJoin(failures, "; ")};
+bool is_silent(const Sighting& sighting) {
+  return sighting.owner == Sighting::Owner::kSilent || sighting.remembered;
 }
 
-Status delete_by_force(const Client& client, const std::vector<records::Vm>& vms) {
+// Each host that is told ends its VMs now, and records the event. The rest end them when they find
+// the tombstones. Gives the VMs of hosts that were told, and did not do it.
+Names end_deleted(const Client& client, Orders orders, const std::vector<Sighting>& deleted) {
+  for (auto& [agent, names] : orders) {
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::none_of(deleted, [&](const Sighting& each) {
+        return each.record.name() == name && each.owner == Sighting::Owner::kKnowsIt;
+      });
+    });
+  }
+  std::erase_if(orders, [](const auto& order) { return order.second.empty(); });
+  std::vector<records::Vm> unrecorded = records_of(deleted);
+  Names lingering;
+  for (size_t i = 0; const Status& ended : order_all(orders, &AgentClient::delete_vms)) {
+    const Names& names = orders[i++].second;
+    if (ended.ok()) {
+      std::erase_if(unrecorded, [&](const records::Vm& vm) {
+        return std::ranges::count(names, vm.name()) > 0;
+      });
+    } else {
+      lingering.insert(lingering.end(), names.begin(), names.end());
+    }
+  }
+  if (!unrecorded.empty()) client.record(deletions_of(unrecorded)).IgnoreError();
+  return lingering;
+}
+
+// One write decides for all hosts, once those that answer have agreed.
+Result<Names> delete_by_one_write(const Client& client, const Orders& orders,
+                                  std::vector<Sighting> sightings, bool force) {
+  RETURN_IF_ERROR(check_willing(orders));
+  const std::vector<records::Vm> vms = records_of(sightings);
   RETURN_IF_ERROR(with_doubt_about_deletion(client.registry().tombstone_vms(vms)));
-  client.record(deletions_of(vms)).IgnoreError();
   const Result<Names> moved = still_recorded(client, vms);
-  const Status followed = moved.ok() ? delete_vms(client, *moved, /*force=*/true) : moved.status();
-  return with_doubt_about_deletion(followed);
+  if (!moved.ok()) return with_doubt_about_deletion(moved.status());
+  std::erase_if(sightings, [&](const Sighting& each) {
+    return std::ranges::count(*moved, each.record.name()) > 0;
+  });
+  Names lingering = end_deleted(client, orders, sightings);
+  if (moved->empty()) return lingering;
+  const Result<Names> followed = delete_vms(client, *moved, force);
+  if (!followed.ok()) {
+    if (sightings.empty()) return followed.status();
+    return error(Code::kAborted, "all but {} have been deleted; that has just moved, and: {}",
+                 absl::StrJoin(*moved, ", "), message_of(followed.status()));
+  }
+  lingering.insert(lingering.end(), followed->begin(), followed->end());
+  return lingering;
 }
 
 // A deleted host leaves its incarnation's number behind. One that has joined since the others were
@@ -425,40 +498,40 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
 }
 
 Result<Vms> pause_vms(const Client& client, const Names& names) {
-  return change_state(client, names, "paused", &AgentClient::pause_vms);
+  return change_state(
+      client, names,
+      {api::Vm::PAUSED, "paused", &AgentClient::pause_vms, &AgentClient::resume_vms});
 }
 
 Result<Vms> resume_vms(const Client& client, const Names& names) {
-  return change_state(client, names, "resumed", &AgentClient::resume_vms);
+  return change_state(
+      client, names,
+      {api::Vm::RUNNING, "resumed", &AgentClient::resume_vms, &AgentClient::pause_vms});
 }
 
-Status delete_vms(const Client& client, const Names& names, bool force) {
+Result<Names> delete_vms(const Client& client, const Names& names, bool force) {
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
   NamesByHost by_host;
-  std::vector<records::Vm> removed;
-  for (const auto& [record, owner, vm, remembered] : sightings) {
-    RETURN_IF_ERROR(check_not_migrating(vm));
-    if (owner != Sighting::Owner::kSilent && !remembered) {
-      by_host[record.host()].push_back(record.name());
-    } else if (force) {
-      removed.push_back(record);
-    } else {
+  for (const Sighting& each : sightings) {
+    RETURN_IF_ERROR(check_not_migrating(each.vm));
+    if (!is_silent(each)) {
+      by_host[each.record.host()].push_back(each.record.name());
+    } else if (!force) {
       return error(Code::kUnavailable,
                    "VM {} is on host {}, which does not answer: if the host is gone for good, "
                    "remove the VM's record with --force",
-                   vm.name(), vm.host());
+                   each.vm.name(), each.vm.host());
     }
   }
-  Names deleted;
-  Status outcome = delete_on_hosts(client, by_host, deleted);
-  if (outcome.ok() && !removed.empty()) outcome = delete_by_force(client, removed);
-  if (!outcome.ok()) {
-    if (deleted.empty()) return outcome;
-    return error(Code::kAborted, "some VMs have been deleted ({}), but: {}",
-                 absl::StrJoin(deleted, ", "), message_of(outcome));
+  ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
+  Names lingering;
+  if (orders.size() == 1 && std::ranges::none_of(sightings, is_silent)) {
+    RETURN_IF_ERROR(orders.front().first.delete_vms(orders.front().second));
+  } else {
+    ASSIGN_OR_RETURN(lingering, delete_by_one_write(client, orders, sightings, force));
   }
   erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
-  return ok();
+  return lingering;
 }
 
 // The record is read first. Whatever makes the VM run on a host after that host has answered must

@@ -33,12 +33,15 @@ Status check_not_migrating(const api::Vm& vm);
 
 Result<AgentClient> owner_of(const Client& client, const std::string& vm);
 
-// The VMs may be on several hosts. All are checked before any is touched.
+// The VMs may be on several hosts. All are checked before any is touched, and if one
+// host fails after that, the others are put back.
 Result<std::vector<api::Vm>> pause_vms(const Client& client, const std::vector<std::string>& names);
 Result<std::vector<api::Vm>> resume_vms(const Client& client,
                                         const std::vector<std::string>& names);
-// With `force`, a VM whose host does not answer is removed from the registry.
-Status delete_vms(const Client& client, const std::vector<std::string>& names, bool force);
+// With `force`, a VM whose host does not answer is removed from the registry. Gives those whose
+// hosts had agreed, and then failed to end them. Such a host does so when it reads of the deletion.
+Result<std::vector<std::string>> delete_vms(const Client& client,
+                                            const std::vector<std::string>& names, bool force);
 // Runs the copy that `host` has quarantined, unless another host has the VM or, without `force`,
 // does not answer.
 Status revive_vm(const Client& client, const std::string& name, const std::string& host,

@@ -139,6 +139,19 @@ Result<Migration> await_end(const Client& client, const Migration& started,
                          [&](const Migration&) { return check_not_given_up(given_up).ok(); });
 }
 
+// The source's turn must last until the migration has its record, and any other until the answer.
+Result<Migration> await_record(const Client& client, const Migration& started, Clearance& clearance,
+                               const GivenUp& given_up) {
+  return watch_migration(client, started, [&](const Migration& latest) {
+    if (latest.state() != Migration::ADMITTING || !check_not_given_up(given_up).ok()) return false;
+    if (clearance.source_turn) {
+      const Result<MigrationEntry> entry = client.registry().migration(started.id());
+      if (entry.ok() && entry->open) clearance.source_turn.reset();
+    }
+    return clearance.source_turn || clearance.turn;
+  });
+}
+
 // All groups start before any is followed, so that none depends on the caller staying.
 Status start_groups(const Client& client, const DrainOrder& whole, const api::Placement& placement,
                     std::vector<Migration>& started) {
@@ -324,17 +337,24 @@ Result<Migration> start_migration(const Client& client, const std::string& sourc
     ASSIGN_OR_RETURN(const bool stands, clearance.stands());
     RETURN_IF_ERROR(check_not_given_up(given_up));
     if (!current || !stands) continue;
-    ASSIGN_OR_RETURN(const Migration started, agent.start_migration(request));
-    // This process may have stood still since that look, while another acted in its turn.
+    api::StartMigrationRequest provided = request;
+    provided.mutable_provisos()->insert(clearance.provisos.begin(), clearance.provisos.end());
+    ASSIGN_OR_RETURN(const Migration started, agent.start_migration(provided));
+    // This process may have stood still since that look, while another acted in its turn. An agent
+    // of an earlier release does not notice that.
     if (Clock::now() - looked_at > LeasedKey::kLife / 2 && !request.options().dry_run() &&
         !clearance.stands().value_or(true) && agent.cancel_migration(started.id()).ok()) {
       clearance = {};
       ASSIGN_OR_RETURN(Migration ended, await_end(client, started, given_up));
-      if (ended.state() == Migration::ABORTED) continue;
+      if (ended.state() == Migration::ABORTED || ended.state() == Migration::REFUSED) continue;
       return ended;
     }
-    clearance.source_turn.reset();  // The agent has chosen the group.
-    return clearance.turn ? await_answer(client, started, given_up) : started;
+    if (request.options().dry_run()) clearance.source_turn.reset();  // It gets no record.
+    if (!clearance.source_turn && !clearance.turn) return started;
+    ASSIGN_OR_RETURN(Migration answer, await_record(client, started, clearance, given_up));
+    if (answer.state() != Migration::REFUSED ||
+        (clearance.is_current(client.store()).value_or(true) && clearance.stands().value_or(true)))
+      return answer;
   }
 }
 

@@ -23,6 +23,7 @@ void Footprints::survey(const Client& client, const api::Roll& roll, const Fleet
   std::vector<api::Host> doubtful;
   for (const api::RollHost& member : roll.hosts()) {
     if (member.step() != api::RollHost::PENDING || surveys_.contains(member.name())) continue;
+    if (!fleet.contains(member.name())) continue;  // It has been deleted.
     const api::Host& host = fleet.at(member.name());
     if (host.vms() == 0 || std::ranges::none_of(host.templates(), &api::Template::held)) continue;
     const api::Census group = estimate_footprint(host);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/ids.h"
 #include "control/fleet/placement.h"
@@ -32,6 +33,9 @@ void move_vms(api::Host& from, api::Host& to) {
   }
 }
 
+// No host has such a name.
+std::string lodgers_of(const std::string& host) { return "lodgers of " + host; }
+
 class DryRun {
  public:
   DryRun(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time)
@@ -44,6 +48,17 @@ class DryRun {
     }
     roll_.mutable_options()->set_retries(0);
     roll_.mutable_options()->set_max_failures(roll_.hosts_size());
+  }
+
+  // The VMs that `origin` had were put on `host` before the model began.
+  void lodge(const RollHost& origin, const std::string& host) {
+    const auto all = groups_.find(host);
+    if (all == groups_.end() || std::cmp_less_equal(all->second.home.vms(), origin.lodgers_size()))
+      return;
+    api::Host& hosts_own = all->second.home;
+    Group& lodgers = groups_[lodgers_of(origin.name())] = all->second;
+    lodgers.home.set_vms(origin.lodgers_size());
+    hosts_own.set_vms(hosts_own.vms() - origin.lodgers_size());
   }
 
   api::RollForecast play() && {
@@ -119,7 +134,11 @@ class DryRun {
   void begin_step(const RollHost& host) {
     Step& step = steps_[host.name()] = {.ends_ms = now_ms_};
     if (host.step() == RollHost::RETURNING) step.ends_ms += service_ms_;
-    if (host.step() == RollHost::REFILLING) refill(step, host.name(), groups_[host.refill_from()]);
+    if (host.step() == RollHost::REFILLING) {
+      const auto lodged = groups_.find(lodgers_of(host.refill_from()));
+      refill(step, host.name(),
+             lodged != groups_.end() ? lodged->second : groups_[host.refill_from()]);
+    }
     if (host.step() != RollHost::DRAINING) return;
 
     const api::Host& source = fleet_.at(host.name());
@@ -209,6 +228,36 @@ class DryRun {
 
 api::RollForecast forecast(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time) {
   return DryRun(std::move(roll), std::move(fleet), std::move(rules), service_time).play();
+}
+
+api::RollForecast forecast_rest(api::Roll roll, Fleet fleet, RuleMap rules, Duration service_time,
+                                const std::map<std::string, std::string>& lodgings,
+                                int64_t now_ms) {
+  if (!roll.runner_alive()) take_over(roll, "");
+  if (!resume_roll(roll).ok()) return {};
+  roll.set_started_unix_ms(now_ms);
+  // In the model no host waits for a retry, and those that are being serviced come back.
+  for (RollHost& member : *roll.mutable_hosts()) {
+    if (!fleet.contains(member.destination())) member.clear_destination();
+    member.clear_retry_unix_ms();
+    member.clear_absent_since_unix_ms();
+  }
+  for (const RollHost& member : roll.hosts()) {
+    const auto [known, deleted] = fleet.try_emplace(member.name());
+    api::Host& host = known->second;
+    if (deleted) {
+      host.set_name(member.name());
+      host.set_state(api::Host::UNREACHABLE);
+      excuse_deleted(roll, member.name(), now_ms);
+    } else if (!is_stuck(member) && host.cordoned_by().ends_with(roll.id())) {
+      host.set_state(api::Host::READY);
+    }
+  }
+  DryRun model(roll, std::move(fleet), std::move(rules), service_time);
+  for (const RollHost& member : roll.hosts()) {
+    if (lodgings.contains(member.name())) model.lodge(member, lodgings.at(member.name()));
+  }
+  return std::move(model).play();
 }
 
 double assumed_bits_per_s(const api::MigrationOptions& options) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -94,18 +95,31 @@ Status HostTask::check_selected() const {
 
 // The cordon keeps the host empty, so that is looked at last. If the look took long, this process
 // may have stood still in it for long enough to be replaced.
-Status HostTask::check_fit_for_hook() const {
+Result<api::HookClaim> HostTask::clear_for_hook() const {
   ASSIGN_OR_RETURN(const uint32_t vms, count_vms_when_quiet());
   if (vms > 0) return error(Code::kFailedPrecondition, "it has {} VMs again", vms);
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host.name()));
+  std::optional<api::HookClaim> standing;
   for (Poll poll;; poll.pause()) {
     const Instant began = Clock::now();
     Status held = check_held(client.store(), host.name(), roll);
     if (held.ok()) held = check_in_charge();
+    if (held.ok() && !standing) {
+      ASSIGN_OR_RETURN(standing, claim_hook(agent));
+    }
     if (absl::IsUnavailable(held) ? directive != Directive::kGoOn
                                   : Clock::now() - began < LeasedKey::kLife / 2) {
-      return held;
+      return held.ok() ? Result<api::HookClaim>(*standing) : held;
     }
   }
+}
+
+Result<api::HookClaim> HostTask::claim_hook(const AgentClient& agent) const {
+  api::HookClaim claim;
+  claim.set_roll(roll);
+  claim.set_turn(host.turn());
+  claim.set_claimant(claimant);
+  return agent.claim_hook(claim);
 }
 
 void HostTask::outlast_moves() const {
@@ -254,6 +268,9 @@ Status HostTask::await_return() const {
       // The agent that was told before the hook may have been of a version that cannot be.
       if (options.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
       if (back && check->problems().empty()) {
+        // The hook may have wiped the host's disk, or it may have been run by hand.
+        if (!options.exec().empty())
+          claim_hook(client.agent(now->name(), now->address())).IgnoreError();
         Status kept = check_templates_survive(client, roll, host);
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {

@@ -23,11 +23,13 @@ struct HostTask {
   api::RollOptions options;
   api::RollHost host;  // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
+  uint64_t claimant = 0;  // For the host's next hook.
 
   // OK once the host has no VM and no copy of one, and none can arrive.
   Status empty_host() const;
-  // The last look before its hook: this runner still holds its cordon, and it is still empty.
-  Status check_fit_for_hook() const;
+  // The last look before its hook: this runner still holds its cordon, and it is still empty. Gives
+  // the claim that the host has kept, and the hook may run only if that is the `claimant`'s.
+  Result<api::HookClaim> clear_for_hook() const;
   // After a failure, returns once no move of this step goes on, since the limits count it till
   // then.
   void outlast_moves() const;
@@ -40,6 +42,7 @@ struct HostTask {
   Result<uint32_t> count_vms_when_quiet() const;
   Status check_selected() const;
   Status check_in_charge() const;
+  Result<api::HookClaim> claim_hook(const AgentClient& agent) const;
   Status drain() const;
   Status take_in(const std::vector<std::string>& lodgers) const;
   Status see_through(api::Migration status) const;

@@ -1,23 +1,29 @@
 #include "control/fleet/lease.h"
 
+#include "base/ids.h"
+
 namespace caravan {
 namespace {
 
+std::string proof_of(LeaseId lease) { return std::to_string(raw(lease)); }
+
 // The lease under which the key is now written, or kNone if it is another's.
-Result<LeaseId> claim(Store& store, const std::string& key) {
+Result<LeaseId> claim(Store& store, const std::string& key, const std::string& witness = "") {
   ASSIGN_OR_RETURN(const LeaseId lease, store.grant_lease(LeasedKey::kLife));
-  ASSIGN_OR_RETURN(const auto after,
-                   store.transact({.conditions = {Condition::absent(KeyRange::only(key))},
-                                   .writes = {{key, "", lease}},
-                                   .reads = {{KeyRange::only(key)}}}));
+  Transaction claiming{.conditions = {Condition::absent(KeyRange::only(key))},
+                       .writes = {{key, "", lease}},
+                       .reads = {{KeyRange::only(key)}}};
+  if (!witness.empty()) claiming.writes.push_back({witness, proof_of(lease), lease});
+  ASSIGN_OR_RETURN(const auto after, store.transact(claiming));
   const Snapshot::Entry* const held = after.find(key);
   return held != nullptr && held->lease == lease ? lease : LeaseId::kNone;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<LeasedKey>> LeasedKey::acquire(Store& store, const std::string& key) {
-  ASSIGN_OR_RETURN(const LeaseId lease, claim(store, key));
+Result<std::unique_ptr<LeasedKey>> LeasedKey::acquire(Store& store, const std::string& key,
+                                                      const std::string& witness) {
+  ASSIGN_OR_RETURN(const LeaseId lease, claim(store, key, witness));
   return lease == LeaseId::kNone ? nullptr : std::make_unique<LeasedKey>(store, key, lease);
 }
 
@@ -29,6 +35,8 @@ LeasedKey::LeasedKey(Store& store, const std::string& key, LeaseId lease)
         }
         if (lease != LeaseId::kNone) store.revoke_lease(lease).IgnoreError();
       }) {}
+
+std::string LeasedKey::proof() const { return proof_of(first_lease_); }
 
 LeasedKey::~LeasedKey() { ending_.close(); }
 

@@ -17,6 +17,8 @@ namespace {
 using api::Roll;
 using api::RollHost;
 
+constexpr const char* kFailedRefill = "the VMs that ";  // How such a reason begins.
+
 bool too_many_failed(const Roll& roll) {
   return count_hosts(roll, RollHost::FAILED) >
          roll.options().max_failures() + roll.failures_forgiven();
@@ -78,16 +80,22 @@ std::string templates_missing(const RollHost& before, const api::Host& now) {
 void clear_lodgers(RollHost& host) {
   host.clear_has_lodgers();
   host.clear_lodgers();
+  host.clear_refill_failed();
 }
 
 // The host has been serviced whatever came of this.
 void end_refill(Roll& roll, RollHost& host, const Status& result) {
   host.set_step(RollHost::DONE);
   if (!result.ok()) {
-    host.set_reason(fmt::format("the VMs that {} had stay doubled up with others: {}",
+    host.set_reason(fmt::format("{}{} had stay doubled up with others: {}", kFailedRefill,
                                 host.refill_from(), message_of(result)));
+  } else if (host.reason().starts_with(kFailedRefill)) {
+    host.clear_reason();
   }
-  if (RollHost* const origin = find_host(roll, host.refill_from())) clear_lodgers(*origin);
+  RollHost* const origin = find_host(roll, host.refill_from());
+  if (origin == nullptr) return;
+  origin->set_refill_failed(!result.ok());
+  if (result.ok()) clear_lodgers(*origin);
 }
 
 void begin(Roll& roll, const Turn& turn, const Fleet& fleet, int64_t now_ms) {
@@ -121,7 +129,7 @@ void skip_the_held(Roll& roll, const RuleMap& rules, int64_t now_ms) {
 
 bool has_work_to_begin(const Roll& roll) {
   return std::ranges::any_of(roll.hosts(), [](const RollHost& host) {
-    return host.step() == RollHost::PENDING || host.has_lodgers();
+    return host.step() == RollHost::PENDING || awaits_refill(host);
   });
 }
 
@@ -174,7 +182,10 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
   if (roll.state() == Roll::CANCELLING) {
     roll.set_state(Roll::CANCELLED);
   } else if (may_begin ? count_hosts(roll, RollHost::PENDING) == 0 : !has_work_to_begin(roll)) {
-    roll.set_state(std::ranges::any_of(roll.hosts(), is_stuck) ? Roll::INCOMPLETE : Roll::DONE);
+    const bool refilled = std::ranges::none_of(roll.hosts(), &RollHost::refill_failed);
+    roll.set_state(refilled && std::ranges::none_of(roll.hosts(), is_stuck) ? Roll::DONE
+                                                                            : Roll::INCOMPLETE);
+    if (!refilled) roll.set_reason("a refill has failed");
   } else if (too_many_failed(roll)) {
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,
@@ -289,6 +300,16 @@ void put_off(Roll& roll, const std::string& host) {
   member.set_cordoned(false);
 }
 
+void note_earlier_hook(Roll& roll, const std::string& host, uint32_t turn) {
+  RollHost& member = *find_host(roll, host);
+  if (member.step() != RollHost::SERVICING) return;
+  member.set_step(RollHost::INTERRUPTED);
+  member.set_turn(std::max(member.turn(), turn));
+  member.set_reason(
+      "it says that this roll has begun its hook before, so that was not run again; etcd may have "
+      "been restored since");
+}
+
 void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {
   RollHost& member = *find_host(roll, host);
   if (member.step() != RollHost::PENDING && !is_stuck(member)) return;
@@ -324,6 +345,7 @@ Status pause_roll(Roll& roll, const std::string& by) {
 Status resume_roll(Roll& roll) {
   RETURN_IF_ERROR(check_not_ended(roll));
   if (roll.state() == Roll::HALTED) roll.set_failures_forgiven(count_hosts(roll, RollHost::FAILED));
+  for (RollHost& host : *roll.mutable_hosts()) host.clear_refill_failed();
   reopen(roll);
   roll.set_state(Roll::RUNNING);
   return ok();
@@ -348,6 +370,7 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
   }
   for (RollHost* host : chosen) {
     finish(*host, RollHost::PENDING, "", 0);
+    host->set_turn(host->turn() + 1);
     host->clear_failed_attempts();
     host->clear_retry_unix_ms();
     host->clear_absent_since_unix_ms();

@@ -37,6 +37,9 @@ inline bool is_moving(const api::RollHost& host) {
   return host.step() == api::RollHost::DRAINING || host.step() == api::RollHost::REFILLING;
 }
 inline bool is_stuck(const api::RollHost& host) { return host.step() > api::RollHost::DONE; }
+inline bool awaits_refill(const api::RollHost& host) {
+  return host.has_lodgers() && !host.refill_failed();
+}
 inline bool is_under_way(const api::RollHost& host) {
   return host.step() > api::RollHost::PENDING && host.step() < api::RollHost::DONE;
 }
@@ -62,6 +65,8 @@ void take_over(api::Roll& roll, const std::string& runner);
 void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
 // The work of `host`'s step was not begun, and must wait. That is not a failure.
 void put_off(api::Roll& roll, const std::string& host);
+// The host has said that its hook was begun in that turn, and so it has not been run again.
+void note_earlier_hook(api::Roll& roll, const std::string& host, uint32_t turn);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do.

@@ -338,8 +338,15 @@ TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
   tick();
   EXPECT_EQ(member("a0").step(), RollHost::REFILLING);
   end("a0", failure_);
-  EXPECT_EQ(roll_.state(), Roll::DONE);
+  EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
   EXPECT_THAT(member("a0").reason(), testing::HasSubstr("stay doubled up with others: it broke"));
+
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_EQ(member("a0").step(), RollHost::REFILLING);
+  end("a0");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+  EXPECT_EQ(member("a0").reason(), "");
 }
 
 TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {

@@ -14,12 +14,14 @@ namespace {
 // Rewritten by each deletion, so that a late copy of the write that added a rule cannot bring it
 // back. No rule can have its name.
 constexpr const char* kDeletions = "/caravan/rules/~deletions";
-// Has a new value after each new rule or change of labels.
-constexpr const char* kEdition = "/caravan/rules/~edition";
+// A proviso that has a new value after each new rule or change of labels.
+constexpr const char* kEdition = "edition";
+
+std::string turn_proviso(const std::string& host) { return "turn/" + host; }
 
 Result<std::string> read_edition(Store& store) {
-  ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(kEdition)}));
-  return found.value_of(kEdition);
+  ASSIGN_OR_RETURN(const Snapshot found, store.read({KeyRange::only(keys::proviso(kEdition))}));
+  return found.value_of(keys::proviso(kEdition));
 }
 
 Status validate_rule(const api::Rule& rule, const std::string& key) {
@@ -60,7 +62,7 @@ Result<std::unique_ptr<LeasedKey>> await_turn(Store& store, const std::string& h
   for (const Instant began = Clock::now(); Clock::now() - began < kPatience;
        std::this_thread::sleep_for(100ms)) {
     RETURN_IF_ERROR(check_not_given_up(given_up));
-    auto turn = LeasedKey::acquire(store, keys::placing(host));
+    auto turn = LeasedKey::acquire(store, keys::placing(host), keys::proviso(turn_proviso(host)));
     if (!turn.ok() || *turn != nullptr) return turn;
   }
   return error(Code::kUnavailable, "another command is still placing VMs on {}; try again", host);
@@ -98,11 +100,15 @@ Status delete_rule(Store& store, const std::string& name) {
   return store.transact({{same}, {Write::erase(keys::rule(name)), {kDeletions, name}}}).status();
 }
 
-// Whoever keeps a turn for longer than its life is waiting for something, and has yet to take the
-// last look, which will find the new edition.
+// The edition stops a migration. The wait is for `vm create`, and for agents of an earlier release,
+// which know no provisos. Without rules a label binds nothing, and must get no migration refused.
 Status put_in_force(Store& store) {
   const KeyRange turns = KeyRange::under(keys::placing(""));
-  RETURN_IF_ERROR(store.transact({.writes = {{kEdition, std::to_string(fresh_seed())}}}).status());
+  ASSIGN_OR_RETURN(const Snapshot rules, store.read({KeyRange::under(keys::rule())}));
+  if (names_under(rules, keys::rule()).empty()) return ok();
+  RETURN_IF_ERROR(
+      store.transact({.writes = {{keys::proviso(kEdition), std::to_string(fresh_seed())}}})
+          .status());
   ASSIGN_OR_RETURN(Snapshot earlier, store.read({turns}));
   for (const Instant began = Clock::now();
        !earlier.entries.empty() && Clock::now() - began < LeasedKey::kLife;) {
@@ -145,9 +151,9 @@ Result<bool> Clearance::stands() const {
 }
 
 Result<bool> Clearance::is_current(Store& store) const {
-  if (!edition) return true;
+  if (!source_turn) return true;
   ASSIGN_OR_RETURN(const std::string now, read_edition(store));
-  return now == *edition;
+  return now == provisos.at(kEdition);
 }
 
 Status check_not_given_up(const GivenUp& given_up) {
@@ -160,8 +166,11 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
                                 const std::function<Bindings(Bindings)>& movers,
                                 const std::string& destination, const GivenUp& given_up) {
   Store& store = client.store();
-  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(store));
-  if (rules.empty()) return Clearance();
+  const std::string edition = keys::proviso(kEdition);
+  ASSIGN_OR_RETURN(const Snapshot first,
+                   store.read({KeyRange::only(edition), KeyRange::under(keys::rule())}));
+  if (names_under(first, keys::rule()).empty())
+    return Clearance{.provisos = {{kEdition, first.value_of(edition)}}};
   for (bool both = false;; both = true) {
     Clearance clearance;
     if (both && destination < source) {
@@ -171,7 +180,9 @@ Result<Clearance> ask_clearance(const Client& client, const std::string& source,
     if (both && destination > source) {
       ASSIGN_OR_RETURN(clearance.turn, await_turn(store, destination, given_up));
     }
-    ASSIGN_OR_RETURN(clearance.edition, read_edition(store));
+    clearance.provisos[turn_proviso(source)] = clearance.source_turn->proof();
+    if (clearance.turn) clearance.provisos[turn_proviso(destination)] = clearance.turn->proof();
+    ASSIGN_OR_RETURN(clearance.provisos[kEdition], read_edition(store));
     ASSIGN_OR_RETURN(const RuleMap here, read_rule_map(client, source));
     const Bindings group = movers(here.on(source));
     clearance.obstacle = why_held(group);

@@ -1,10 +1,10 @@
 #pragma once
 
-// The rules in etcd, and how a command makes sure that it keeps them. Agents know nothing of rules.
+// The rules in etcd, and how a command makes sure that it keeps them. Agents know nothing of rules,
+// but write the record of a migration only while what the command has relied on still holds.
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +19,7 @@ Status add_rule(Store& store, const api::Rule& rule);
 Status delete_rule(Store& store, const std::string& name);
 Result<std::vector<api::Rule>> read_rules(Store& store);
 // Follows a new rule, or a change of labels. Once it returns, a command that had read the earlier
-// ones has started its migration, or will read them again.
+// ones has started its migration, or will read them again, or is refused.
 Status put_in_force(Store& store);
 
 // Of the whole fleet, to plan by. Without rules, this and the next cost one small read.
@@ -35,7 +35,7 @@ struct Clearance {
   std::string obstacle;                    // Empty if they may.
   std::unique_ptr<LeasedKey> turn;         // At the host that they come to.
   std::unique_ptr<LeasedKey> source_turn;  // At the one that they leave.
-  std::optional<std::string> edition;      // Of the rules and labels that a migration has read.
+  Provisos provisos;  // For a migration: its turns, and the edition of the rules that it has read.
 
   // False if this process has stood still for long enough to lose a turn. Then ask again.
   Result<bool> stands() const;

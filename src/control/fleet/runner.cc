@@ -88,6 +88,7 @@ class Runner {
     int64_t hook_began_ms = 0;
     int64_t hook_ended_ms = 0;
     bool put_off = false;
+    std::optional<uint32_t> hooked_in_turn;  // By the host's own word, before this task.
   };
 
   // Returns whether there is more to do.
@@ -125,6 +126,7 @@ class Runner {
     for (const auto& [host, ending] : endings) {
       tasks_.erase(host);
       if (ending.step == RollHost::DRAINING && ending.result.ok()) emptied.insert(host);
+      if (ending.step != RollHost::DRAINING) claimants_.erase(host);
       const MutexLock locked(mutex_);
       endings_.erase(host);
     }
@@ -217,6 +219,10 @@ class Runner {
       // Its hook was not started, so it is as if the drain had ended so.
       if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
         member.set_step(RollHost::DRAINING);
+      if (ending.hooked_in_turn) {
+        note_earlier_hook(next, name, *ending.hooked_in_turn);
+        continue;
+      }
       if (ending.put_off) put_off(next, name);
       // One who leaves records only how hooks ended. The next runner does the other steps again.
       if (ending.put_off || (leaving && ending.step != RollHost::SERVICING)) continue;
@@ -287,8 +293,9 @@ class Runner {
   }
 
   void start_task(const RollHost& host, bool emptied, bool fresh) {
-    const HostTask task{client_, stored_.roll.id(), name_, stored_.roll.options(),
-                        host,    directive_};
+    const uint64_t claimant = claimants_.try_emplace(host.name(), fresh_seed()).first->second;
+    const HostTask task{client_, stored_.roll.id(), name_,   stored_.roll.options(),
+                        host,    directive_,        claimant};
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
@@ -319,8 +326,9 @@ class Runner {
       return {kStep, error(Code::kDataLoss,
                            "etcd says that it is drained, but this runner did not drain it")};
     }
-    if (Status ready = task.check_fit_for_hook(); !ready.ok())
-      return {RollHost::DRAINING, std::move(ready)};
+    const Result<api::HookClaim> claim = task.clear_for_hook();
+    if (!claim.ok()) return {RollHost::DRAINING, claim.status()};
+    if (claim->claimant() != task.claimant) return {.step = kStep, .hooked_in_turn = claim->turn()};
     const int64_t began_ms = unix_ms();
     auto [result, lines] = run_hook(*options_.hook, host, [&](const std::string& line) {
       options_.log.quote_hook(host, line);
@@ -370,6 +378,8 @@ class Runner {
   std::map<std::string, Instant> seen_until_;
   Instant next_refresh_{};
   std::set<std::string> deleted_;  // Hosts of the roll that the fleet no longer has.
+  // By host. One is kept until its hook has run, since the reply to a claim can be lost.
+  std::map<std::string, uint64_t> claimants_;
   Footprints footprints_;
   Stocker stocker_{client_, fleet_, options_.log};
 

@@ -34,7 +34,7 @@ class Site {
 
   void add(Member member, bool receiving, int64_t now_ms) {
     const api::Host& host = *member.host;
-    if (member.progress->has_lodgers()) lodgers_.push_back(member);
+    if (awaits_refill(*member.progress)) lodgers_.push_back(member);
     if (is_under_way(*member.progress)) return note_under_way(is_moving(*member.progress));
     if (receiving || host.state() == api::Host::UNREACHABLE) return;
     if (host.state() == api::Host::READY)

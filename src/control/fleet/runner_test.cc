@@ -1,0 +1,83 @@
+#include "control/fleet/runner.h"
+
+#include <grpcpp/server_builder.h>
+
+#include <future>
+#include <thread>
+
+#include "base/testing.h"
+#include "control/fleet/launch.h"
+#include "control/fleet/roll_store.h"
+#include "registry/memory_store.h"
+
+namespace caravan {
+namespace {
+
+using api::RollHost;
+
+// It is empty, so nothing but the runner's own guard stands between it and a hook.
+class EmptyAgent : public api::Agent::Service {
+ public:
+  explicit EmptyAgent(Registry& registry) {
+    int port = 0;
+    server_ = grpc::ServerBuilder()
+                  .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                  .RegisterService(this)
+                  .BuildAndStart();
+    records::Host record;
+    record.set_name("a");
+    record.set_api_address(fmt::format("127.0.0.1:{}", port));
+    must(registry.register_host(record));
+  }
+  ~EmptyAgent() override { server_->Shutdown(); }
+
+  grpc::Status GetHost(grpc::ServerContext*, const api::Empty*, api::Host* host) override {
+    host->set_name("a");
+    return {};
+  }
+
+ private:
+  std::unique_ptr<grpc::Server> server_;
+};
+
+// Without certificates nothing is signed, so whoever can write to etcd can say that it is drained.
+TEST(Runner, RunsNoHookOnAHostThatItDidNotDrain) {
+  const Client client(std::make_shared<MemoryStore>(), nullptr);
+  const EmptyAgent agent(client.registry());
+  api::RollOptions options;
+  options.set_exec("echo rebooting; exit 1");
+  options.set_max_parallel(1);
+  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client, false)), unix_ms()));
+  must(pause_roll(roll, "ada"));
+  roll = must(start_roll(client, roll));
+
+  std::atomic<bool> leaving = false;
+  RollLog log([](const std::string&) {});
+  auto running = std::async(std::launch::async, [&] {
+    return run_roll(client, {roll, options.exec(), leaving, log});
+  });
+  const auto await = [&](const auto& holds) {
+    for (const Instant began = Clock::now();; std::this_thread::sleep_for(10ms)) {
+      api::Roll now = must(read_roll(client.store(), "r-1")).roll;
+      if (holds(now) || Clock::now() - began > 1min) return now;
+    }
+  };
+  await([](const api::Roll& now) { return !now.runner().empty(); });
+  must(change_roll(client, "r-1", [](api::Roll& forged) {
+    forged.mutable_hosts(0)->set_step(RollHost::SERVICING);
+    forged.mutable_hosts(0)->set_cordoned(true);
+    return ok();
+  }));
+  const RollHost host = await([](const api::Roll& now) {
+                          return now.hosts(0).step() != RollHost::SERVICING;
+                        }).hosts(0);
+  leaving = true;
+  must(running.get());
+
+  EXPECT_EQ(host.step(), RollHost::FAILED);
+  EXPECT_THAT(host.reason(), testing::HasSubstr("this runner did not drain it"));
+  EXPECT_THAT(host.hook_output(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,45 @@
+// An abort that only its source knows of, and the command that passes it on.
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class ReportedAbort : public Stage {
+ protected:
+  void cancel_without_etcd() {
+    held = bulk_frames;
+    start(make_guests(1), Options::PRECOPY);
+    AWAIT(count(Kind::kReady) > 0);
+    ++etcd_cuts(source);
+    ASSERT_TRUE(cancel(*move).ok());
+    ASSERT_TRUE(world.await([&] { return report().state() == Migration::ABORTED; }, 10s));
+    // As a command does with each end that it hears from a source.
+    ASSERT_TRUE(Registry(world.etcd.connect("")).keep_reported_end(report()).ok());
+  }
+
+  // What a list shows if the source does not answer.
+  Migration::State listed() {
+    const MigrationEntry entry = world.etcd.truth().migration(move->id).value();
+    if (entry.ending) return entry.ending->state();
+    return entry.account.state.value_or(entry.record.status().state());
+  }
+};
+
+TEST_F(ReportedAbort, IsListedThoughTheSourceIsKilledJustAfterwards) {
+  ASSERT_NO_FATAL_FAILURE(cancel_without_etcd());
+  source.kill_agent();
+  EXPECT_EQ(listed(), Migration::ABORTED);
+
+  release();
+  const auto closed = [&] { return !world.etcd.truth().migration(move->id).value().open; };
+  EXPECT_TRUE(world.await(closed, 1min, 10ms));
+  EXPECT_EQ(listed(), Migration::ABORTED);
+  --etcd_cuts(source);
+  source.restart();
+}
+
+}  // namespace
+}  // namespace caravan::sim

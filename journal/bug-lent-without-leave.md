@@ -18,8 +18,4 @@ The exploration has the new step.
 By reading, it found that the note stayed on a guest that had come home. Had the host gone back to 411e67d, given leave, and been upgraded again, the new agent would have resumed a VM that had moved.
 A guest now loses the note as it comes home (`Hindered.AGuestThatHasComeHomeIsNotNotedAsLentWithoutLeave`).
 
-## Still open
-
-A VM whose process dies on the destination after leave is silent for as long as neither host can settle the round in etcd, although the link is sound (seed 2003 of the independent check).
-The destination's `commit` may be on its way, so the source would have to run the VM on a refusal that no record holds, and a restart of either agent would forget it.
-We did not build that. `Hindered.AGuestThatDiesAfterLeaveDoesNotWaitForEtcd` shows it, and is expected to fail.
+A VM whose process died on the destination after leave waited for etcd too. That is [another bug](bug-dead-copy-waits-for-etcd.md).

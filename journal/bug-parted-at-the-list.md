@@ -1,38 +1,31 @@
-# One guest's death parts a group, if the list of arrivals is on its way
+# A guest failed while the list of arrivals was on its way
 
-**This is open.** It breaks P8, and loses no data.
+Cases: seeds 2000 and 2091 of an independent check.
 
-**How it shows.** A VM's process dies on the destination after the list of arrivals has left, with the link up. The others move, and that one
-runs on the source again. The drain ends as `aborted`, and `committed_vms` names those that moved. Drain again to move the last one.
-An independent check saw it in seeds 2000, 2091, 710004, 710008 and 710009.
+**How it showed.** A VM's process died on the destination after the list of arrivals had left, with the link up. The others moved, and that one
+ran on the source again, against P8. A process that was stopped in the same moment was committed, and the source freed its good copy.
 
-**The cause.** When the list comes back, the destination refuses the dead guest and takes over the rest (`on(Listing, Listed)` in `protocol/commit.cc`).
+**The cause.** The destination holds its list back for a guest that has failed, but it looked only before it sent the list. Once the list was written,
+all that it could do was to refuse a dead guest and take over the rest.
 
-**The test.** `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup` is expected to fail.
+**The fix.** When its list comes back, the destination wakes each guest once more. If one has died or stays silent for a lease, it takes none over,
+and *withdraws* the list: one write erases it and leaves the key `withdrawn`. The round is then where it was before, with a commit and no list, and the rules
+for that apply unchanged. The source takes the group back whole. If the link is lost first, the destination lists what it holds and runs it.
 
-## What was tried
+- It withdraws only once, and takes nothing over until that write is answered. So a late copy of the write can erase nothing that anybody has acted on.
+  The write also fails once the agent has a successor, which therefore needs no note.
+- It withdraws only its own list of the whole round. The exploration showed that a source may already have taken back what a shorter list leaves out.
+- A list that was sent before the withdrawal cannot land after it. The source that sent it may have seen the first list since, and have been cancelled.
+- A source that has no copy left to take back treats a withdrawn list as standing. Without that, the exploration found it waiting for ever for a dead destination.
 
-While it had a link, the destination refused the whole round, and put its living copies in quarantine, so that none ended without the source's word.
-That needed five more changes:
+An earlier attempt had the destination refuse the whole round in its word. That raced with a cancel, and could leave a healthy VM in quarantine on both hosts.
+A withdrawal gives nothing away, so after such a cancel the destination lists again and runs the VM.
 
-- The source gave a second word, for the guests that were refused. Its first is given before it knows of any refusal.
-- A new agent on the destination refused the listed guests that it found in quarantine.
-- The record stayed open until the destination closed it, since that host might have the only copies.
-- A cancel waited for the end of the lease before it put the source's copies in quarantine.
-- The destination did not do this with a source of an earlier version, which gives no second word.
+**The tests.** `Withdrawal.*` in the simulator, and `WithdrawalTest` for the registry. The exploration now forbids a parting by any single death before the takeover,
+and lets a guest be silent as the list comes.
 
-The exploration's judge was made to forbid a parting by any single death before the takeover. It failed without the change. With it, the commit of two guests
-passed with up to two faults, and so did simulated tests of the death alone, and of the death followed by the source's or by that of the destination's agent.
+**The cost.** Each commit waits for one more wake-up of every guest, between the list and the word. That is the time in which the destination's death needs an operator, and a stopped
+process stretches it to a lease. There is one new key in etcd, and one new field in the offer. A source of an earlier version does not set that field, and its groups can still be parted.
+An agent of an earlier version that takes over in mid-commit sees a commit without a list, which it knows how to settle.
 
-**With three faults `Exploration.TheCommitOfTwoGuests` failed**, with "a copy stays in quarantine for no reason". It found no copy that was ended wrongly.
-
-- The link is lost, or the destination stands still, and an operator cancels. The source finds no word, puts its copies in quarantine, and reports `committed`.
-  The refusal then reaches etcd. A healthy VM is now stopped on both hosts, and neither will ever run it unasked. Today it runs on the destination.
-  A longer wait after the cancel only makes this rarer, since the refusal can be late by any amount.
-- The destination's agent dies, and an operator deletes a VM that is in quarantine there. The new agent never frees that copy.
-
-So the change was left out, and neither the rest of the exploration nor the seeds were run to their end. It also costs availability with two faults. The healthy VMs
-stand still while either host lacks etcd, and need `vm revive` if the source dies before it has taken them back.
-
-A sound fix must settle the race between a cancel and a refusal. Either the source takes back a copy in quarantine when a refusal comes late, which changes an
-end that it has reported, or the cancel is written to etcd and the refusal is conditional on its absence.
+A process that is stopped after this last answer is committed. That cannot be told from one that is stopped just after the commit.

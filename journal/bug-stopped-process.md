@@ -15,7 +15,7 @@ Asking the kernel also meant reading /proc for every lent VM on every tick, with
 - The list of arrivals waits until each guest on it has run since the commit won. If one stays silent, the migration aborts, and the source takes the guests back.
   The list does not wait without a link, because the copy may then be the only one. No timer ends a copy.
 
-A process that is stopped after its last answer, while the list is on its way, is committed. That cannot be told from one that is stopped just after the commit.
+A process that is stopped while the list is on its way [has that list withdrawn](bug-parted-at-the-list.md).
 
 **Tests.** `Stopped.*` and `StoppedAtTheCommit.*`. `Commit.AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody` demanded the bug, and now demands it only where the source is gone.
 A trial no longer lets the victim of `freeze-destination-guest` be silent, and lets that fault abort a drain that has leave.
@@ -24,4 +24,4 @@ A trial no longer lets the victim of `freeze-destination-guest` be silent, and l
 A client that is connected to the stopped process waits until that runs again or is ended. The control block has a new byte, which is zero in an earlier version's, and a tally has a new field.
 
 **Checked.** An independent check stopped real processes at `proposing`, `won` and `confirming`. At the first two the VMs went home, within 0.7 s for a whole group and 2.2 s with `--commit each`, where the command exits with 5 before they are back.
-At `confirming` the stopped process was committed, which `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted` shows and is expected to fail on. To refuse such a guest would end what may be the only copy, so we left it.
+At `confirming` the stopped process was committed, which has been mended since.

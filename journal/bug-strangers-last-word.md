@@ -22,10 +22,6 @@ The seeds now have paths that flap: a dial may be slow or fail half way, its gre
 2 of the first 2,000 seeds showed the bug. It is planted as `stranger-has-the-last-word`.
 
 **The cost.** The messages are as they were. If a destination gives up just before the offer reaches it, the source waits up to 3 s for a last word that does not come. Its VMs run meanwhile.
-A source in doubt without etcd keeps its VMs stopped if the destination has ended the migration during a cut, since only a stranger is then left to answer.
-
-The rule also costs availability. A destination that never heard the leave may give the migration up during a cut, as it does with `--resume-within 0`. It then answers the next dial as a stranger, with `Failing`, and an `Abort` would count for no more. So the source stays in doubt.
-If etcd is away too, the VMs stand until it returns, although the link is back. Nothing is lost. In seed 730034 of an independent check they were silent for 9 s longer than the promise allows.
-`OpenFindings.GuestsWhoseLeaveWasNeverHeardRunAgainOnceTheLinkIsBack` shows it, and is expected to fail.
+At first a source in doubt also waited for etcd if the destination had ended the migration during a cut. That [has been mended](bug-last-word-not-repeated.md).
 
 **Checked.** An independent check read the rule against retried rounds and repeated first dials, ran fresh seeds, and cut a real source off from its peer and from etcd at the commit, with an agent of 411e67d at either end. No VM ran twice.

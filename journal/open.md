@@ -16,15 +16,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A VM is silent for too long, or a group is parted
 
-1. **A VM whose process dies on the destination after leave stays silent while either host has no etcd**, where P4 allows 5 s ([bug-lent-without-leave.md](bug-lent-without-leave.md#still-open)).
-   The test is `Hindered.AGuestThatDiesAfterLeaveDoesNotWaitForEtcd`.
-1. **A source in doubt waits for etcd if the destination gave the migration up during a cut, without having heard the leave.** It no longer believes an agent that does not have the migration
-   ([bug-strangers-last-word.md](bug-strangers-last-word.md)). Nothing is lost, and the VMs run once etcd is back. It was seen with `--resume-within 0`.
-   The test is `OpenFindings.GuestsWhoseLeaveWasNeverHeardRunAgainOnceTheLinkIsBack`.
-1. **A process that is stopped on the destination after its last sign of life is committed**, if the list of arrivals is on its way. It loses nothing, and answers once it is continued ([bug-stopped-process.md](bug-stopped-process.md)).
-   The test is `LateFault.AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted`.
-1. **A VM whose process dies while the list of arrivals is on its way parts its group**, against P8. It runs on the source again, and the others on the destination.
-   A fix was tried and left out ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). The test is `KnownDefects.AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup`.
 
 ### A drain ends that should go on
 

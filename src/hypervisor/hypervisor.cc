@@ -11,7 +11,8 @@ constexpr Duration kRedirectFor = 75s;
 
 bool owned_here(const Vm& vm) {
   const Standing standing = vm.metadata().standing;
-  return standing == Standing::kResident || standing == Standing::kCreating;
+  return standing == Standing::kResident || standing == Standing::kCreating ||
+         (standing == Standing::kLent && vm.metadata().runs_ahead);
 }
 
 }  // namespace
@@ -65,6 +66,9 @@ void Hypervisor::finish_adoption() {
       vm->execution().enter_service();  // The last agent may have died just as it made the VM.
       vm->take_residence();
     }
+    // One that is stopped may have been lent anew, by an earlier version that left the mark on it.
+    if (vm->metadata().standing == Standing::kLent && vm->metadata().runs_ahead && !vm->stopped())
+      vm->start();
     if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }
@@ -122,8 +126,8 @@ void Hypervisor::serve_faults(Vm& vm) {
   const auto resolve = [&](PageNumber page, Access access) {
     return access == Access::kRead || vm.allow_write(page, access, unreserved);
   };
-  while (!vm.serve_faults(resolve) && vm.metadata().standing == Standing::kResident &&
-         make_room()) {
+  while (!vm.serve_faults(resolve) && owned_here(vm) &&
+         vm.metadata().standing != Standing::kCreating && make_room()) {
   }
 }
 

@@ -40,6 +40,8 @@ struct Metadata {
   // While it is kLent: no leave has been given for this loan, and no later agent has put it to
   // etcd.
   std::atomic<bool> before_leave;
+  // While it is kLent: the destination's copy has died, so this one has been let run.
+  std::atomic<bool> runs_ahead;
   // The `route_of` that migration, so that no forged record can give it another peer. It is 0 if
   // the migration began before hosts signed what they write in etcd.
   std::atomic<uint32_t> route;

@@ -24,7 +24,25 @@ void Vm::start() {
 void Vm::take_residence() {
   // The mark comes first, so that no later agent can think that this copy has never run as the only
   // one.
-  if (metadata_.standing.exchange(Standing::kResident) == Standing::kLent) {
+  const bool was_away = is_away();
+  metadata_.standing = Standing::kResident;
+  end_loan(was_away);
+  metadata_.committed = false;
+  metadata_.quarantined = false;
+  metadata_.before_leave = false;  // An earlier version would lend it, and never clear this.
+  metadata_.runs_ahead = false;
+  start();
+}
+
+void Vm::run_ahead() {
+  const bool was_away = is_away();
+  metadata_.runs_ahead = true;
+  end_loan(was_away);
+  start();
+}
+
+void Vm::end_loan(bool was_away) {
+  if (was_away) {
     // They are from before the handover, and serving them now could split a page for nothing.
     memory_.drop_faults();
     awaits_process = !alive() || execution_.dying();
@@ -35,10 +53,6 @@ void Vm::take_residence() {
   output_.release_all();
   if (lending() != nullptr) lending()->end();
   execution_.set_lease(kNever, kNever);
-  metadata_.committed = false;
-  metadata_.quarantined = false;
-  metadata_.before_leave = false;  // An earlier version would lend it, and never clear this.
-  start();
 }
 
 void Vm::quarantine() {
@@ -62,9 +76,8 @@ void Vm::set_paused(bool paused) {
 
 void Vm::pause_or_resume() {
   // A copy that is lent or gone stays stopped whoever lets go of it, an agent that exits included.
-  const Standing standing = metadata_.standing;
-  if (stops_ > 0 || paused() || metadata_.quarantined || standing == Standing::kLent ||
-      standing == Standing::kGone) {
+  if (stops_ > 0 || paused() || metadata_.quarantined || is_away() ||
+      metadata_.standing == Standing::kGone) {
     execution_.pause();
   } else if (started_) {
     execution_.resume();

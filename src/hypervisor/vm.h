@@ -75,6 +75,8 @@ class Vm {
   void start();
   // Makes this the copy that runs, free of whatever a migration had imposed on it.
   void take_residence();
+  // Lets a lent copy run before its round is settled, since no other copy ever can.
+  void run_ahead();
   // Keeps it stopped for an operator's decision, also under a later agent.
   void quarantine();
   bool alive() const { return execution_.alive(); }
@@ -84,8 +86,7 @@ class Vm {
   // before they have booted are not replaced for ever.
   static constexpr uint32_t kMostFailedBoots = 5;
   bool outlives_process() const {
-    return (metadata_.standing == Standing::kLent || awaits_process) &&
-           failed_boots < kMostFailedBoots;
+    return (is_away() || awaits_process) && failed_boots < kMostFailedBoots;
   }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
@@ -123,6 +124,8 @@ class Vm {
   std::function<void(Vm&)> on_resume;
 
  private:
+  bool is_away() const { return metadata_.standing == Standing::kLent && !metadata_.runs_ahead; }
+  void end_loan(bool was_away);
   void pause_or_resume();
 
   const std::unique_ptr<GuestInstance> instance_;

@@ -63,6 +63,7 @@ void put(protocol::Declined declined, wire::Header& out) {
 
 void put(const protocol::Failing& failing, wire::Header& out) {
   out.mutable_failing()->set_reason(failing.reason);
+  add(failing.dead, *out.mutable_failing()->mutable_dead());
 }
 
 void put(const protocol::Leave& leave, wire::Header& out) {
@@ -73,11 +74,13 @@ void put(const protocol::Leave& leave, wire::Header& out) {
 void put(const protocol::Word& word, wire::Header& out) {
   out.mutable_word()->set_round(word.round);
   add(word.alive, *out.mutable_word()->mutable_alive());
+  add(word.refused, *out.mutable_word()->mutable_refused());
 }
 
 void put(const protocol::Abort& abort, wire::Header& out) {
   out.mutable_abort()->set_reason(abort.reason);
   if (abort.won) out.mutable_abort()->set_won(*abort.won);
+  out.mutable_abort()->set_repeated(abort.repeated);
 }
 
 }  // namespace
@@ -106,19 +109,23 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
     }
     case wire::Header::kDeclined:
       return protocol::Declined{in.declined().round()};
-    case wire::Header::kFailing:
-      return protocol::Failing{tidy_text(in.failing().reason())};
+    case wire::Header::kFailing: {
+      ASSIGN_OR_RETURN(protocol::Guests dead, check(in.failing().dead(), guests));
+      return protocol::Failing{tidy_text(in.failing().reason()), std::move(dead)};
+    }
     case wire::Header::kLeave: {
       ASSIGN_OR_RETURN(protocol::Guests listed, check(in.leave().guests(), guests));
       return protocol::Leave{{in.leave().round(), std::move(listed)}};
     }
     case wire::Header::kWord: {
       ASSIGN_OR_RETURN(protocol::Guests alive, check(in.word().alive(), guests));
-      return protocol::Word{in.word().round(), std::move(alive)};
+      ASSIGN_OR_RETURN(protocol::Guests refused, check(in.word().refused(), guests));
+      return protocol::Word{in.word().round(), std::move(alive), std::move(refused)};
     }
     case wire::Header::kAbort:
       return protocol::Abort{tidy_text(in.abort().reason()),
-                             in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt};
+                             in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt,
+                             in.abort().repeated()};
     default:
       return std::nullopt;
   }

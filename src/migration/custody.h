@@ -23,6 +23,7 @@ inline void obey(protocol::NoteEpoch noted, Vm& vm, Hypervisor&) {
   vm.metadata().epoch = noted.epoch;
 }
 inline void obey(protocol::HoldClients, Vm& vm, Hypervisor&) { vm.output().stop_redirecting(); }
+inline void obey(protocol::RunAhead, Vm& vm, Hypervisor&) { vm.run_ahead(); }
 inline void obey(protocol::Resume, Vm& vm, Hypervisor&) { vm.take_residence(); }
 inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) {
   spdlog::warn("migration={} VM {} is put in quarantine", vm.metadata().migration.str(), vm.name());

@@ -89,11 +89,12 @@ Status Destination::on_offer(const wire::Offer& offer) {
 
 bool Destination::work() {
   if (!importer_) return false;
+  release_list();
   // While frames are still being freed, the figures would be those of a moment ago.
   constexpr Duration kDismantlingWait = 2s;
   if (is<Waiting>(protocol_.state().copy)) {
     if (host().dismantling() && now() - offered_at_ <= kDismantlingWait) return false;
-    tell(Offered{});
+    tell(Offered{importer_->offer().allows_withdrawal()});
     pending_ = importer_->link();
   }
   return pending_ ? consider_offer() : importer_->work();
@@ -174,6 +175,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   count_leases();
   watch_guests();
   watch_pulses();
+  release_list();
   report_overdue();
   send_home_those_due();
   abandon_replies_due();
@@ -188,6 +190,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
 
 void Destination::on_new_link() {
   if (!suspended()) {
+    if (const std::optional<Abort> last = last_word()) return encode(*last, send());
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
   }
@@ -280,16 +283,48 @@ void Destination::hear_answer(GuestIndex guest) {
   if (!called_.contains(guest) || !has_answered(guest)) return;
   called_.erase(guest);
   importer_->note_life(guest);
-  if (called_.empty()) wake(Duty::kAttend);
+  if (!called_.empty()) return;
+  if (list_) wake(Duty::kWork);
+  wake(Duty::kAttend);
 }
 
 bool Destination::has_answered(GuestIndex guest) const {
   return borrower_->pulse(guest).answered(group()[guest]->execution());
 }
 
+// A guest may have been stopped while the list was on its way, so each is woken once more.
+bool Destination::hold_list(const Listed& listed) {
+  if (std::exchange(list_, std::nullopt)) return false;  // It has been held.
+  const auto* const listing = std::get_if<destination_commit::Listing>(&protocol_.state().commit);
+  if (listing == nullptr || !may_withdraw(*listing, listed, protocol_.state().facts)) return false;
+  list_ = listed;
+  for (const GuestIndex guest : listing->progress.kept) call(guest);
+  wake(Duty::kWork);
+  return true;
+}
+
+// Once all have answered or one has failed, or the source could no longer take them back. The
+// guests may be taken over in this call, so nothing that has them in hand may make it.
+void Destination::release_list() {
+  if (!list_) return;
+  const auto* const listing = std::get_if<destination_commit::Listing>(&protocol_.state().commit);
+  if (listing != nullptr && protocol_.state().facts.peer_present()) {
+    Guests unheard = listing->progress.kept;
+    std::erase_if(unheard, [&](GuestIndex guest) { return has_answered(guest); });
+    for (const GuestIndex guest : unheard) {
+      if (silent_.contains(guest)) list_->silent.push_back(guest);
+    }
+    const auto alive = [&](GuestIndex guest) { return group()[guest]->alive(); };
+    if (!unheard.empty() && list_->silent.empty() && std::ranges::all_of(unheard, alive)) return;
+  }
+  tell(*list_);
+  wake(Duty::kAttend);
+}
+
 // The list of arrivals is held back for a guest that has shown no life since its commit won, so
 // that the source takes it back. Without a link it is not, since this copy may be the only one.
 std::optional<Request> Destination::registry_request() const {
+  if (list_) return std::nullopt;
   std::optional<Request> request = protocol_.registry_request(look());
   const auto* const list = request ? std::get_if<List>(&*request) : nullptr;
   const Facts& facts = protocol_.state().facts;
@@ -395,6 +430,8 @@ uint64_t Destination::idle_frames() const {
 // What the protocol orders.
 
 void Destination::step(const Event& event) {
+  const auto* const listed = std::get_if<Listed>(&event);
+  if (listed != nullptr && hold_list(*listed)) return;
   const size_t awaited = stopping_.size();
   const std::vector<Effect> effects = advance(protocol_, event);
   // Should this agent die between two guests of a round, the next must find all of them.
@@ -526,7 +563,7 @@ void Destination::let_go(GuestIndex guest) {
 // The end.
 
 bool Destination::in_doubt() const {
-  return is<destination_commit::Proposing, destination_commit::Listing>(protocol_.state().commit);
+  return !is<destination_commit::Open, destination_commit::Over>(protocol_.state().commit);
 }
 
 bool Destination::committed() const {
@@ -550,6 +587,10 @@ std::string Destination::reason() const {
   if (facts.trouble) return facts.trouble->reason;
   const auto* const suspended = std::get_if<link::Suspended>(&facts.link);
   return suspended != nullptr ? suspended->cause.reason : "";
+}
+
+std::optional<Abort> Destination::last_word() const {
+  return importer_ ? last_word_of(protocol_) : std::nullopt;
 }
 
 bool Destination::finished() const {

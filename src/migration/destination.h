@@ -53,6 +53,8 @@ class Destination final : public Participant, public Reclaimable {
   std::vector<std::string> moved() const;
   // Why it has given up, or will once the round is over.
   std::string reason() const;
+  // For a source that dials again, if it took the offer and has aborted.
+  std::optional<protocol::Abort> last_word() const;
 
   // Once it has finished. The tables grow with the guests, so it releases the lock to free them.
   void free_tables();
@@ -96,6 +98,8 @@ class Destination final : public Participant, public Reclaimable {
   void call(GuestIndex guest);
   void hear_answer(GuestIndex guest);
   bool has_answered(GuestIndex guest) const;
+  bool hold_list(const protocol::Listed& listed);
+  void release_list();
   Instant count_leases();
   void send_home_those_due();
   void abandon_replies_due();
@@ -143,8 +147,9 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<wire::Accept> accept_;
   std::map<GuestIndex, Unasked> unasked_;  // Until their clients are sent home.
   std::map<GuestIndex, Unsettled> unsettled_;
-  std::set<GuestIndex> silent_;   // Their processes have shown no life for a lease.
-  std::set<GuestIndex> called_;   // To show life, at their handover or their commit.
+  std::set<GuestIndex> silent_;           // Their processes have shown no life for a lease.
+  std::set<GuestIndex> called_;           // To show life, at their handover or their commit.
+  std::optional<protocol::Listed> list_;  // Until its guests have shown life since it came.
   Instant leases_over_at_{};      // All that the source can have granted, even if it went unheard.
   Instant leased_since_{};        // Without a break, and since the last leave.
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.

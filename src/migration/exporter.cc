@@ -69,6 +69,7 @@ void Exporter::send_offer() {
   offer_.set_max_stall_us(max_stall() / 1us);
   constexpr uint32_t kDigestSliceBlocks = 128;  // They take 20 ms at the lowest `--bandwidth`.
   offer_.set_digest_slice_blocks(kDigestSliceBlocks);
+  offer_.set_allows_withdrawal(true);
   offer_.set_audit_seed(audit_seed_);
   offer_.set_dry_run(source_.terms().dry_run);
   offer_.set_commit_each(source_.terms().commit_each);

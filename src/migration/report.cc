@@ -98,7 +98,7 @@ void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
   if (is<Pausing>(loan)) stalls_.pause(guest, source_.now());
   if (const auto* const lent = std::get_if<Lent>(&loan)) stalls_.hand_over(guest, lent->loan);
-  if (at_end(loan) && !source_.group()[guest]->metadata().quarantined)
+  if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());
 }
 
@@ -260,6 +260,7 @@ void Report::describe_guests(Migration& status) const {
     const auto* const lent = std::get_if<Lent>(&loan);
     const bool over = at_end(state_.commit);
     shown.set_phase(gone != nullptr || (over && at_end(loan)) ? Shown::SETTLED
+                    : is<Ahead>(loan)                         ? Shown::KEPT
                     : lent == nullptr                         ? Shown::COPYING
                     : unconfirmed && lent->has_leave          ? Shown::KEPT
                     : lender_.audited(guest)                  ? Shown::VERIFIED

@@ -340,6 +340,11 @@ void Source::carry_out(Resume resume) {
   lender_.send_last_receipt(resume.guest);
 }
 
+void Source::carry_out(RunAhead ahead) {
+  lender_.end_audit(ahead.guest);
+  obey(ahead);
+}
+
 void Source::locate(const Vm& vm, api::Vm& description) const {
   if (!vm.output().redirected() || there_.guests().empty()) return;
   const wire::Ready::Guest& there = there_.guests(static_cast<int>(raw(index_of(vm))));

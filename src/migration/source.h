@@ -90,6 +90,7 @@ class Source final : public Participant {
   void carry_out(protocol::NoteRound noted);
   void carry_out(protocol::HoldClients hold);
   void carry_out(protocol::Resume resume);
+  void carry_out(protocol::RunAhead ahead);
   void carry_out(const auto& order) { obey(order); }
 
   protocol::SourceProtocol protocol_;

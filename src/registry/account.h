@@ -24,6 +24,7 @@ struct Decision {
   // Their records are no longer where the list of arrivals has put them. They have been deleted,
   // revived on another host or moved on, or else a forger has been at work.
   std::vector<std::string> gone;
+  bool withdrawn = false;  // A list that there is now is final.
 };
 
 struct Account {

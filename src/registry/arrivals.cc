@@ -33,6 +33,7 @@ Result<Decision> decision_after(Store& store, const Incarnation& self, Transacti
   write.ordered = true;
   write.reads = {{KeyRange::only(keys::outcome(id))},
                  {KeyRange::only(keys::arrivals(id))},
+                 {KeyRange::only(keys::withdrawn(id))},
                  {KeyRange::under(keys::word(id))},
                  {KeyRange::only(keys::group(id))},
                  {KeyRange::only(keys::incarnation(self.host))},
@@ -44,11 +45,18 @@ Result<Decision> decision_after(Store& store, const Incarnation& self, Transacti
   RETURN_IF_ERROR(check_current(self, after));
   ASSIGN_OR_RETURN(Decision decision, decision_in(after, id));
   for (const records::Vm& vm : move.vms()) {
-    if (decision.arrivals && !stands(after, after_move(vm, move)) &&
+    if ((decision.arrivals || decision.withdrawn) && !stands(after, after_move(vm, move)) &&
         !stands(after, after_return(vm)) && !is_recorded_on(self.host, after, vm))
       decision.gone.push_back(vm.name());
   }
   return decision;
+}
+
+std::string list_of(std::span<const std::string> arrivals, bool by_source) {
+  records::Arrivals list;
+  list.mutable_vms()->Add(arrivals.begin(), arrivals.end());
+  list.set_by_source(by_source);
+  return list.SerializeAsString();
 }
 
 }  // namespace
@@ -60,7 +68,8 @@ std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& i
 
 Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
   Decision decision{.leave = is_round(id) || snapshot.has(keys::leave(id)),
-                    .outcome = outcome_in(snapshot, id)};
+                    .outcome = outcome_in(snapshot, id),
+                    .withdrawn = snapshot.has(keys::withdrawn(id))};
   if (snapshot.has(keys::arrivals(id))) {
     ASSIGN_OR_RETURN(decision.arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
   }
@@ -73,14 +82,33 @@ Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
 Result<Decision> Registry::list_arrivals(const Incarnation& self, const records::Migration& move,
                                          std::span<const std::string> arrivals) {
   RETURN_IF_ERROR(transfer(*store_, move));
-  records::Arrivals list;
-  list.mutable_vms()->Add(arrivals.begin(), arrivals.end());
-  list.set_by_source(self.host == move.status().source());
-  const std::string key = keys::arrivals(move.status().id());
-  return decision_after(*store_, self,
-                        {.conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
-                         .writes = {{key, list.SerializeAsString()}}},
-                        move);
+  const std::string& id = move.status().id();
+  const std::string key = keys::arrivals(id);
+  const Transaction listing{
+      .conditions = {is_current(self), Condition::absent(KeyRange::only(key))},
+      .writes = {{key, list_of(arrivals, self.host == move.status().source())}}};
+  // A write that was sent before a withdrawal must not land after it. Its sender may have seen the
+  // first list since, and acted on that.
+  Transaction first = listing;
+  first.conditions.push_back(Condition::absent(KeyRange::only(keys::withdrawn(id))));
+  Result<Decision> decision = decision_after(*store_, self, first, move);
+  if (!decision.ok() || decision->arrivals || !decision->withdrawn) return decision;
+  return decision_after(*store_, self, listing, move);
+}
+
+Result<Decision> Registry::withdraw_arrivals(const Incarnation& self,
+                                             const records::Migration& move,
+                                             std::span<const std::string> arrivals) {
+  const std::string& id = move.status().id();
+  const std::string key = keys::arrivals(id);
+  return decision_after(
+      *store_, self,
+      {.conditions = {is_current(self), Condition::equals(keys::outcome(id), keys::kCommit),
+                      Condition::absent(KeyRange::only(keys::withdrawn(id)))},
+       .writes = {{keys::withdrawn(id), ""}},
+       .parts = {{.conditions = {Condition::equals(key, list_of(arrivals, /*by_source=*/false))},
+                  .writes = {Write::erase(key)}}}},
+      move);
 }
 
 Result<Decision> Registry::decision(const Incarnation& self, const records::Migration& move) {

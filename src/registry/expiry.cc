@@ -27,6 +27,7 @@ Transaction plan_release(const Incarnation& self, const api::Migration& status,
     erasure.writes.push_back(Write::erase(keys::word(id, host)));
   erasure.writes.push_back(Write::erase(keys::ending(id)));
   erasure.writes.push_back(Write::erase(keys::kept(id)));
+  erasure.writes.push_back(Write::erase(keys::withdrawn(id)));
   std::vector<Transaction> parts;
   for (const auto& [key, signature] : revivals.entries)
     parts.push_back({.writes = {Write::erase(key)}});

@@ -36,7 +36,8 @@
 //   migrations/ID/leave       there before the source gives leave for the whole group
 //   migrations/ID/outcome     "commit" or "abort", written once
 //   migrations/ID/aborted     the source's signature of an "abort" that it wrote
-//   migrations/ID/arrivals    records::Arrivals, written once after a commit
+//   migrations/ID/arrivals    records::Arrivals, written once after a commit, unless withdrawn
+//   migrations/ID/withdrawn   there once the destination has tried to erase its own list
 //   migrations/ID/word/HOST   records::Word, written once after those
 //   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
@@ -115,6 +116,7 @@ inline std::string leave(Name id) { return migration(id) + "leave"; }
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
 inline std::string aborted(Name id) { return migration(id) + "aborted"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
+inline std::string withdrawn(Name id) { return migration(id) + "withdrawn"; }
 inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }

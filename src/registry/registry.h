@@ -222,7 +222,11 @@ class Registry {
   // written once, and the list that stands is returned. No other may run there beyond its loan.
   Result<Decision> list_arrivals(const Incarnation& self, const records::Migration& move,
                                  std::span<const std::string> arrivals);
-  // How far it has come. Only this and `list_arrivals` say which VMs are gone.
+  // For a destination that has taken over none of the `arrivals` that it listed: erases that list.
+  // It has one try, so whatever list this returns, or is written later, stands for good.
+  Result<Decision> withdraw_arrivals(const Incarnation& self, const records::Migration& move,
+                                     std::span<const std::string> arrivals);
+  // How far it has come. Only this and the two above say which VMs are gone.
   Result<Decision> decision(const Incarnation& self, const records::Migration& move);
   // Makes the source the owner again, and returns the new records of those that still exist. Name
   // only VMs that the list leaves out, or that the destination has refused.

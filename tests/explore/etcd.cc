@@ -13,12 +13,20 @@ bool Etcd::lists(GuestIndex guest) const {
   });
 }
 
+bool Etcd::has_listed(GuestIndex guest) const {
+  return lists(guest) || std::ranges::any_of(rounds, [&](const Keys& keys) {
+           return keys.withdrawn && contains(*keys.withdrawn, guest);
+         });
+}
+
+// So a list that is late does not outlive the first that is written, as the registry sees to.
 bool Etcd::would_write(const Call& call) const {
   if (call.round >= rounds.size()) return true;
   const Keys& keys = rounds[call.round];
   if (is<Record>(call.request)) return !keys.leave;
   if (is<Decide, Abandon>(call.request)) return !keys.outcome;
   if (is<List>(call.request)) return !keys.arrivals;
+  if (is<Withdraw>(call.request)) return !keys.withdrawn;
   return is<Vouch>(call.request) && !keys.words.at(raw(call.by));
 }
 
@@ -47,6 +55,7 @@ Event Etcd::serve(const Call& call) {
     return Decided{round.number, *keys.outcome};
   };
   const auto listed = [&](const Round& round) -> Event {
+    if (!keys.arrivals) return Withdrawn{round.number, among(keys.guests, deleted)};
     std::optional<Word> word = keys.words.at(raw(peer_of(call.by)));
     if (word) word->round = round.number;
     return Listed{round.number, keys.arrivals->guests,
@@ -70,8 +79,16 @@ Event Etcd::serve(const Call& call) {
             if (!keys.arrivals) keys.arrivals = {list.arrivals, call.by};
             return listed(list.round);
           },
+          [&](const Withdraw& withdraw) -> Event {
+            if (!keys.withdrawn) {
+              const bool own = keys.arrivals->by == call.by;
+              keys.withdrawn = own ? keys.arrivals->guests : Guests{};
+              if (own) keys.arrivals.reset();
+            }
+            return listed(withdraw.round);
+          },
           [&](const Read& read) -> Event {
-            if (keys.arrivals) return listed(read.round);
+            if (keys.arrivals || keys.withdrawn) return listed(read.round);
             return keys.outcome ? decide(read.round, *keys.outcome) : Reachable{};
           },
           [&](const TakeBack& take_back) -> Event {
@@ -114,6 +131,7 @@ Event for_party(Event answer, const Guests& members) {
     renumber(listed->arrivals, listed->gone);
     if (listed->peers_word) renumber(listed->peers_word->alive, listed->peers_word->refused);
   }
+  if (auto* const withdrawn = std::get_if<Withdrawn>(&answer)) renumber(withdrawn->gone);
   if (auto* const back = std::get_if<TakenBack>(&answer)) {
     renumber(back->guests);
     for (const auto& [guest, epoch] : std::exchange(back->epochs, {}))

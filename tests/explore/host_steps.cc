@@ -172,9 +172,13 @@ void World::Explorer::reconnect() {
           next.destination_.linked = false;
           next.step(next.destination_, 0, LinkLost{});
         }
-        if (next.destination_.parties.empty() ||
-            !next.destination_.parties.front().protocol.suspended())
-          return next.step(next.source_, 0, Failing{});
+        const auto& parties = next.destination_.parties;
+        if (parties.empty() || !parties.front().protocol.suspended()) {
+          std::optional<Abort> last_word;
+          if (!parties.empty() && !parties.front().recovered_round)
+            last_word = last_word_of(parties.front().protocol);
+          return next.step(next.source_, 0, last_word ? Event(*last_word) : Failing{});
+        }
         next.link_ = {.back = {{Reconnected{}}}};
         next.source_.linked = next.destination_.linked = true;
         next.step(next.destination_, 0, Reconnected{});
@@ -251,7 +255,7 @@ void World::Explorer::guest_on_destination(GuestIndex guest) {
   if (!copy.whole()) return;
   const auto kill = [&](World& next) {
     next.destination_.copies[raw(guest)] = {.killed = true};
-    next.guest_died_before_list_ = !between_list_and_word() && !world_.settled_owner(guest);
+    next.guest_died_before_takeover_ = copy.standing != Standing::kResident;
     if (next.destination_.life == Life::kUp && copy.standing != Standing::kResident)
       next.destination_.local.emplace_back(Died{guest});
   };

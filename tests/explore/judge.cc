@@ -85,12 +85,14 @@ const char* World::unsafe() const {
       return "P3: the source runs a guest that has moved";
     if (there.standing == Standing::kResident && !moved)
       return "P3: the destination keeps a guest that is not its own";
+    if (here.standing == Standing::kLent && executes(here) && there.whole())
+      return "P3: a guest runs ahead on the source, though the destination has a copy";
     if (here.whole() && !moved && here.memory.version < acknowledged_[raw(guest)])
       return "P4: the source's copy lacks a write that a client saw";
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
     const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
     // A copy in quarantine says that the source does not know.
-    if (given_up ? !etcd_.lists(guest) : moved)
+    if (given_up ? !etcd_.has_listed(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
     if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
         here.standing != Standing::kQuarantined && !here.killed)
@@ -135,8 +137,8 @@ const char* World::unsettled() const {
   if (faults_ <= 1 && needs_operator() && !died_between_list_and_word_)
     return "a single fault needs an operator";
   if (!parted() || terms_->commit_each) return nullptr;
-  if (faults_ == 1 && guest_died_before_list_)
-    return "P8: the group is parted by a death that came before the list";
+  if (faults_ == 1 && guest_died_before_takeover_)
+    return "P8: the group is parted by a death that came before the takeover";
   if (std::ranges::none_of(source_.copies, &Copy::killed) &&
       std::ranges::none_of(destination_.copies, &Copy::killed))
     return "P8: the group is parted, though no guest has lost a copy";

@@ -43,6 +43,15 @@ void World::Explorer::calls(Host<P> World::*side, size_t index) {
       call(next).reset();
       next.step(next.*side, index, *now->answer);
     });
+    const auto* const listed = std::get_if<Listed>(&*now->answer);
+    if (listed != nullptr && Host<P>::kPart == Part::kDestination && (world_.*side).linked) {
+      may_fail("a guest is silent as the list comes", [&](World& next) {
+        Listed answer = *listed;
+        answer.silent = answer.arrivals;
+        call(next).reset();
+        next.step(next.*side, index, answer);
+      });
+    }
     may_fail("an answer is lost", [&](World& next) { call(next).reset(); });
   }
 }

@@ -129,6 +129,11 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             std::erase_if(host.local,
                           [&](const Event& e) { return std::get<Paused>(e).guest == guest; });
           },
+          [&](RunAhead) {
+            if (copy.killed) return;
+            copy.running = true;
+            acknowledged_[raw(guest)] = ++memory.version;
+          },
           [&](Quarantine) {
             if (copy.whole())
               copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};

@@ -90,6 +90,7 @@ struct Keys {
   std::optional<Arrivals> arrivals;
   std::array<std::optional<Word>, 2> words;  // By host.
   bool closed = false;
+  std::optional<Guests> withdrawn;  // What was on the list that the destination tried to erase.
 };
 
 struct Etcd {
@@ -101,6 +102,7 @@ struct Etcd {
   bool would_write(const Call& call) const;
   void new_incarnation(Part host);
   bool lists(GuestIndex guest) const;
+  bool has_listed(GuestIndex guest) const;  // Now, or on a list that was withdrawn.
 };
 
 struct Message {
@@ -201,8 +203,8 @@ class World {
   // The one fault that may need an operator by itself: the destination has died after its list
   // left, or a guest that it had taken over has, and its word had yet to leave.
   bool died_between_list_and_word_ = false;
-  bool guest_died_before_list_ = false;  // On the destination. The group should go back whole.
-  bool leave_revoked_ = false;           // A guest has been given back after its round was aborted.
+  bool guest_died_before_takeover_ = false;  // On the destination. The group should go back whole.
+  bool leave_revoked_ = false;  // A guest has been given back after its round was aborted.
   const char* violation_ = nullptr;
 
   std::optional<uint64_t> arriving_;  // The version in the message that is being received.

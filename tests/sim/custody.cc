@@ -44,7 +44,8 @@ void Custody::agent_adopts(const Copy& copy) {
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
   if (holding == nullptr) return;
-  if (holding->standing != Standing::kLent) holding->until = world_.scheduler.now();
+  if (holding->standing != Standing::kLent || copy.metadata().runs_ahead)
+    holding->until = world_.scheduler.now();
   if (holding->agent->dead) drop(*holding);
 }
 
@@ -78,7 +79,7 @@ void Custody::follow(Holding& holding) {
     holding.whole_since.reset();
   }
   // A resident that was killed between two steps can still be handed over, and is whole again then.
-  if (holding.until && standing == Standing::kLent)
+  if (holding.until && standing == Standing::kLent && !holding.copy->metadata().runs_ahead)
     holding.until = holding.whole_since = std::nullopt;
   if (holding.until || standing == Standing::kCreating || standing == Standing::kArriving) return;
   if (!holding.whole_since) holding.whole_since = world_.scheduler.now();

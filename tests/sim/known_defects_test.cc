@@ -2,24 +2,12 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "sim/formats.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
 namespace {
 
 using KnownDefects = Stage;
-
-TEST_F(KnownDefects, AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup) {
-  const Names vms = make_guests(2);
-  start(vms, Options::POSTCOPY);
-  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 2s, 1us));
-  world.kill(copy(vms[0], destination));
-  finish();
-  ASSERT_TRUE(live_on(source, {vms[0]}, 5s));
-  const bool together = live_on(source, vms, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(together), "together");
-}
 
 TEST_F(KnownDefects, AnOfferThatIsLongOnItsWayDoesNotLoseTheLink) {
   const Names vms = make_guests(100);

@@ -64,6 +64,12 @@ void Oracle::check_takeover(Life& life, const Copy& copy) {
                          resident ? "" : ", on loan,", copy.control().cpu.steps);
   if (copy.control().cpu.steps < life.steps) world_.chronicle.reach("a guest was rolled back");
   compare_memory(life, copy);
+  if (copy.is(Standing::kLent)) {
+    world_.chronicle.reach("a guest ran ahead of its round");
+    if (life.whole_on(*life.move->destination, world_.scheduler.now()))
+      world_.chronicle.violation("P3: {} runs on {}, though it is lent", copy.name(), host);
+    return;
+  }
   if (!resident) {
     life.move->ran_on_loan.insert(&life);
     return;

@@ -206,7 +206,11 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
     if (before == fate) continue;
     news.insert(fate);
     if (fate == Fate::kAborted) world_.custody.abort_won(move, member, caller);
-    if (fate == Fate::kUnlisted) member.won_at = world_.scheduler.now();
+    if (before == Fate::kListed && fate == Fate::kUnlisted) {
+      world_.chronicle.reach("a list was withdrawn");
+    } else if (fate == Fate::kUnlisted) {
+      member.won_at = world_.scheduler.now();
+    }
     if (before != Fate::kUnlisted) continue;
     member.ceded = fate == Fate::kListed && caller.host == move.source->name();
     listed_rounds.insert(member.round);

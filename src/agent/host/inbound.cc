@@ -8,6 +8,7 @@
 #include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
 #include "base/json/json.h"
+#include "migration/codec.h"
 #include "registry/signatures.h"
 
 namespace caravan {
@@ -26,7 +27,7 @@ Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<u
       attempt_(attempt) {}
 
 void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
-                  const std::optional<std::string>& ending) {
+                  const std::optional<Ending>& ending) {
   Destination::Ticket ticket =
       ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
   ticket.source_incarnation = hello.source_incarnation();
@@ -37,7 +38,8 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   {
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
-    if (ending) destination_->tell(protocol::GiveUp{*ending});
+    if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
+    if (ending) destination_->tell(protocol::GiveUp{ending->reason});
     // A source that has never had a link waits to hear what has landed, which is nothing.
     if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
   }
@@ -107,7 +109,9 @@ Destination::Ticket Inbound::fetch_ticket(const wire::Hello& hello) {
 void Inbound::finish() {
   driver_.run_to_end(record_.value_or(records::Migration()));
   {
+    const Locked locked(host_.lock);
     const MutexLock lock(mutex_);
+    if (record_) last_word_ = destination_->last_word();
     attempt_.reset();
     next_link_.reset();
   }
@@ -154,6 +158,11 @@ void Inbound::publish() {
 std::optional<api::Migration> Inbound::status() const {
   const MutexLock lock(mutex_);
   return status_;
+}
+
+std::optional<protocol::Abort> Inbound::last_word() const {
+  const MutexLock lock(mutex_);
+  return last_word_;
 }
 
 std::optional<MigrationEntry> Inbound::read(const std::string& id) const {

@@ -13,15 +13,22 @@ namespace caravan {
 // A migration to this host, from the source's first connection to its record in the registry.
 class Inbound {
  public:
+  // Of a migration that is over here. Only the agent that had it can have a last word.
+  struct Ending {
+    std::string reason;
+    std::optional<protocol::Abort> last_word;
+  };
+
   // With an `attempt`, it takes the links of later ones from the start.
   Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt = {});
 
   const std::string& id() const { return id_; }
+  const std::string& source() const { return source_; }
 
   // Each of these takes the migration to its end, in the calling thread. With an `ending`, it is
   // over already, and all that is left is to tell the source why.
   void run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
-           const std::optional<std::string>& ending);
+           const std::optional<Ending>& ending);
   // Any round that is still `open` may lack the word that the last agent gave over the link.
   void recover(std::set<std::string> open);  // For one that an earlier agent left.
 
@@ -29,6 +36,8 @@ class Inbound {
   bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
   std::optional<api::Migration> status() const;
+  // From when it takes no more links, if it took the offer and has aborted. Thread-safe.
+  std::optional<protocol::Abort> last_word() const;
 
  private:
   Destination::Ticket fetch_ticket(const wire::Hello& hello);
@@ -55,6 +64,7 @@ class Inbound {
   mutable Mutex mutex_;  // Taken after the host's lock.
   std::optional<api::Migration> status_ GUARDED_BY(mutex_);
   std::optional<uint32_t> attempt_ GUARDED_BY(mutex_);  // The newest, while it takes links.
+  std::optional<protocol::Abort> last_word_ GUARDED_BY(mutex_);
   std::shared_ptr<Carrier> next_link_ GUARDED_BY(mutex_);
 };
 

@@ -139,6 +139,9 @@ void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<v
     run();
     const MutexLock ending(mutex_);
     if (const std::optional<api::Migration> status = inbound->status()) remember(*status);
+    if (const std::optional<protocol::Abort> last_word = inbound->last_word())
+      last_words_.push_back({inbound->id(), inbound->source(), *last_word});
+    if (last_words_.size() > kRemembered) last_words_.pop_front();
     inbound_.erase(inbound);
   });
 }
@@ -257,7 +260,7 @@ void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link
       if (inbound->relink(hello, link)) return;
     }
   }
-  const std::optional<std::string> ending = ending_of(hello);
+  const std::optional<Inbound::Ending> ending = ending_of(hello);
   const auto inbound =
       std::make_shared<Inbound>(host_, hello.migration(), hello.source(),
                                 ending ? std::nullopt : std::optional(hello.attempt()));
@@ -266,15 +269,29 @@ void Migrations::receive(const wire::Hello& hello, std::shared_ptr<Carrier> link
 }
 
 // What to tell a source that dials again for a migration that is not under way here.
-std::optional<std::string> Migrations::ending_of(const wire::Hello& hello) const {
+std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) const {
   if (hello.attempt() == 0) return std::nullopt;
+  if (const std::optional<protocol::Abort> last_word = last_word_for(hello))
+    return {{last_word->reason, last_word}};
   for (const api::Migration& status : history().latest) {
     if (status.id() == hello.migration() && status.source() == hello.source() &&
         status.state() == api::Migration::ABORTED && !status.reason().empty())
-      return status.reason();
+      return {{status.reason()}};
   }
   if (hello.first_link()) return std::nullopt;
-  return fmt::format("{} has given the migration up, or its agent has restarted", host_.name());
+  return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name())}};
+}
+
+std::optional<protocol::Abort> Migrations::last_word_for(const wire::Hello& hello) const {
+  const MutexLock lock(mutex_);
+  for (const auto& inbound : inbound_) {
+    if (inbound->id() != hello.migration() || inbound->source() != hello.source()) continue;
+    if (std::optional<protocol::Abort> last_word = inbound->last_word()) return last_word;
+  }
+  for (const LastWord& each : last_words_) {
+    if (each.id == hello.migration() && each.source == hello.source()) return each.abort;
+  }
+  return std::nullopt;
 }
 
 }  // namespace caravan

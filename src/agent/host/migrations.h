@@ -56,7 +56,8 @@ class Migrations {
   void cancel_all(const std::string& reason);
 
  private:
-  std::optional<std::string> ending_of(const wire::Hello& hello) const;
+  std::optional<Inbound::Ending> ending_of(const wire::Hello& hello) const;
+  std::optional<protocol::Abort> last_word_for(const wire::Hello& hello) const;
   void end_dry_runs(const api::StartMigrationRequest& request, const std::string& id)
       REQUIRES(host_lock);
   Result<Group> choose_group(const api::StartMigrationRequest& request) const REQUIRES(host_lock);
@@ -75,6 +76,13 @@ class Migrations {
   std::deque<std::string> ended_ GUARDED_BY(mutex_);  // Those of `outbound_` that are over.
   std::set<std::shared_ptr<Inbound>> inbound_ GUARDED_BY(mutex_);
   std::set<std::string> backlog_ GUARDED_BY(mutex_);  // Left open, and not yet taken up.
+  // Of the inbound migrations that ended lately, for sources that have yet to hear them.
+  struct LastWord {
+    std::string id;
+    std::string source;
+    protocol::Abort abort;
+  };
+  std::deque<LastWord> last_words_ GUARDED_BY(mutex_);
   History past_ GUARDED_BY(mutex_);
 };
 

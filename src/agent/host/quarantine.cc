@@ -38,6 +38,7 @@ Status check_peer_accounted_for(const Host& host, const Vm& vm,
 }  // namespace
 
 void keep_in_quarantine(Vm& vm) {
+  if (vm.metadata().runs_ahead) vm.quarantine();  // Any other is stopped already.
   vm.activity = Activity::kQuarantined;
   spdlog::warn("migration={} VM {} is kept, stopped, because it is {}",
                vm.metadata().migration.str(), vm.name(), vm.describe_activity());

@@ -83,6 +83,13 @@ class Answerer {
     return news_of(list.round, decision);
   }
 
+  Result<Event> operator()(const Withdraw& withdraw) const {
+    ASSIGN_OR_RETURN(const Decision decision,
+                     host_.registry.withdraw_arrivals(host_.self, record_of(withdraw.round),
+                                                      names_of(withdraw.round.guests)));
+    return news_of(withdraw.round, decision);
+  }
+
   Result<Event> operator()(const protocol::Read& read) const {
     ASSIGN_OR_RETURN(const Decision decision,
                      host_.registry.decision(host_.self, record_of(read.round)));
@@ -199,11 +206,14 @@ class Answerer {
 
   Result<Event> news_of(const Round& round, const Decision& decision) const {
     if (!decision.outcome) return Reachable{};
-    if (!decision.arrivals) return checked(round, *decision.outcome);
-    Listed listed{round.number, among(round, decision.arrivals->vms())};
+    if (!decision.arrivals && !(decision.withdrawn && decision.outcome == Outcome::kCommit))
+      return checked(round, *decision.outcome);
+    Listed listed{round.number};
     const Guests gone = among(round, decision.gone);
     ASSIGN_OR_RETURN(listed.missing, without_proof(round, gone));
     listed.gone = without(gone, listed.missing);
+    if (!decision.arrivals) return Withdrawn{round.number, listed.gone};
+    listed.arrivals = among(round, decision.arrivals->vms());
     if (const auto word = decision.words.find(peer_); word != decision.words.end())
       listed.peers_word = peers_word(round, word->second);
     return listed;

@@ -193,10 +193,14 @@ Next on(const Deciding& state, Declined, Turn& turn) {
   return on(InDoubt{state.progress, state.round}, Declined{}, turn);
 }
 
+Unconfirmed await_list(const Progress& progress, const Round& round, const Turn& turn) {
+  return {progress, round, turn.now + kConfirmationWait};
+}
+
 Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
   if (decided.outcome == Outcome::kCommit) {
     note_commit(state.progress, turn);
-    return Unconfirmed{state.progress, state.round, turn.now + kConfirmationWait};
+    return await_list(state.progress, state.round, turn);
   }
   // This host has lost a guest, or it would have asked for that itself. Its own `Abort` would have
   // the destination end the only copy.
@@ -295,6 +299,22 @@ Next on(const S& state, const Listed& listed, Turn& turn) {
   return settle(next, turn);
 }
 
+Next on(const Settling& state, const Withdrawn&, Turn& turn) {
+  Unconfirmed next = await_list(state.progress, state.round, turn);
+  next.refused = state.refused;
+  return next;
+}
+
+// With no copy left to take back it writes no list, and the destination may be gone for good.
+Next on(const Unconfirmed& state, const Withdrawn& withdrawn, Turn& turn) {
+  if (!state.progress.kept.empty()) return kStay;
+  return on(state, Listed{withdrawn.round, state.round.guests, withdrawn.gone}, turn);
+}
+
+Next on(const Deciding& state, const Withdrawn& withdrawn, Turn& turn) {
+  return on(state, Decided{withdrawn.round, Outcome::kCommit}, turn);
+}
+
 Next on(Settling state, const TakenBack& back, Turn& turn) {
   state.progress.kept = without(state.progress.kept, back.guests);
   for (const GuestIndex guest : back.guests) {
@@ -348,14 +368,14 @@ namespace {
 using Next = std::optional<State>;
 
 template <typename S>
-concept HasLeave = In<S, Proposing, Listing>;
+concept HasLeave = In<S, Proposing, Listing, Withdrawing>;
 
 Next on(const auto& state, const auto& event, Turn&) { return follow_audits<State>(state, event); }
 
 Next on(const Open&, const GiveUp&, Turn& turn) { return Over{abort(turn)}; }
 
 // A leave may have crossed a Returned, or be said again on a new link.
-template <In<Open, Proposing, Listing> S>
+template <In<Open, Proposing, Listing, Withdrawing> S>
 Next on(const S& state, const Leave& leave, Turn& turn) {
   const auto& [number, guests] = leave.round;
   if (number == state.progress.rounds && (number > 0 || HasLeave<S>)) return kStay;
@@ -371,9 +391,13 @@ Next on(const S& state, const Leave& leave, Turn& turn) {
   return next;
 }
 
+Failing failing(const Progress& progress, const Turn& turn) {
+  return {turn.facts.trouble->reason, held_as(Holding::kNothing, progress.kept, turn.look)};
+}
+
 // The source may reach etcd sooner, and has guests to take home meanwhile.
-Next on(const HasLeave auto&, const In<GiveUp, Reconnected> auto&, Turn& turn) {
-  if (turn.facts.trouble) turn.send(Failing{turn.facts.trouble->reason});
+Next on(const HasLeave auto& state, const In<GiveUp, Reconnected> auto&, Turn& turn) {
+  if (turn.facts.trouble) turn.send(failing(state.progress, turn));
   return kStay;
 }
 
@@ -425,7 +449,7 @@ Next on(const S& state, const Word& word, Turn& turn) {
   return kStay;
 }
 
-Next on(Listing state, const Listed& listed, Turn& turn) {
+State take_over(Listing state, const Listed& listed, Turn& turn) {
   Progress& progress = state.progress;
   const Guests spares = without(without(progress.kept, listed.arrivals), listed.gone);
   const Guests vouched = listed.peers_word ? listed.peers_word->alive : Guests{};
@@ -444,12 +468,39 @@ Next on(Listing state, const Listed& listed, Turn& turn) {
   return Open{progress};
 }
 
+// It would have held this list back, had it known then what it knows now.
+Next on(const Listing& state, const Listed& listed, Turn& turn) {
+  const Guests guests = without(state.progress.kept, listed.gone);
+  const Guests dead = held_as(Holding::kNothing, guests, turn.look);
+  const Guests silent = among(guests, listed.silent);
+  if (!may_withdraw(state, listed, turn.facts) ||
+      (silent.empty() && (dead.empty() || state.round.number > 0)))
+    return take_over(state, listed, turn);
+  for (const GuestIndex guest : dead) turn.raise(Died{guest});
+  for (const GuestIndex guest : silent) turn.raise(Overdue{guest});
+  return Withdrawing{state.progress, state.round};
+}
+
+Next on(const Withdrawing& state, const Withdrawn&, Turn&) {
+  return Listing{state.progress, state.round};
+}
+
+// This list is the source's, or the second.
+Next on(const Withdrawing& state, const Listed& listed, Turn& turn) {
+  return take_over({state.progress, state.round}, listed, turn);
+}
+
 }  // namespace
 
 Next react(const State& state, const Event& event, Turn& turn) {
   return std::visit(
       [&](const auto& s, const auto& e) { return is_stale(s, e) ? kStay : on(s, e, turn); }, state,
       event);
+}
+
+bool may_withdraw(const Listing& state, const Listed& listed, const Facts& facts) {
+  return listed.arrivals == state.round.guests && facts.peer_present() &&
+         facts.peer_allows_withdrawal;
 }
 
 std::optional<Request> request(const State& state, const Facts& facts, Look look) {
@@ -462,6 +513,7 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
       return Read{s->round};
     return List{s->round, held};
   }
+  if (const auto* s = std::get_if<Withdrawing>(&state)) return Withdraw{s->round};
   return std::nullopt;
 }
 

@@ -12,6 +12,10 @@
 // rest. Whichever host writes the list claims every guest that it holds. The source waits a while
 // before it does, and until then the loan goes on.
 //
+// A guest may fail while the destination's list is on its way. The destination then takes none over
+// and *withdraws* the list, which it can do once, so that the source can take the group back whole.
+// It withdraws only a list of the whole round, since the source may have acted on any other.
+//
 // One rule says who may end a copy. Once `commit` has won, a host ends a whole copy only on the
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
 // silence. What etcd says ends a copy only if it is signed (registry/signatures.h), and otherwise
@@ -62,15 +66,20 @@ inline bool at_end(const State& state) { return is<Over>(state); }
 //     ┌────────────────────┐  guests are left for a later round
 //     ▼                    │
 //   Open ─▶ Proposing ─▶ Listing ─▶ Over, as from any other state
+//                          ▲ ▼
+//                       Withdrawing
 namespace destination_commit {
 
 struct Open { Progress progress; };
 // The copies here may be the only ones, so no trouble makes a host that has any propose `abort`.
 struct Proposing { Progress progress; Round round; };
 struct Listing { Progress progress; Round round; };  // The commit has won.
+// Its request may take effect at any time, so it takes no guest over until that is answered.
+struct Withdrawing { Progress progress; Round round; };
 struct Over { Ended end; };
 
-using State = std::variant<Open, Proposing, Listing, Over>;
+using State = std::variant<Open, Proposing, Listing, Withdrawing, Over>;
+bool may_withdraw(const Listing& state, const Listed& listed, const Facts& facts);
 std::optional<State> react(const State& state, const Event& event, Turn& turn);
 std::optional<Request> request(const State& state, const Facts& facts, Look look);
 inline bool at_end(const State& state) { return is<Over>(state); }

@@ -208,8 +208,8 @@ TEST(DestinationCommit, Proposing) {
   const Proposing proposing{kBothKept, kBoth};
   const std::string listing = "Listing" + kKeepsBoth + "), NoteCommit(0), NoteCommit(1)";
   EXPECT_EQ("", failures<State>({
-      {proposing, GiveUp{}, "Send(Failing)", kTroubled},
-      {proposing, Reconnected{}, "Send(Failing)", kTroubled},
+      {proposing, GiveUp{}, "Send(Failing([]))", kTroubled},
+      {proposing, Reconnected{}, "Send(Failing([]))", kTroubled},
       {proposing, Reconnected{}, ""},
       {proposing, Died{kA}, ""},
       {proposing, Decided{0, Outcome::kAbort}, kAborted},
@@ -233,7 +233,7 @@ TEST(DestinationCommit, OnlyAWordEndsACopy) {
        "Over(Ended(committed)), !Deleted(1), !Moved(0), !Settled(Round(0 [0 1]) [0 1] []), "
        "!Ended(committed)"},
       {listing, Listed{0, {kA, kB}},
-       "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)", {}, {kB}},
+       "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)", kAlone, {kB}},
       {Listing{{1, 0, {}, {kA}}, kFirst}, Listed{1, {kA}},
        "Open(Progress(1 1 [] [])), !Moved(0), !Settled(Round(1 [0]) [0] [])"},
 
@@ -245,6 +245,26 @@ TEST(DestinationCommit, OnlyAWordEndsACopy) {
       {listing, Abort{}, ""},
       {listing, Tick{}, "", kAlone},
   }));
+}
+
+TEST(DestinationCommit, AListThatNamesAFailedGuestIsWithdrawn) {
+  using namespace destination_commit;
+  const Listing listing{kBothKept, kBoth};
+  const Withdrawing withdrawing{kBothKept, kBoth};
+  const Listed listed{0, {kA, kB}};
+  const std::string parted =
+      "Over(Ended(aborted)), !Moved(0), !Settled(Round(0 [0 1]) [0] [1]), !Ended(aborted)";
+  EXPECT_EQ("", failures<State>({
+      {listing, listed, describe(withdrawing) + ", !Died(1)", {}, {kB}},
+      {listing, Listed{.arrivals = {kA, kB}, .silent = {kB}}, describe(withdrawing) + ", !Overdue(1)"},
+      {listing, listed, parted, {.peer_allows_withdrawal = false}, {kB}},
+      {listing, Listed{0, {kB}},
+       "Over(Ended(aborted)), !Settled(Round(0 [0 1]) [] [1]), !Ended(aborted)", {}, {kA, kB}},
+      {withdrawing, GiveUp{}, "Send(Failing([1]))", kTroubled, {kB}},
+      {withdrawing, Withdrawn{0}, describe(listing)},
+      {withdrawing, listed, parted, {}, {kB}},
+  }));
+  EXPECT_EQ(asks(withdrawing, {kB}, kAlone), "Withdraw(Round(0 [0 1]))");
 }
 
 TEST(DestinationCommit, Requests) {

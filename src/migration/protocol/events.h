@@ -53,12 +53,14 @@ struct Returned { GuestIndex guest; uint32_t loan; };  // It executes there no m
 struct Leave { Round round; };            // The source gives up its right to abort these alone.
 struct Declined { uint32_t round; };      // The destination has not taken that leave.
 // Of the guests that the list of arrivals gives its sender: those that it has alive as it speaks,
-// and those that it has never run as its own, and never will. Of any others it cannot say. A refusal
-// counts only in etcd, so the link does not carry it.
+// and those that it has never run as its own, and never will. Of any others it cannot say. A guest
+// is refused only if its copy has died, and only a refusal in etcd changes whose it is.
 struct Word { uint32_t round; Guests alive; Guests refused; };
-struct Failing { std::string reason; };   // It will abort, once the round is settled.
-// No further commit can win. It names the last round that did, since that may be news.
-struct Abort { std::string reason; std::optional<uint32_t> won; };
+// It will abort, once the round is settled. It names the copies that have died with their leave.
+struct Failing { std::string reason; Guests dead; };
+// No further commit can win. It names the last round that did, since that may be news. The
+// destination that said it repeats it to a source that dials again.
+struct Abort { std::string reason; std::optional<uint32_t> won; bool repeated = false; };
 using PeerMessage = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort>;
 
@@ -70,11 +72,13 @@ struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
 struct Decide { Round round; Outcome proposal; };  // By Decided.
 struct List { Round round; Guests arrivals; };     // Unless there is a list already. By Listed.
-struct Read { Round round; };                      // By Listed or Decided, as far as it has come.
+// Erases the destination's list of the whole round, unless it has tried before. By Withdrawn or Listed.
+struct Withdraw { Round round; };
+struct Read { Round round; };                      // By Listed, Withdrawn or Decided.
 struct TakeBack { Round round; Guests guests; };   // Makes the source their owner. By TakenBack.
 struct Vouch { Round round; Word word; };          // By Vouched.
 using Request =
-    std::variant<Probe, CheckPeer, Record, Abandon, Decide, List, Read, TakeBack, Vouch>;
+    std::variant<Probe, CheckPeer, Record, Abandon, Decide, List, Withdraw, Read, TakeBack, Vouch>;
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
@@ -82,7 +86,9 @@ struct Recorded { uint32_t round; };
 struct Decided { uint32_t round; Outcome outcome; bool suspect = false; };
 // Those that are gone have since been deleted, revived or moved on, each at an operator's order.
 // Those that are missing look the same in etcd, but there is no signature to prove it.
-struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; };
+// The destination adds those whose processes it has woken in vain since.
+struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; Guests silent; };
+struct Withdrawn { uint32_t round; Guests gone; };  // The list is to be written anew.
 // One that has no new epoch is gone, unless it is missing.
 struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; Guests missing; };
 struct Vouched { uint32_t round; };
@@ -101,7 +107,8 @@ struct StallLimit { Duration max_stall; };  // The operator's.
 struct Remaining { int64_t left; std::string obstacle; };
 struct Excused {};
 struct ProbeWanted {};                     // A guest is due that would have no loan.
-struct Offered {};                         // The offer has been sent, or has come.
+// The offer has been sent, or has come. A source of an earlier version knows of no withdrawal.
+struct Offered { bool allows_withdrawal = true; };
 struct Admitted { bool peer_retries = true; };  // A destination of an earlier version does not.
 struct Built {};                           // The destination has every page table and process.
 struct Freed {};                           // The frames of the guests that have moved.
@@ -131,7 +138,7 @@ struct Ended { Verdict verdict; std::string reason; };  // No more guests will m
 
 using Event = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort,
-    Reachable, Recorded, Decided, Listed, TakenBack, Vouched,
+    Reachable, Recorded, Decided, Listed, Withdrawn, TakenBack, Vouched,
     Tick, GiveUp, Cancelled, LinkLost, Reconnected, Proven, StallLimit, Remaining, Excused,
     ProbeWanted, Offered, Admitted, Built, Freed,
     Booted, Due, Wanted, Paused, HandedOver, Checkpoint, Applied, Rejected, Overdue, Audited, Died,
@@ -155,6 +162,7 @@ struct HoldClients { GuestIndex guest; };  // They wait here, and are no longer 
 struct ApplyCheckpoint { GuestIndex guest; };  // The one that is staged; send the receipt.
 struct Resend { GuestIndex guest; };       // The pages that came with the Returned.
 struct NoteEpoch { GuestIndex guest; Epoch epoch; };
+struct RunAhead { GuestIndex guest; };     // It executes here, though its round is not settled.
 struct Retire { GuestIndex guest; };       // Free this copy, and go on sending its clients on.
 
 // The destination's.
@@ -172,7 +180,7 @@ struct RollBack { GuestIndex guest; };
 
 using Effect = std::variant<
     Send, Pause, Destroy, Resume, NoteRound, NoteCommit, Quarantine, Discard,
-    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, Retire,
+    HandOver, Redirect, HoldClients, ApplyCheckpoint, Resend, NoteEpoch, RunAhead, Retire,
     Borrow, SetLease, SetExpiry, ReleaseOutput, TakeLastCheckpoint, RepeatCheckpoints, SendHome,
     RollBack>;
 

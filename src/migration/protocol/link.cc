@@ -62,6 +62,10 @@ Next on(Up, const Abort& last_word, Turn& turn) {
   return Over{.lingers = true};
 }
 
+Next on(const Suspended&, const Abort& last_word, Turn& turn) {
+  return on(Suspended{}, Failing{last_word.reason}, turn);
+}
+
 Next on(Over, const LinkLost&, Turn&) { return Over{}; }
 
 Next on(const Suspended&, const Ended&, Turn&) { return Over{}; }
@@ -71,7 +75,8 @@ Next on(const Suspended&, const Ended&, Turn&) { return Over{}; }
 std::optional<Event> admit(const State& state, const Event& event) {
   const auto* const over = std::get_if<Over>(&state);
   if (is<Up>(state) || (over != nullptr && over->lingers)) return event;
-  if (const auto* abort = std::get_if<Abort>(&event)) return Failing{abort->reason};
+  if (const auto* abort = std::get_if<Abort>(&event); abort != nullptr && !abort->repeated)
+    return Failing{abort->reason};
   if (is<Renew, Grant, Running, Recall, Returned, Leave, Declined>(event)) return std::nullopt;
   return event;
 }

@@ -42,11 +42,11 @@ TEST(LinkState, Rules) {
 
 TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
   for (const State& state : {State(Up{}), State(Over{.lingers = true})}) {
-    EXPECT_EQ(describe(admit(state, Abort{})), "Abort(-)");
+    EXPECT_EQ(describe(admit(state, Abort{})), "Abort(- no)");
     EXPECT_EQ(describe(admit(state, Declined{})), "Declined(0)");
   }
   for (const State& state : {State(Suspended{}), State(Over{})}) {
-    EXPECT_EQ(describe(admit(state, Abort{})), "Failing");
+    EXPECT_EQ(describe(admit(state, Abort{})), "Failing([])");
     EXPECT_EQ(describe(admit(state, Declined{})), "-");
     EXPECT_EQ(describe(admit(state, Returned{})), "-");
     EXPECT_EQ(describe(admit(state, Word{})), "Word(0 [] [])");

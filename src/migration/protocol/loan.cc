@@ -99,17 +99,17 @@ Next on(Lent state, Enrolled, GuestIndex guest, Turn& turn) {
   return state;
 }
 
-Next on(const Lent&, Moved, GuestIndex guest, Turn& turn) {
+Next on(const In<Lent, Ahead> auto&, Moved, GuestIndex guest, Turn& turn) {
   turn.order(Retire{guest});
   return Gone{.moved = true};
 }
 
-Next on(const Lent&, Unvouched, GuestIndex guest, Turn& turn) {
+Next on(const In<Lent, Ahead> auto&, Unvouched, GuestIndex guest, Turn& turn) {
   turn.order(Quarantine{guest});
   return Gone{.moved = true};
 }
 
-Next on(const Lent&, Deleted, GuestIndex guest, Turn& turn) {
+Next on(const In<Lent, Ahead> auto&, Deleted, GuestIndex guest, Turn& turn) {
   turn.order(Destroy{guest});
   return Gone{.moved = false};
 }
@@ -156,6 +156,26 @@ Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
                  turn.terms.name(guest), format_duration(kRegistryWait), turn.terms.destination);
   }
   return kStay;
+}
+
+Next run_ahead_if_among(const Guests& dead, const Lent& state, GuestIndex guest, Turn& turn) {
+  if (!state.has_leave || !contains(dead, guest)) return kStay;
+  turn.order(RunAhead{guest});
+  return Ahead{state.loan};
+}
+
+Next on(const Lent& state, const Failing& failing, GuestIndex guest, Turn& turn) {
+  return run_ahead_if_among(failing.dead, state, guest, turn);
+}
+
+Next on(const Lent& state, const Word& word, GuestIndex guest, Turn& turn) {
+  return run_ahead_if_among(word.refused, state, guest, turn);
+}
+
+Next on(Ahead state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Turn& turn) {
+  turn.send(Recall{guest, state.loan});
+  turn.raise(LoanEnded{guest});
+  return Reconciling{state.loan, resume(guest, turn)};
 }
 
 // No later checkpoint is applied either, so the copy here stays the last that any client saw.

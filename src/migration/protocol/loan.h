@@ -22,7 +22,7 @@ namespace caravan::protocol {
 // clang-format off
 
 //   Home ─▶ Pausing ─▶ Lent ─▶ Gone
-//    ▲ ▲───────┘        ▼
+//    ▲ ▲───────┘        ▼ └─▶ Ahead ─▶ Reconciling or Gone
 //    └─ Reconciling ◀─ Recalling
 namespace source_loan {
 
@@ -37,12 +37,15 @@ struct Lent {
   std::optional<Instant> standing_until;
   bool redirecting = false;  // Its clients are sent on.
 };
+// Its copy on the destination has died with its leave, so whatever etcd comes to say, no other can
+// ever run. It runs here meanwhile, and its round is settled as if it were still lent.
+struct Ahead { uint32_t loan; };
 struct Recalling { uint32_t loan; Instant lease_over_at; std::optional<uint64_t> checkpoint; };
 // It runs here, and the destination has yet to say what it wrote there.
 struct Reconciling { uint32_t loan; Instant rests_until{}; };
 struct Gone { bool moved; };  // Or else deleted.
 
-using State = std::variant<Home, Pausing, Lent, Recalling, Reconciling, Gone>;
+using State = std::variant<Home, Pausing, Lent, Ahead, Recalling, Reconciling, Gone>;
 std::optional<State> react(const State& state, GuestIndex guest, const Event& event, Turn& turn);
 inline bool at_end(const State& state) { return is<Home, Reconciling, Gone>(state); }
 // The loan whose checkpoints are applied just now, if any.

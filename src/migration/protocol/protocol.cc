@@ -23,6 +23,8 @@ void note(const Event& event, Facts& facts, Instant now) {
   if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;
   if (const auto* admitted = std::get_if<Admitted>(&event))
     facts.peer_retries = admitted->peer_retries;
+  if (const auto* offered = std::get_if<Offered>(&event))
+    facts.peer_allows_withdrawal = offered->allows_withdrawal;
   if (facts.trouble) return;
   if (const auto* give_up = std::get_if<GiveUp>(&event)) facts.trouble = *give_up;
   if (const auto* last_word = std::get_if<Abort>(&event)) facts.trouble = GiveUp{last_word->reason};
@@ -97,6 +99,14 @@ Readiness readiness_for_handover(const SourceProtocol& source, Instant now) {
   const bool just_seen =
       copying->registry_seen_at && now - *copying->registry_seen_at < kRegistryWait / 4;
   return just_seen ? Readiness::kForAny : Readiness::kForLoans;
+}
+
+std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
+  const auto* const over = std::get_if<destination_commit::Over>(&destination.state().commit);
+  if (over == nullptr || over->end.verdict == Verdict::kCommitted) return std::nullopt;
+  const std::optional<Settled>& last = destination.state().word.last;
+  return Abort{over->end.reason, last ? std::optional(last->round.number) : std::nullopt,
+               /*repeated=*/true};
 }
 
 SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave, Instant now,

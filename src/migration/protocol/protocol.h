@@ -75,6 +75,10 @@ using DestinationProtocol =
 enum class Readiness { kNone, kForLoans, kForAny };
 Readiness readiness_for_handover(const SourceProtocol& source, Instant now);
 
+// What a destination that has aborted says to a source that dials again. Only the one that took the
+// offer may say it.
+std::optional<Abort> last_word_of(const DestinationProtocol& destination);
+
 // These settle one round from what a host has, as after a restart, and have no link. `kept` are the
 // guests whose copies here wait for its outcome. The source must be told whether it may have given
 // leave, and the destination's copies all have it.

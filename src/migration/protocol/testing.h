@@ -32,6 +32,8 @@ concept Struct = std::is_aggregate_v<T> && !std::ranges::range<T>;
 template <Struct T>
 void for_each_field(const T& value, auto visit) {
   constexpr size_t kFields = [] {
+    if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}, {}}; }) return 8;
+    if constexpr (requires { T{{}, {}, {}, {}, {}, {}, {}}; }) return 7;
     if constexpr (requires { T{{}, {}, {}, {}, {}, {}}; }) return 6;
     if constexpr (requires { T{{}, {}, {}, {}, {}}; }) return 5;
     if constexpr (requires { T{{}, {}, {}, {}}; }) return 4;
@@ -58,6 +60,12 @@ void for_each_field(const T& value, auto visit) {
   } else if constexpr (kFields == 6) {
     const auto& [a, b, c, d, e, f] = value;
     visit_all(a, b, c, d, e, f);
+  } else if constexpr (kFields == 7) {
+    const auto& [a, b, c, d, e, f, g] = value;
+    visit_all(a, b, c, d, e, f, g);
+  } else if constexpr (kFields == 8) {
+    const auto& [a, b, c, d, e, f, g, h] = value;
+    visit_all(a, b, c, d, e, f, g, h);
   }
 }
 

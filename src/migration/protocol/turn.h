@@ -66,6 +66,7 @@ struct Facts {
 
   Duration max_stall{};
   bool peer_retries = true;  // It knows what to do when a round is aborted and the rest goes on.
+  bool peer_allows_withdrawal = true;
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };

@@ -24,7 +24,10 @@ Guests quarantined(const State& state, Look look) {
 Next on(const State&, const auto&, Turn&) { return kStay; }
 
 Next on(const State& state, const Settled& settled, Turn& turn) {
-  if (last_round(state) == settled.round.number) return kStay;
+  // A word for no guest is not written to etcd, so another can follow if the list is withdrawn.
+  if (last_round(state) == settled.round.number &&
+      (!state.last->taken.empty() || settled.taken.empty()))
+    return kStay;
   Word word = word_on(settled, turn.look);
   // The look cannot see orders that have yet to be carried out.
   for (const Effect& effect : turn.effects) {
@@ -60,6 +63,11 @@ Next on(const State& state, const Listed& listed, Turn& turn) {
   const Guests vouched = listed.peers_word ? listed.peers_word->alive : Guests{};
   discard(state, listed.round, vouched, turn);
   discard(state, listed.round, without(listed.gone, vouched), turn);
+  return kStay;
+}
+
+Next on(const State& state, const Withdrawn& withdrawn, Turn& turn) {
+  discard(state, withdrawn.round, withdrawn.gone, turn);
   return kStay;
 }
 

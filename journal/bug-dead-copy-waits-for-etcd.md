@@ -1,0 +1,19 @@
+# A VM whose process died after leave waited for etcd
+
+Case: seed 2003 of an independent check.
+
+**How it showed.** A VM's process died on the destination after leave, while one host or both had no etcd. The link was sound, and still the VM was silent until etcd was back.
+
+**The cause.** The source ran a guest that had leave only once etcd had settled its round.
+
+**The fix.** A copy that has died before it was taken over can never run, whatever etcd comes to say, and no restart can undo that. So the destination names such copies,
+in its `Failing` and in its word, and the source lets its own *run ahead* at once. It has every write that a client saw, and applies no more checkpoints.
+
+Nothing else changes. The copy is still noted as lent, and its round is settled in etcd by the same rules, so no copy ends sooner than it did.
+One more note, `runs_ahead`, tells a new agent to let it go on, and says that it is no longer whole without its process.
+
+**The tests.** `RunningAhead.*`. The exploration and the seeds check that a lent copy runs only if the destination has none.
+
+**The cost.** One byte of a guest's metadata, which was padding, and a field in each of two messages. With a peer of an earlier version the VM waits as before.
+Until the round is settled, `vm list` may give the VM to the destination, and its clients find it at its old address. If the VM is on the list, and the destination fails before its refusal is in etcd,
+the VM is stopped and put in quarantine when the migration ends. `vm revive` runs it again with nothing lost.

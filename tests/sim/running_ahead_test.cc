@@ -1,0 +1,85 @@
+// A guest's process dies on the destination after leave, while etcd is away. No other copy can
+// ever run, so the source runs its own before the round is settled.
+
+#include "sim/formats.h"
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class RunningAhead : public Stage {
+ protected:
+  void kill_one_after_leave(const std::vector<Machine*>& without_etcd) {
+    held = every(Kind::kLeave);
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kLeave) == 1);
+    for (const Machine* const machine : without_etcd) ++etcd_cuts(*machine);
+    release();
+    AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+    world.kill(copy(vms[0], destination));
+    world.scheduler.sleep(100ms);
+  }
+
+  void expect_all_at_home() {
+    cut_etcd(0);
+    EXPECT_EQ(finish(), Migration::ABORTED);
+    EXPECT_TRUE(live_on(source, vms, 5s));
+    EXPECT_TRUE(read(vms[0], 1));
+  }
+
+  const Names vms = make_guests(2, 0.5);
+};
+
+TEST_F(RunningAhead, AGuestThatDiesAfterLeaveDoesNotWaitForEtcd) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_after_leave({&source, &destination}));
+  for (const std::string& vm : vms) EXPECT_TRUE(write(vm, 1));
+  world.scheduler.sleep(10s);
+  for (const std::string& vm : vms) EXPECT_TRUE(write(vm, 2));
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, NorIfTheCommitHasWon) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_after_leave({&source}));
+  ASSERT_FALSE(move->committed.empty());
+  EXPECT_TRUE(write(vms[0], 1));
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, ItGoesOnUnderANewAgent) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_after_leave({&source, &destination}));
+  EXPECT_TRUE(write(vms[0], 1));
+  source.kill_agent();
+  source.restart();
+  world.scheduler.sleep(1s);
+  EXPECT_TRUE(write(vms[0], 2));
+  --etcd_cuts(source);
+  EXPECT_TRUE(live_on(source, vms, 10s));
+  expect_all_at_home();
+}
+
+// Unlike a copy that is lent, it may have died in the middle of a step.
+TEST_F(RunningAhead, ItGetsNoNewProcessIfItDiesToo) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_after_leave({&source, &destination}));
+  world.kill(copy(vms[0], source));
+  world.scheduler.sleep(1s);
+  EXPECT_FALSE(copy(vms[0], source).alive());
+  cut_etcd(0);
+  EXPECT_TRUE(live_on(source, {vms[1]}, 5s));
+}
+
+TEST_F(RunningAhead, AGuestThatIsRefusedDoesNotWaitEither) {
+  options.set_commit_each(true);
+  start({vms[0]}, Options::POSTCOPY);
+  const auto listed = [&] { return list_in(world.etcd, round_id(move->id, 1)).has_value(); };
+  ASSERT_TRUE(world.await(listed, 2s, 1us));
+  ++etcd_cuts(source);
+  world.kill_slowly(copy(vms[0], destination), 3s);
+  world.scheduler.sleep(1s);
+  EXPECT_TRUE(write(vms[0], 1));
+  expect_all_at_home();
+}
+
+}  // namespace
+}  // namespace caravan::sim

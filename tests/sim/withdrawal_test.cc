@@ -1,0 +1,108 @@
+// A guest's process fails on the destination while the list of arrivals is on its way.
+
+#include "migration/protocol/timing.h"
+#include "sim/formats.h"
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class Withdrawal : public Stage {
+ protected:
+  bool listed() { return list_in(world.etcd, round()).has_value(); }
+  std::string round() const { return round_id(move->id, options.commit_each() ? 1 : 0); }
+
+  // Returns before either host has heard of the list.
+  void await_list(const Names& group) {
+    start(group, Options::POSTCOPY);
+    ASSERT_TRUE(world.await([&] { return listed(); }, 2s, 1us));
+  }
+
+  // The source can write no list of its own.
+  void await_withdrawal() {
+    ASSERT_NO_FATAL_FAILURE(await_list(vms));
+    ++etcd_cuts(source);
+    world.kill(copy(vms[0], destination));
+    AWAIT(!listed());
+  }
+
+  const Names vms = make_guests(3);
+  const Names others{vms[1], vms[2]};
+};
+
+TEST_F(Withdrawal, AGuestThatDiesWhileTheListIsOnItsWayDoesNotPartItsGroup) {
+  ASSERT_NO_FATAL_FAILURE(await_list(vms));
+  world.kill(copy(vms[0], destination));
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
+  AWAIT(destination.copies(&Copy::alive).empty());
+}
+
+TEST_F(Withdrawal, AProcessThatIsStoppedWhileTheListIsOnItsWayIsNotCommitted) {
+  ASSERT_NO_FATAL_FAILURE(await_list(vms));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  EXPECT_TRUE(live_on(source, vms, 5s));
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  EXPECT_TRUE(write(vms[0], 1));
+  world.scheduler.thaw(stopped);
+}
+
+TEST_F(Withdrawal, NorIsOneThatCommitsOnItsOwn) {
+  options.set_commit_each(true);
+  ASSERT_NO_FATAL_FAILURE(await_list({vms[0]}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  EXPECT_TRUE(live_on(source, {vms[0]}, 5s));
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  world.scheduler.thaw(stopped);
+}
+
+TEST_F(Withdrawal, AProcessThatIsOnlySlowIsWaitedFor) {
+  ASSERT_NO_FATAL_FAILURE(await_list(vms));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  world.scheduler.sleep(kWithinLease);
+  world.scheduler.thaw(stopped);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(Withdrawal, TheDestinationRunsTheOthersIfTheSourceDies) {
+  ASSERT_NO_FATAL_FAILURE(await_withdrawal());
+  source.crash();
+  EXPECT_TRUE(live_on(destination, others, 5s));
+  --etcd_cuts(source);
+  source.restart();
+}
+
+TEST_F(Withdrawal, TheSourceRunsThemAllIfTheDestinationDies) {
+  ASSERT_NO_FATAL_FAILURE(await_withdrawal());
+  destination.crash();
+  --etcd_cuts(source);
+  EXPECT_TRUE(live_on(source, vms, 5s));
+  destination.restart();
+}
+
+// The source sees the list and no word, and puts its copies in quarantine.
+TEST_F(Withdrawal, ACancelThatOvertakesItLeavesTheOthersRunning) {
+  ASSERT_NO_FATAL_FAILURE(await_list(vms));
+  Process& agent = destination.agent().process();
+  ++agent.freezes;
+  world.kill(copy(vms[0], destination));
+  ++etcd_cuts(destination);
+  world.scheduler.thaw(agent);
+  world.scheduler.sleep(1s);
+  cut_link(1);
+  world.scheduler.sleep(2 * kSilenceLimit);
+  ASSERT_TRUE(cancel(*move).ok());
+  AWAIT(copy(vms[1], source).metadata().quarantined.load());
+  --etcd_cuts(destination);
+  EXPECT_TRUE(live_on(destination, others, 5s));
+  cut_link(0);
+}
+
+}  // namespace
+}  // namespace caravan::sim

@@ -17,3 +17,9 @@ One more note, `runs_ahead`, tells a new agent to let it go on, and says that it
 **The cost.** One byte of a guest's metadata, which was padding, and a field in each of two messages. With a peer of an earlier version the VM waits as before.
 Until the round is settled, `vm list` may give the VM to the destination, and its clients find it at its old address. If the VM is on the list, and the destination fails before its refusal is in etcd,
 the VM is stopped and put in quarantine when the migration ends. `vm revive` runs it again with nothing lost.
+
+## Still open
+
+A process that is only stopped there still waits for the source to reach etcd. Its copy is whole, and may yet be continued and taken over. To run the source's too, the destination would
+have to end its own on a timer, before the round is settled, which is how copies have been lost before. We did not build that.
+Once the list is written, the destination needs etcd too, to withdraw it. `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd` shows it, and is expected to fail.

@@ -16,6 +16,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A VM is silent for too long, or a group is parted
 
+1. **A VM whose process is stopped on the destination after leave stays silent while the source has no etcd**, where P4 allows 5 s ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#still-open)).
+   The test is `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd`.
 
 ### A drain ends that should go on
 

@@ -1,6 +1,8 @@
 // A guest's process dies on the destination after leave, while etcd is away. No other copy can
 // ever run, so the source runs its own before the round is settled.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/formats.h"
 #include "sim/stage.h"
 
@@ -11,13 +13,17 @@ using api::Migration;
 
 class RunningAhead : public Stage {
  protected:
-  void kill_one_after_leave(const std::vector<Machine*>& without_etcd) {
+  void give_leave(const std::vector<Machine*>& without_etcd) {
     held = every(Kind::kLeave);
     start(vms, Options::POSTCOPY);
     AWAIT(count(Kind::kLeave) == 1);
     for (const Machine* const machine : without_etcd) ++etcd_cuts(*machine);
     release();
     AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  }
+
+  void kill_one_after_leave(const std::vector<Machine*>& without_etcd) {
+    ASSERT_NO_FATAL_FAILURE(give_leave(without_etcd));
     world.kill(copy(vms[0], destination));
     world.scheduler.sleep(100ms);
   }
@@ -79,6 +85,17 @@ TEST_F(RunningAhead, AGuestThatIsRefusedDoesNotWaitEither) {
   world.scheduler.sleep(1s);
   EXPECT_TRUE(write(vms[0], 1));
   expect_all_at_home();
+}
+
+// Expected to fail: journal/open.md has it.
+TEST_F(RunningAhead, AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  const bool answers = world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
+  expect_all_at_home();
+  world.scheduler.thaw(stopped);
 }
 
 }  // namespace

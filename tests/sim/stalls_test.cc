@@ -101,6 +101,26 @@ TEST_F(Stall, EndsAtHomeForAClientThatWasLeftOnTheDestination) {
   EXPECT_LT(move->ending->stall_ms().max(), 2200);
 }
 
+// On this path a lease outlasts the shorter freeze, and not the longer.
+TEST_F(Stall, BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds) {
+  world.network.wire(source.name(), destination.name()).latency = 100ms;
+  world.network.wire(destination.name(), source.name()).latency = 100ms;
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(world.await([&] { return count(Kind::kReady) == 1; }, 10s, 1ms));
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  ASSERT_TRUE(world.await([&] { return count(Kind::kDigests) == 1; }, 10s, 1ms));
+  for (const Duration length : {550ms, 800ms}) {
+    const std::vector frozen{&destination.agent().process(), &copy(vms[0], destination).process()};
+    for (Process* const process : frozen) ++process->freezes;
+    world.scheduler.sleep(length);
+    for (Process* const process : frozen) world.scheduler.thaw(*process);
+    world.scheduler.sleep(3s);
+    EXPECT_GE(report().stall_ms().max(), to_milliseconds(length));
+    EXPECT_LE(report().stall_ms().max(), to_milliseconds(length + 500ms));
+  }
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
 TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {
   commit_unheard();
   world.scheduler.sleep(1s);

@@ -8,6 +8,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_link_options(-Wl,--as-needed)
 
+# Sanitizers find memory errors and races; neither that gain nor their cost was measured. They are
+# off because they slow the programs. Turn them on, by the presets asan and tsan, to test a change.
+# No journal entry weighs them, but journal/locks.md says what the thread sanitizer checks.
 set(CARAVAN_SANITIZE "" CACHE STRING "The sanitizers to build with, such as address,undefined")
 if(CARAVAN_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS")
@@ -20,6 +23,9 @@ if(CARAVAN_SANITIZE STREQUAL "thread")
   add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
 endif()
 
+# The fuzzers found one bug, and caught three of four planted ones from an empty corpus
+# (journal/fuzzing.md). They are off because they need clang, and instrument all the code. Turn them
+# on, by `./dev fuzz`, after changing the protocol or a parser.
 option(CARAVAN_FUZZ "Build the fuzzers, which needs clang")
 if(CARAVAN_FUZZ)
   # Seeds and tampering find the magic numbers, so tracing comparisons would only cost speed.

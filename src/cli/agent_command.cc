@@ -45,8 +45,15 @@ void add_agent_command(Program& program) {
   add_labels(command, "--label", options.labels, "Hosts with the same `site` are neighbours");
   add_parsed(command, "--history", "TIME", options.history, parse_duration,
              "How long to keep the records of migrations (default: 168h)");
+  // This lets Prometheus and a browser watch the host; the gain was not measured. It is off because
+  // the port has neither TLS nor a login. Turn it on, here or as `http` in agent.toml, on a
+  // management network. journal/bug-exhaustion.md covers only the limits on its requests.
   add_parsed(command, "--http", "IP:PORT", options.http, Endpoint::parse,
              "Serve metrics, health and the host's page there, to anyone");
+  // This lets a host hold more frames than it has memory for; neither that gain nor its speed was
+  // measured. It is off because VMs then depend on a disk, which can be slow or full. Turn it on if
+  // memory is short, on ext4 or XFS. journal/bug-store-file-unlocked-by-adoption.md covers only the
+  // file's lock.
   command
       .add_option("--store-file", options.store_file, "Keep the frames in a file, not in memory")
       ->type_name("FILE");

@@ -90,6 +90,10 @@ Result<ClientPlace> parse_client_place(std::string_view text) {
 void add_network_flags(CLI::App& command, BenchFlags& flags) {
   add_parsed(command, "--mbit", "N", flags.mbit, number_between(0.0, 1e6),
              "The link's rate each way; 0 is unshaped");
+  // The next four flags each make the network worse, so they have no gain to measure. They are off
+  // so that the usual figure is that of a clear link. Turn them on to model a distant or lossy
+  // site. journal/figures.md has runs with --rtt, --loss and --etcd-rtt, and journal/bad-links.md
+  // has --reorder.
   add_parsed(command, "--rtt", "TIME", flags.round_trip, parse_duration,
              "The link's added round trip, such as 30ms");
   add_parsed(command, "--loss", "PERCENT", flags.loss_percent, number_between(0.0, 100.0),
@@ -105,6 +109,9 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
       flags.options.weather.push_back(*std::move(spell));
     }
   };
+  // This shows how a drain bears tenants, slow directions and cuts, and has no gain to measure. It
+  // is off so that the usual figure is that of a clear link. Turn it on after changing the planner
+  // or the transport. See journal/both-ways.md.
   command
       .add_option_function<std::vector<std::string>>(
           "--weather", add_spells,
@@ -113,6 +120,9 @@ void add_network_flags(CLI::App& command, BenchFlags& flags) {
           "destination-etcd. When: at (a time, or a percentage of the floor), for, every")
       ->allow_extra_args(false)
       ->type_name("KEY=VALUE,...");
+  // This counts the link in the clients' waits, and has no gain to measure. It is off so that a
+  // stall is the migration's alone. Turn it on to model clients at one site. No journal entry
+  // discusses it.
   add_parsed(
       command, "--clients-at", "HOST", flags.options.clients, parse_client_place,
       "Put the VMs' clients beside the source or the destination, so that they use the link");
@@ -132,17 +142,28 @@ void add_bench_command(Program& program) {
   command.get_option("--seed")->description("Default: a fresh one");
   add_migration_flags(command, flags.options.migration);
   add_network_flags(command, flags);
+  // This tests a source that is nearly full, and has no gain to measure. It is off because it
+  // starves the VMs: with 32 MiB free the worst kept 17% of its work (bench/README.md). Turn it on
+  // after changing how memory is staged. journal/range.md has runs with it.
   add_parsed(command, "--source-free", "SIZE", flags.options.source_free_bytes, parse_memory_size,
              "Leave the source only this much memory as its VMs start");
+  // This measures two builds by one benchmark, and has no gain to measure. It is off because it
+  // needs a second build. Turn it on to look for a regression. No journal entry discusses it.
   command.add_option("--programs", flags.options.programs, "Run another build's agents and VMs")
       ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
       ->type_name("DIR");
+  // This shows where a drain's time goes; the gain was not measured. It is off because it writes a
+  // file. Turn it on for bench/plot. journal/bad-links.md uses a timeline to explain a cut.
   command.add_option("--timeline", flags.options.timeline, "Write a CSV row for each status")
       ->type_name("FILE");
+  // This lets a larger scenario fit the machine; the gain was not measured. It is off because the
+  // disk would affect the figures. Turn it on if memory is short. No journal entry discusses it.
   command
       .add_option("--store-dir", flags.options.store, "Keep the source's frames in a file there")
       ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
       ->type_name("DIR");
+  // This keeps the evidence of a run; the gain was not measured. It is off because it leaves files
+  // behind. Turn it on when a run fails. No journal entry discusses it.
   command.add_option("--keep-logs", flags.options.logs, "Leave the agents' and etcd's logs there")
       ->type_name("DIR");
 }

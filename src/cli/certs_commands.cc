@@ -336,7 +336,13 @@ void add_certs_commands(Program& program) {
       "caravan certs renew ./certs --host h1 --operator ada");
   CertsFlags& renewed = flags_of(renewing, renew);
   add_holders(renewing, renewed);
+  // This renews etcd's certificate without the others; the gain was not measured. It is off because
+  // a plain renewal includes it. Turn it on when only that one is due. journal/certificates.md
+  // covers renewal, but not this flag.
   renewing.add_flag("--etcd-members", renewed.etcd, "etcd's members");
+  // This extends the authority's life; the gain was not measured. It is off because ca.crt must
+  // then be copied to everybody, and etcd restarted. Turn it on before the authority's ten years
+  // end. journal/certificates.md covers renewal, but not this flag.
   renewing.add_flag("--authority", renewed.authority, "The authority itself");
   add_parsed(renewing, "--valid-for", "TIME", renewed.life, parse_life,
              "Default: as for `certs issue`, or as before if that was shorter");

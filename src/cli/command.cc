@@ -133,7 +133,13 @@ Program::Program()
       ->envname("CARAVAN_CERTS")
       ->type_name("DIR")
       ->take_last();
+  // This saves the certificates and the cipher. No comparison with and without it is recorded, but
+  // the cipher took 0.09 of the destination's 0.50 to 0.62 cores at 1 Gbit/s
+  // (journal/huge-pages.md). It is off because anybody on the network could then read and control
+  // the VMs. Turn it on, here or as `insecure` in operator.toml, only for tests and benchmarks.
   root_.add_flag("--insecure", settings_.insecure, "Plain text, with no certificates");
+  // JSON spares a script the parsing of tables; the gain was not measured. It is off because people
+  // read text. Turn it on in scripts. journal/bug-joined-output-flag.md covers only its parsing.
   root_.add_option("-o,--output", "With json, exactly one JSON value on standard output")
       ->type_name("TEXT")
       ->check(CLI::IsMember({"text", "json"}))
@@ -224,6 +230,8 @@ void add_help_command(Program& program) {
 
 Result<Client> connect_with(const Settings& settings) {
   // Whatever gRPC logs also comes back as a status, which is reported once and in better words.
+  // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
+  // measured. No journal entry discusses it.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
   ASSIGN_OR_RETURN(Client client, Client::connect(settings));
   if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);

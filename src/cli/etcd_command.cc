@@ -51,6 +51,9 @@ Result<Report> secure(const Program& program) {
 
 void add_etcd_commands(Program& program) {
   CLI::App& group = add_group(program.root(), "etcd", "Set up the cluster's etcd");
+  // Access control limits what each certificate may do in etcd, though on Debian's etcd a host can
+  // still write any key. The gain was not measured. It is off until this is run, because that is
+  // how etcd starts. Turn it on for every real fleet. See journal/etcd-access.md.
   program.on(add_command(group, "secure",
                          "Turn on access control, and admit all who have a certificate in --certs",
                          "caravan etcd secure --certs ./certs --etcd https://192.0.2.1:2379"),

@@ -92,6 +92,8 @@ void add_events_command(Program& program) {
       program.on<EventsFlags>(command, [&](const Client& client, const EventsFlags& given) {
         return show(client, given, program.wants_json());
       });
+  // This shows events as they come; the gain was not measured. It is off because the command then
+  // never ends. Turn it on to watch a drain or a roll. See journal/events.md.
   command.add_flag("-f,--follow", flags.follow, "Go on showing new ones, until interrupted");
   add_name(command, "--host", "host", flags.filter.host, "Only those that concern this host");
   add_name(command, "--who", "operator", flags.filter.who, "Only this operator's, or this agent's");

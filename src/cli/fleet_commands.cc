@@ -270,9 +270,16 @@ void add_roll(Program& program, CLI::App& group) {
       "caravan fleet roll --selector site=oslo --window 22:00-06:00 --exec 'ssh \"$1\" ./patch'");
   StartFlags& flags = program.on<StartFlags>(command, roll);
   flags.options.add_to(command);
+  // This foretells a roll: for 1,000 hosts it took 0.09 s, and said 97 to 98 s for rolls of 94 to
+  // 96 s without access control (bench/fleet.md). It is off because it services nothing. Turn it on
+  // before a large roll, to learn how many spares that needs. See journal/rolls.md.
   command.add_flag("--dry-run", flags.dry_run,
                    "Give the waves, the spares needed and the time; do nothing");
+  // This saves one question; the gain was not measured. It is off because a roll touches every
+  // host. Turn it on when you have already seen the plan. No journal entry discusses it.
   command.add_flag("-y,--yes", flags.yes, "On a terminal, do not show the plan and ask first");
+  // This puts the hooks into the plan's time; the gain was not measured. It is off because only the
+  // operator knows how long they take. Give it with a slow hook. No journal entry discusses it.
   add_parsed(command, "--service-time", "TIME", flags.service_time, parse_duration,
              "What the plan allows for a hook and the host's return");
 }
@@ -296,6 +303,9 @@ void add_fleet_commands(Program& program) {
   add("pause", pause, "Begin no more hosts");
   const auto [resuming, resumed] =
       add("resume", resume, "Go on with a roll, and run it if nobody else does");
+  // This returns at once; the gain was not measured. It is off because a roll stands still without
+  // a runner. Turn it on if another process runs the roll. journal/fleet.md explains runners, but
+  // not this flag.
   resuming->add_flag("--detach", resumed->detach, "Leave the running to others");
   add("cancel", cancel, "Abort its drains, and wait for hosts being serviced");
 

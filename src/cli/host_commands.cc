@@ -112,6 +112,9 @@ void add_delete(Program& program, CLI::App& group) {
                                   "caravan host delete h1");
   DeleteFlags& flags = program.on<DeleteFlags>(command, remove);
   add_name(command, "host", "host", flags.name, "The host")->required();
+  // This removes a dead host that still has VMs or last copies; the gain was not measured. It is
+  // off because it gives those up. Turn it on only if the host will never return. See
+  // journal/hosts.md.
   command.add_flag("--force", flags.force,
                    "Give up its VMs, and any template of which it has the last copy");
 }
@@ -125,6 +128,9 @@ void add_host_commands(Program& program) {
   HostFilter& filter = program.on<HostFilter>(listing, list);
   add_labels(listing, "--selector", filter.selector, "Only hosts with this label");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
+  // This gives fresh figures in place of ones up to 10 s old; the gain was not measured. It is off
+  // because each agent costs a TLS connection, which came to 0.18 s for 20 hosts
+  // (journal/fleet.md). Turn it on when a large fleet's figures must be current.
   listing.add_flag(
       "--live", filter.live,
       fmt::format("Ask each agent for its figures, even if there are over {}", kMostHostsAsked));

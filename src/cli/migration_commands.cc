@@ -410,10 +410,18 @@ void add_set(Program& program, CLI::App& group) {
 
 void add_move_flags(CLI::App& command, MoveFlags& flags) {
   add_migration_flags(command, flags.options);
+  // This empties a host that a rule would hold; the gain was not measured. It is off because it
+  // breaks what an operator asked for. Turn it on when the move matters more than the rule.
+  // journal/rolls.md explains rules, but not this flag.
   command.add_flag("--ignore-rules", flags.ignore_rules, "Move them even if a rule forbids it");
+  // This foresees a refusal, and the drain's time; the gain was not measured. It is off because it
+  // moves nothing. Turn it on before a drain that may not fit. See journal/admission.md.
   CLI::Option* const dry_run = command.add_flag(
       "--dry-run", flags.dry_run,
       "Say whether it fits, and load the link for a second to say how long it should take");
+  // This returns without waiting: after 0.22 to 0.26 s among 1,000 hosts, where a drain took 10.6
+  // to 10.7 s (bench/fleet.md). It is off because exit code 0 then does not mean that the host is
+  // empty. Turn it on if a script follows the migration itself. No journal entry discusses it.
   command
       .add_flag("--detach", flags.detach,
                 "Start it and return at once, with exit code 0 though it has not ended")
@@ -433,10 +441,17 @@ void add_drain(Program& program) {
   CLI::Option* const to =
       add_name(command, "--to", "host", flags.destination,
                "Default: the neighbour that needs the least sent, of those with room");
+  // This drains a host whose VMs fit on no one neighbour; the gain was not measured. It is off
+  // because one group may move while another fails, and a template then takes memory on several
+  // hosts. Turn it on when a refusal proposes a split. No journal entry discusses the flag, but
+  // journal/rolls.md says what VMs lose by moving separately.
   command
       .add_flag("--split", flags.split,
                 "If no single neighbour has room, move separate groups, each all or none")
       ->excludes(to);
+  // This lets the other VMs go when one cannot; the gain was not measured. It is off because the
+  // host is then not empty. Give it for a VM that is pinned or does not fit. No journal entry
+  // discusses it.
   add_name(command, "--except", "VM", flags.vms, "VMs that stay, with commas between")
       ->delimiter(',')
       ->allow_extra_args(false);

@@ -37,11 +37,15 @@ void RollFlags::add_to(CLI::App& command) {
     command.add_option_function<std::string>(flag, store, help)->type_name(type);
   };
   add_labels(command, "--selector", selector_, "Only hosts with this label");
+  // The hook services each host while it is empty; the gain was not measured. It is off because
+  // only the operator knows the command. Give it to patch or reboot hosts. See journal/fleet.md.
   add(
       "--exec", "CMD", parse_text, [](Options& options, auto& text) { options.set_exec(text); },
       "Run here for each emptied host, whose name is $1 and $CARAVAN_HOST");
   add("--max-parallel", "N", count_from(1), &Options::set_max_parallel,
       "Drains at once (default: 1)");
+  // This spares a site's links; the gain was not measured. It is off because it can slow the roll.
+  // Turn it on if one site cannot bear --max-parallel drains. No journal entry discusses it.
   add("--max-per-site", "N", count_from(1), &Options::set_max_per_site,
       "Drains at once in one site");
   add("--max-unavailable", "N", count_from(1), &Options::set_max_unavailable,
@@ -54,10 +58,15 @@ void RollFlags::add_to(CLI::App& command) {
       "Before the first retry; it doubles (default: 2s)");
   add("--return-timeout", "TIME", parse_ms, &Options::set_return_timeout_ms,
       "How long an agent has to return after its hook (default: 15m)");
+  // This keeps hosts from beginning in busy hours; the gain was not measured. It is off because the
+  // roll then waits. Turn it on if maintenance has set hours. See journal/rolls.md.
   add(
       "--window", "WHEN", parse_window,
       [](Options& options, auto& text) { options.set_window(text); },
       "Begin hosts only then, such as 'Mon-Fri 22:00-06:00 Europe/Oslo' (default: always)");
+  // This keeps VMs off a host that is about to reboot; the gain was not measured. It is off because
+  // a host whose hook does not reboot it would fail at --return-timeout. Turn it on if the hook
+  // returns before its reboot begins. See journal/bug-upgrade-taken-for-reboot.md.
   command.add_flag_function(
       "--expect-restart", [this](int64_t given) { options_.set_expect_restart(given > 0); },
       "Wait for a new agent, as after a hook that only begins a reboot");

@@ -66,6 +66,8 @@ void add_scenario_commands(Program& program) {
   add_name(command, "--source", "host", flags.options.source, "The host to be drained")->required();
   add_name(command, "--destination", "host", flags.options.destination, "Its neighbour")
       ->required();
+  // This keeps memory as it was made; the gain was not measured. It is off because paused VMs serve
+  // nobody. Turn it on to inspect them before they run. No journal entry discusses it.
   command.add_flag("--paused", flags.options.paused, "Do not start the VMs");
 }
 

@@ -126,7 +126,11 @@ void add_prune(Program& program, CLI::App& group) {
   PruneOrder& order = program.on<PruneOrder>(command, prune);
   add_name(command, "--host", "host", order.host, "Only on this host");
   add_labels(command, "--selector", order.selector, "Only on hosts with this label");
+  // This shows what would be lost; the gain was not measured. It is off because it frees nothing.
+  // Turn it on before --force. journal/templates.md covers pruning, but not this flag.
   command.add_flag("--dry-run", order.dry_run, "Say which would go, and delete nothing");
+  // This also frees templates that nobody uses; the gain was not measured. It is off because a last
+  // copy cannot be fetched again. Turn it on to retire them. See journal/bug-fleet-reports.md.
   command.add_flag("--force", order.force,
                    "Delete last copies too, if no VM in the fleet maps them");
 }
@@ -145,6 +149,8 @@ void add_template_commands(Program& program) {
       add_command(group, "delete", "Drop a host's hold on a template; VMs keep what they map",
                   "caravan template delete web --host h1");
   TemplateFlags& flags = add_name_and_host(command, program.on<TemplateFlags>(command, remove));
+  // This frees the last copy's memory and disk; the gain was not measured. It is off because no
+  // host can fetch the template afterwards. Turn it on to retire one. See journal/templates.md.
   command.add_flag("--force", flags.force, "Delete it even if it is the fleet's last copy");
 }
 

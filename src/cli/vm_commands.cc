@@ -196,6 +196,9 @@ Result<Report> download(const Client& client, const std::string& name) {
 void add_workload_flags(CLI::App& command, NewVmFlags& flags, bool inherits) {
   WorkloadSpec& workload = flags.set.workload;
   add_name(command, "name", "VM", workload.name, "The new VM")->required();
+  // This keeps memory as it was made; the gain was not measured. It is off because a paused VM
+  // serves nobody. Turn it on to inspect or clone it first. journal/bug-new-vm-never-runs.md only
+  // mentions it.
   command.add_flag("--paused", flags.paused, "Do not start it");
   add_labels(command, "--label", flags.labels, "A label of its own, for rules to select it by");
   add_parsed(command, "--seed", "N", workload.seed, parse_seed,
@@ -243,6 +246,9 @@ void add_revive_and_discard(Program& program, CLI::App& group) {
   CLI::App& revival =
       add_command(group, "revive", "Run a copy that was quarantined when etcd lost data",
                   "caravan vm revive web-0 --host h1");
+  // This runs a VM whose other host is silent; the gain was not measured. It is off because the VM
+  // runs twice if that host is only frozen or cut off. Turn it on only when you know that the host
+  // is gone. See journal/bug-second-copies.md.
   revival.add_flag("--force", bind(revival, revive).force,
                    "Take the hosts that do not answer to be gone for good");
   bind(add_command(group, "discard", "Free a copy that was quarantined when etcd lost data",
@@ -262,9 +268,15 @@ void add_vm_commands(Program& program) {
   add_labels(listing, "--selector", filter.selector, "Only those of hosts with this label");
   add_labels(listing, "--label", filter.labels, "Only those that have this label themselves");
   add_count(listing, "--limit", filter.limit, 1, "Only the first so many");
+  // This gives every VM's present state and steps; the gain was not measured. It is off because
+  // asking 1,000 agents took 2.1 s (journal/hosts.md). Turn it on when a large list must be
+  // current.
   CLI::Option* const live = listing.add_flag_callback(
       "--live", [&] { filter.most_asked = SIZE_MAX; },
       fmt::format("Ask each agent, even if there are over {}", kMostOwnersAsked));
+  // This saves a TLS connection to each agent, at 7 ms of processor time each (journal/hosts.md).
+  // It is off for small lists because a state may be a second old, and steps five minutes. Turn it
+  // on if you list often.
   listing
       .add_flag_callback(
           "--published", [&] { filter.most_asked = 0; },
@@ -289,6 +301,9 @@ void add_vm_commands(Program& program) {
   CLI::App& deletion = add_command(group, "delete", "Delete VMs", "caravan vm delete web-0 web-1");
   DeleteFlags& flags = program.on<DeleteFlags>(deletion, remove);
   add_name(deletion, "vm", "VM", flags.names, "")->required();
+  // This deletes a VM of a dead host; the gain was not measured. It is off because a host that is
+  // only cut off runs the VM until it learns of that. Turn it on if the host will be away for long.
+  // See journal/bug-deletion-outlives-its-signer.md.
   deletion.add_flag("--force", flags.force, "Remove the record of a VM whose host does not answer");
   add_revive_and_discard(program, group);
 }

@@ -94,6 +94,8 @@ void add_web_command(Program& program) {
       program.on<WebFlags>(command, [&](const WebFlags& given) { return serve(given, program); });
   add_parsed(command, "--listen", "IP:PORT", flags.listen, Endpoint::parse,
              "Anyone who reaches this sees the page (default: 127.0.0.1:7480)");
+  // This lets browsers reach the page by a DNS name; the gain was not measured. Other names are
+  // refused, against DNS rebinding. Give it behind a proxy. No journal entry discusses it.
   command
       .add_option("--server-name", flags.server_names,
                   "A DNS name that browsers may use for it, besides localhost")

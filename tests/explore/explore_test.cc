@@ -83,6 +83,8 @@ class Search {
 };
 
 // CARAVAN_EXPLORE_FAULTS allows so many more. Each multiplies the time by about ten.
+// It is off for that reason. With it two guests passed four faults, in 17 million worlds
+// (journal/exploration.md). Set it after changing the commit protocol.
 std::set<std::string> explore(Scope scope) {
   const char* const more = std::getenv("CARAVAN_EXPLORE_FAULTS");
   if (more != nullptr) scope.faults += std::stoi(more);

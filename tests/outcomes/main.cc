@@ -143,8 +143,13 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   CLI::Option_group& what = *app.add_option_group("what to run");
   what.add_option("scenario", flags.scenario, "The hosts and their VMs");
+  // This shows whether auto chooses well: it was over 2% slower than the best sound mode in 2 of
+  // 232 seeds (journal/way-back.md). It is off because it replaces the scenario. Turn it on after
+  // changing how the mode is chosen.
   what.add_flag("--contest", flags.contest,
                 "Compare the modes on a host and link drawn from the seed");
+  // This judges links and loads that no scenario has; the gain was not measured. It is off because
+  // it replaces the scenario. Turn it on after changing the planner. See journal/range.md.
   what.add_flag("--range", flags.range,
                 "Judge every mode on draws from the whole range; with --mode, replay one");
   what.require_option(1);
@@ -154,6 +159,9 @@ int main(int argc, char** argv) {
   app.add_option("--count", flags.count, "How many guests each set has instead");
   app.add_option("--mbit", flags.rates, "The link's rate, or each way's, as in 1000/400");
   app.add_option("--rtt", flags.round_trip, "The round trip");
+  // This and --largest-packet, --bandwidth, --timeout and --source-free each hinder the drain, and
+  // have no gain to measure. They are off so that the usual figure is that of a clear link. Turn
+  // them on to reproduce a hard case. See journal/policy.md and journal/endings.md.
   app.add_option("--at", flags.changes, "A change of rates: 1s=1000/2, 2s=cut or 2s=cut+etcd");
   app.add_option("--mode", flags.mode, "auto, precopy, postcopy or relay");
   app.add_option("--largest-packet", flags.largest_packet, "The path drops larger ones");
@@ -163,9 +171,16 @@ int main(int argc, char** argv) {
   app.add_option("--think", flags.think_time, "The clients' pause between requests, or none");
   app.add_option("--max-stall", flags.max_stall, "The stall budget");
   app.add_option("--source-free", flags.source_free, "The memory that the source has left");
+  // This times a drain that would outgrow its destination, and has no gain to measure. It is off
+  // because it lifts the scenario's cap. Turn it on to study time alone. No journal entry discusses
+  // it.
   app.add_flag("--roomy", flags.roomy, "The destination has room for any growth");
+  // This is `--commit each`, whose gain and price are in src/cli/migration_flags.cc and
+  // journal/commit-each.md. It is off as it is there. Turn it on to simulate such a drain.
   app.add_flag("--commit-each", flags.commit_each, "Commit each VM on its own");
   app.add_option("--seed", flags.seed, "For the workloads, and the timing of threads and clients");
+  // This explains a figure; the gain was not measured. It is off because it prints a great deal.
+  // Turn it on for one drain that surprises you. No journal entry discusses it.
   app.add_flag("--trace", flags.trace, "Tell all that happens");
   CLI11_PARSE(app, argc, argv);
 

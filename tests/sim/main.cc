@@ -13,8 +13,16 @@ int main(int argc, char** argv) {
   app.add_option("--from", campaign.from, "The first seed");
   app.add_option("--jobs", campaign.jobs, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
+  // This shows that the promises hold under any policy; the gain was not measured. It is off
+  // because it leaves the real planner untested. Turn it on after changing the protocol. See
+  // journal/range.md.
   app.add_flag("--random-planner", campaign.random_planner, "Every planner answers at random");
+  // This explains a failure; the gain was not measured. It is off because it prints a great deal.
+  // Turn it on for one seed. See journal/simulation.md.
   app.add_flag("--trace", campaign.trace, "Tell all that happens");
+  // This shows that the seeds reach the rare paths; the gain was not measured. It is off because a
+  // short run would fail: the rarest came up in one seed of 300 (journal/simulation.md). Turn it on
+  // for thousands of seeds, as CI does.
   app.add_flag("--all-paths", all_paths, "Count the rare paths, and fail if one is never reached");
   CLI11_PARSE(app, argc, argv);
 

@@ -9,6 +9,9 @@
 namespace caravan {
 namespace {
 
+// CARAVAN_FAULT_POINTS lets a test strike at an exact step: 1,210 of a soak's 1,345 faults struck
+// so (journal/checks.md). What that finds beyond random times was not measured. It is off because a
+// file in that folder stops the agent. Set it only in tests.
 const char* folder() {
   static const char* const kFolder = std::getenv("CARAVAN_FAULT_POINTS");
   return kFolder;

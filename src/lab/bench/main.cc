@@ -34,6 +34,9 @@ int main(int argc, char** argv) {
   std::string round_trip = "0ms";
   caravan::Impairment impairment;
   app.add_option("devices", devices, "Their names")->required();
+  // The next three flags each make the cable worse, so they have no gain to measure. They are off
+  // so that a test gets only what it asks for. Turn them on to model a distant or lossy site.
+  // journal/bad-links.md has runs over such links.
   app.add_option("--rtt", round_trip, "The round trip, such as 30ms");
   app.add_option("--loss", impairment.loss_percent, "Percent of packets lost, each way")
       ->check(CLI::Range(0.0, 100.0));

@@ -15,6 +15,9 @@ from .catalogue import FAULTS, MODES, MOMENTS, NO_RESUMING, Fault, Moment, draw_
 from .drain import CROWD, FEW, Drain, Group
 from .trial import OneFault, SeveralFaults
 
+# The soak tries far more than the sample: 1,345 trials in journal/checks.md. What it finds beyond
+# the sample was not measured. It is off because it takes too long for CI. Turn it on after changing
+# the protocol or recovery.
 SOAK = int(os.environ.get("CARAVAN_SOAK", 0))
 SEED = os.environ.get("CARAVAN_SOAK_SEED", "1")
 _REBOOTS = 1 / 4  # Of the operators, the share that switch the source off when its drain exits 0.

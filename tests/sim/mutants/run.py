@@ -164,7 +164,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help=f"all by default: {', '.join(mutants)}")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    # This shows what another judge would catch; the gain was not measured. It is off because each
+    # bug names its own. Give it to compare judges. No journal entry discusses it.
     parser.add_argument("--judge", choices=JUDGES, help="in place of the one that each names")
+    # This saves the builds; the gain was not measured. It is off because it shows no bug to be
+    # caught. Turn it on after editing quoted code. No journal entry discusses it.
     parser.add_argument("--check", action="store_true", help="only see that the edits still apply")
     options = parser.parse_args()
     if unknown := set(options.names) - set(mutants):

@@ -33,6 +33,8 @@ struct ReplayOptions {
 };
 
 CLI::Option* add_replay_options(CLI::App& app, ReplayOptions& options) {
+  // This gives the memory of a twin that never moved; the gain was not measured. It is off because
+  // no VM then runs. Turn it on to check a VM's pages. No journal entry discusses it.
   CLI::Option* const replay = app.add_flag("--replay");
   replay->description(
       "Work out a VM's memory after some steps, with no agent. Prints two u64 a page: its XXH3, "
@@ -95,8 +97,13 @@ int run(int argc, char** argv) {
   app.add_option("--agent", token, "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
   int forwarded = 0;
+  // An agent alone gives this, so it is off for a VM. It selects a helper's role, and has no gain
+  // to measure. See journal/bug-signals-for-the-agent-kill-vms.md.
   app.add_option("--forward-signals", forwarded,
                  "Only pass its group's signals on to so many processes");
+  // This tells an agent's crash from a reboot; the gain was not measured. It is off because no VM
+  // then runs. An agent turns it on for --expect-restart, unless it runs under systemd. See
+  // journal/bug-upgrade-taken-for-reboot.md.
   const CLI::Option* const sentinel =
       app.add_flag("--sentinel")->description("Only sleep, to show that its host is still up");
   ReplayOptions options;

@@ -38,12 +38,17 @@ constexpr WorkloadKey kKeys[] = {
     {"working_set", "Share of the private pages that the other writes draw from",
      &Spec::working_set},
     {"zipf", "Skew of reads and writes over pages; 0 is uniform", &Spec::zipf, 0, 16},
+    // Drift, lockstep reads and bursts each make a drain harder, and have no gain to measure. They
+    // are off so that the usual load is steady. Turn them on to test the planner or a storm of
+    // faults. journal/figures.md has runs with them, as `few` and `storm`.
     {"drift_s", "Seconds after which other pages become the hot ones; 0 is never", &Spec::drift_s,
      0, kMaxSeconds},
     {"lockstep_reads", "Read the same pages in the same order as the rest of the set",
      &Spec::lockstep_reads},
     {"burst", "Multiply the write rate for a while, as in every_s=60,for_s=10,factor=8",
      &Spec::burst},
+    // A limit gives a VM a known final memory; the gain was not measured. It is off because the VM
+    // then idles. Set it to compare runs. No journal entry discusses it.
     {"max_steps", "Go idle after this many reads and writes; 0 is never", &Spec::max_steps, 0,
      kAnyWholeNumber},
 };

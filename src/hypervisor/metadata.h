@@ -30,6 +30,8 @@ struct Metadata {
   // Only a signed tombstone ends it. One that an agent of before signatures has left gets this once
   // the tombstones of that time have been read.
   std::atomic<bool> needs_signed_tombstone;
+  // While it has leave: at which attempt. A forger could change that if it were read from etcd.
+  std::atomic<uint16_t> attempt;
   std::atomic<Standing> standing;
   FixedString<kMaxNameBytes> migration;
 

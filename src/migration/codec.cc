@@ -59,6 +59,7 @@ void put(protocol::Returned returned, wire::Header& out) {
 
 void put(protocol::Declined declined, wire::Header& out) {
   out.mutable_declined()->set_round(declined.round);
+  out.mutable_declined()->set_attempt(declined.attempt);
 }
 
 void put(const protocol::Failing& failing, wire::Header& out) {
@@ -68,6 +69,7 @@ void put(const protocol::Failing& failing, wire::Header& out) {
 
 void put(const protocol::Leave& leave, wire::Header& out) {
   out.mutable_leave()->set_round(leave.round.number);
+  out.mutable_leave()->set_attempt(leave.round.attempt);
   add(leave.round.guests, *out.mutable_leave()->mutable_guests());
 }
 
@@ -108,14 +110,16 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
       return protocol::Returned{guest, in.returned().loan()};
     }
     case wire::Header::kDeclined:
-      return protocol::Declined{in.declined().round()};
+      return protocol::Declined{in.declined().round(),
+                                static_cast<uint16_t>(in.declined().attempt())};
     case wire::Header::kFailing: {
       ASSIGN_OR_RETURN(protocol::Guests dead, check(in.failing().dead(), guests));
       return protocol::Failing{tidy_text(in.failing().reason()), std::move(dead)};
     }
     case wire::Header::kLeave: {
       ASSIGN_OR_RETURN(protocol::Guests listed, check(in.leave().guests(), guests));
-      return protocol::Leave{{in.leave().round(), std::move(listed)}};
+      return protocol::Leave{
+          {in.leave().round(), std::move(listed), static_cast<uint16_t>(in.leave().attempt())}};
     }
     case wire::Header::kWord: {
       ASSIGN_OR_RETURN(protocol::Guests alive, check(in.word().alive(), guests));

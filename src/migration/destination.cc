@@ -120,6 +120,7 @@ bool Destination::consider_offer() {
   if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {
     accept.set_retries_rounds(true);
+    accept.set_retries_groups(true);
     *send().mutable_accept() = accept_.emplace(std::move(accept));
     return true;
   }
@@ -438,6 +439,7 @@ void Destination::step(const Event& event) {
   for (const Effect& effect : effects) {
     if (const auto* noted = std::get_if<NoteRound>(&effect)) {
       group()[noted->guest]->metadata().migration = round_id(id_, noted->round);
+      group()[noted->guest]->metadata().attempt = noted->attempt;
       group()[noted->guest]->execution().set_expiry(kNever);
     }
   }
@@ -492,6 +494,10 @@ void Destination::carry_out(TakeLastCheckpoint take) {
 }
 
 void Destination::carry_out(Pause pause) {
+  // If it had leave, that is void. None of its round may be rolled back while another still seems
+  // to have it, or the next agent would take both for whole.
+  std::atomic<Standing>& standing = group()[pause.guest]->metadata().standing;
+  if (standing == Standing::kInDoubt) standing = Standing::kArriving;
   hold_still(pause.guest);
   borrower_->end(pause.guest);
   stopping_.insert(pause.guest);
@@ -504,8 +510,7 @@ void Destination::carry_out(SendHome home) {
 
 void Destination::carry_out(RollBack roll_back) {
   Vm& vm = *group()[roll_back.guest];
-  vm.metadata().standing = Standing::kArriving;  // Its round may have been aborted.
-  vm.metadata().migration = id_;
+  vm.metadata().migration = id_;  // Its round may have been aborted.
   const Instant turn_away_at = patient_until(protocol_.state().facts.lease_end + kLapseGrace);
   vm.execution().set_lease(Instant{}, turn_away_at);
   borrower_->note_departure(roll_back.guest, turn_away_at);

@@ -159,6 +159,7 @@ void Participant::enlist(std::shared_ptr<Vm> vm) {
   vm->activity = Activity::kMigrating;
   vm->metadata().route = route_of(terms().source, terms().destination);
   vm->metadata().migration = id_;
+  vm->metadata().attempt = 0;
   group_.push_back(std::move(vm));
 }
 

@@ -135,7 +135,9 @@ void Source::hear_of_silent(const wire::Tally& tally) {
 Status Source::on_accept(const wire::Accept& accept) {
   RETURN_IF_ERROR(exporter_.accept(accept));
   lender_.prepare();
-  tell(Admitted{accept.retries_rounds()});
+  tell(Admitted{accept.retries_groups()   ? Retries::kGroupsToo
+                : accept.retries_rounds() ? Retries::kRounds
+                                          : Retries::kNone});
   return ok();
 }
 
@@ -324,6 +326,7 @@ void Source::carry_out(Redirect redirect) {
 }
 
 void Source::carry_out(NoteRound noted) {
+  group()[noted.guest]->metadata().attempt = noted.attempt;
   group()[noted.guest]->metadata().before_leave = false;
   group()[noted.guest]->metadata().migration = round_id(id_, noted.round);
 }

@@ -15,7 +15,7 @@ namespace caravan {
 namespace {
 
 Transaction plan_release(const Incarnation& self, const api::Migration& status,
-                         const Snapshot& revivals) {
+                         const Snapshot& signatures) {
   const std::string& id = status.id();
   const std::string& other = self.host == status.source() ? status.destination() : status.source();
   Transaction erasure{.conditions = {Condition::absent(KeyRange::only(keys::claim(other, id)))}};
@@ -29,7 +29,7 @@ Transaction plan_release(const Incarnation& self, const api::Migration& status,
   erasure.writes.push_back(Write::erase(keys::kept(id)));
   erasure.writes.push_back(Write::erase(keys::withdrawn(id)));
   std::vector<Transaction> parts;
-  for (const auto& [key, signature] : revivals.entries)
+  for (const auto& [key, signature] : signatures.entries)
     parts.push_back({.writes = {Write::erase(key)}});
   erasure.add_parts(std::move(parts));
   return {.conditions = {is_current(self), Condition::absent(KeyRange::only(keys::moving(id)))},
@@ -55,11 +55,10 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
         attending(status.round_of().empty() ? status.id() : status.round_of())) {
       continue;
     }
-    Snapshot revivals;
-    if (security_) {
-      ASSIGN_OR_RETURN(revivals, store_->glance({KeyRange::under(keys::revived(status.id()))}));
-    }
-    RETURN_IF_ERROR(store_->transact(plan_release(self, status, revivals)).status());
+    ASSIGN_OR_RETURN(const Snapshot signatures,
+                     store_->glance({KeyRange::under(keys::revived(status.id())),
+                                     KeyRange::under(keys::retracted(status.id()))}));
+    RETURN_IF_ERROR(store_->transact(plan_release(self, status, signatures)).status());
   }
   return ok();
 }

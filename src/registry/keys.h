@@ -33,7 +33,9 @@
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
-//   migrations/ID/leave       there before the source gives leave for the whole group
+//   migrations/ID/leave       there before the source gives leave for the whole group, until that
+//                             is retracted
+//   migrations/ID/retracted/N the source's signature that attempt N at that can never commit
 //   migrations/ID/outcome     "commit" or "abort", written once
 //   migrations/ID/aborted     the source's signature of an "abort" that it wrote
 //   migrations/ID/arrivals    records::Arrivals, written once after a commit, unless withdrawn
@@ -113,6 +115,10 @@ inline std::string rounds(Name id) { return migrations() + id + "."; }
 inline std::string migration_record(Name id) { return migration(id) + "record"; }
 inline std::string group(Name id) { return migration(id) + "group"; }
 inline std::string leave(Name id) { return migration(id) + "leave"; }
+inline std::string retracted(Name id) { return migration(id) + "retracted/"; }
+inline std::string retracted(Name id, uint32_t attempt) {
+  return retracted(id) + std::to_string(attempt);
+}
 inline std::string outcome(Name id) { return migration(id) + "outcome"; }
 inline std::string aborted(Name id) { return migration(id) + "aborted"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }

@@ -130,13 +130,30 @@ Transaction abort_of(const std::string& id, const std::string& signature = "") {
 }
 
 // Only the latest agent of the host that is at that `end` of an open migration can make it.
-Transaction commit_by(const Incarnation& self, const char* end, const std::string& id) {
+Transaction commit_by(const Incarnation& self, const char* end, const std::string& id,
+                      uint32_t attempt) {
   Transaction commit = proposal_of(id, keys::kCommit);
   commit.conditions.push_back(is_current(self));
   commit.conditions.push_back(Condition::equals(keys::open(self.host, id), end));
+  const KeyRange retraction = KeyRange::only(keys::retracted(id, attempt));
+  commit.conditions.push_back(Condition::absent(retraction));
+  commit.reads.push_back({retraction});
   commit.writes.push_back({keys::moving(id), ""});
   commit.urgent = true;
   return commit;
+}
+
+// A delayed copy of it must not erase the leave of the next attempt.
+Transaction retraction_by(const Incarnation& self, const std::string& id, uint32_t attempt,
+                          const std::string& signature) {
+  const KeyRange key = KeyRange::only(keys::retracted(id, attempt));
+  Transaction retraction = abort_of(id);
+  retraction.conditions.push_back(is_current(self));
+  retraction.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kSource));
+  retraction.conditions.push_back(Condition::absent(key));
+  retraction.writes = {{key.begin, signature}, Write::erase(keys::leave(id))};
+  retraction.reads.push_back({key});
+  return retraction;
 }
 
 Status forgotten(const Incarnation& self, const std::string& id) {
@@ -146,10 +163,12 @@ Status forgotten(const Incarnation& self, const std::string& id) {
 
 // The reply has an outcome.
 Result<Store::Reply> propose(Store& store, const Incarnation& self, const std::string& id,
-                             Outcome proposal, const std::string& signature = "") {
+                             Outcome proposal, const std::string& signature = "",
+                             uint32_t attempt = 0) {
   RETURN_IF_ERROR(check_name("migration", id));
   if (proposal == Outcome::kCommit) {
-    ASSIGN_OR_RETURN(const auto after, store.transact(commit_by(self, keys::kDestination, id)));
+    ASSIGN_OR_RETURN(const auto after,
+                     store.transact(commit_by(self, keys::kDestination, id, attempt)));
     if (outcome_in(after, id)) return after;
   }
   // Written even with no record, since the write that opens the migration may still be in flight.
@@ -237,9 +256,10 @@ Status Registry::probe(const Incarnation& self, const std::string& id) {
   return write_for(*store_, id, {.writes = {{keys::probed(self.host), ""}}});
 }
 
-Status Registry::record_leave(const Incarnation& self, const std::string& id) {
+Status Registry::record_leave(const Incarnation& self, const std::string& id, uint32_t attempt) {
   return write_for(*store_, id,
-                   {.conditions = {Condition::equals(keys::open(self.host, id), keys::kSource)},
+                   {.conditions = {Condition::equals(keys::open(self.host, id), keys::kSource),
+                                   Condition::absent(KeyRange::only(keys::retracted(id, attempt)))},
                     .writes = {{keys::leave(id), ""}}});
 }
 
@@ -249,23 +269,52 @@ Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id,
 }
 
 Result<Outcome> Registry::settle_doubt(const Incarnation& self, const std::string& id,
-                                       Outcome proposal, const std::string& signature) {
-  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, signature));
+                                       Outcome proposal, const std::string& signature,
+                                       uint32_t attempt) {
+  ASSIGN_OR_RETURN(const auto after, propose(*store_, self, id, proposal, signature, attempt));
   if (after.has(keys::group(id))) return *outcome_in(after, id);
   return forgotten(self, id);
 }
 
-Result<bool> Registry::is_abort_signed(const records::Migration& move) {
-  if (!security_) return true;
-  const std::string key = keys::aborted(move.status().id());
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::only(key)}));
-  return Signatures(security_).is_abort(snapshot.value_of(key), move);
+Result<std::optional<Outcome>> Registry::settle_attempt(const Incarnation& self,
+                                                        const records::Migration& move,
+                                                        Outcome proposal,
+                                                        const std::string& signature,
+                                                        uint32_t attempt) {
+  const std::string& id = move.status().id();
+  RETURN_IF_ERROR(check_name("migration", id));
+  ASSIGN_OR_RETURN(const auto after,
+                   store_->transact(proposal == Outcome::kCommit
+                                        ? commit_by(self, keys::kDestination, id, attempt)
+                                        : retraction_by(self, id, attempt, signature)));
+  if (!after.has(keys::group(id))) return forgotten(self, id);
+  if (const std::optional<Outcome> outcome = outcome_in(after, id)) return outcome;
+  const Snapshot::Entry* const retraction = after.find(keys::retracted(id, attempt));
+  if (retraction != nullptr &&
+      Signatures(security_).is_retraction(retraction->value, move, attempt))
+    return std::nullopt;
+  // So a forged retraction does no more than a forged `abort`.
+  ASSIGN_OR_RETURN(const Outcome outcome, settle_doubt(self, id, Outcome::kAbort));
+  return outcome;
 }
 
-Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id) {
-  ASSIGN_OR_RETURN(const auto after, store_->transact(commit_by(self, keys::kSource, id)));
+Result<bool> Registry::is_abort_signed(const records::Migration& move, uint32_t attempt) {
+  if (!security_) return true;
+  const std::string key = keys::aborted(move.status().id());
+  const std::string retraction = keys::retracted(move.status().id(), attempt);
+  ASSIGN_OR_RETURN(const Snapshot snapshot,
+                   store_->read({KeyRange::only(key), KeyRange::only(retraction)}));
+  Signatures signatures(security_);
+  return signatures.is_abort(snapshot.value_of(key), move) ||
+         signatures.is_retraction(snapshot.value_of(retraction), move, attempt);
+}
+
+Result<Outcome> Registry::concede(const Incarnation& self, const std::string& id,
+                                  uint32_t attempt) {
+  ASSIGN_OR_RETURN(const auto after, store_->transact(commit_by(self, keys::kSource, id, attempt)));
   if (!after.has(keys::group(id))) return forgotten(self, id);
   if (const std::optional<Outcome> outcome = outcome_in(after, id)) return *outcome;
+  if (after.has(keys::retracted(id, attempt))) return settle_doubt(self, id, Outcome::kAbort);
   return error(Code::kAborted, "this agent is no longer the source of migration {}", id);
 }
 

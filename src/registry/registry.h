@@ -199,22 +199,29 @@ class Registry {
   // the migration has no record.
   Status probe(const Incarnation& self, const std::string& id);
   // The same, before the source gives leave, and so that its next agent knows that it may have.
-  Status record_leave(const Incarnation& self, const std::string& id);
+  Status record_leave(const Incarnation& self, const std::string& id, uint32_t attempt = 0);
   // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
   // that stands. This, and never a read, is how doubt is settled. A migration with no record can
   // only abort, and `self` can commit only while it is the destination's latest incarnation: a
-  // commit that is not allowed is taken as a proposal to abort.
+  // commit that is not allowed, or whose `attempt` has been retracted, is taken as a proposal to
+  // abort.
   Result<Outcome> decide(const Incarnation& self, const std::string& id, Outcome proposal);
   // The same for a host that holds guests of the migration, and so knows that it had a record.
   // DATA_LOSS if there is none: a commit may have been lost with it. If this call writes `abort`,
   // any `signature` goes with that.
   Result<Outcome> settle_doubt(const Incarnation& self, const std::string& id, Outcome proposal,
-                               const std::string& signature = "");
-  // Whether the source has signed the migration's `abort`, and so has all of its VMs.
-  Result<bool> is_abort_signed(const records::Migration& move);
+                               const std::string& signature = "", uint32_t attempt = 0);
+  // As `settle_doubt`, for a whole group that may be tried again. In place of `abort` the source
+  // retracts the leave of this attempt. The answer is empty if that stands, and no outcome does.
+  Result<std::optional<Outcome>> settle_attempt(const Incarnation& self,
+                                                const records::Migration& move, Outcome proposal,
+                                                const std::string& signature, uint32_t attempt);
+  // Whether the source has signed the migration's `abort`, or the retraction of this attempt, and
+  // so has all of its VMs.
+  Result<bool> is_abort_signed(const records::Migration& move, uint32_t attempt = 0);
   // As `settle_doubt`, for a source that has given leave and then lost some of the VMs: it proposes
   // `commit`.
-  Result<Outcome> concede(const Incarnation& self, const std::string& id);
+  Result<Outcome> concede(const Incarnation& self, const std::string& id, uint32_t attempt = 0);
   // After a commit: points each VM's own key at the destination, with the next epoch. Either side
   // may call it, any number of times; a VM that has since moved on or been deleted is left alone.
   Status transfer_ownership(const records::Migration& record);

@@ -57,6 +57,10 @@ std::string sha256(const std::string& text) {
   return {hash.begin(), hash.end()};
 }
 
+std::string text_of_retraction(const records::Migration& move, uint32_t attempt) {
+  return fmt::format("retraction {} {}", attempt, text_of_move(move));
+}
+
 }  // namespace
 
 std::string Signatures::tombstone(const records::Vm& vm) {
@@ -140,6 +144,16 @@ std::string Signatures::bequest(const records::Vm& vm) { return sign(text_of_beq
 
 bool Signatures::is_bequest(std::string_view signature, const records::Vm& vm) {
   return signed_by(vm.host(), Operators::kToo, text_of_bequest(vm), signature);
+}
+
+std::string Signatures::retraction(const records::Migration& move, uint32_t attempt) {
+  return sign(text_of_retraction(move, attempt));
+}
+
+bool Signatures::is_retraction(std::string_view signature, const records::Migration& move,
+                               uint32_t attempt) {
+  return signed_by(move.status().source(), Operators::kNot, text_of_retraction(move, attempt),
+                   signature);
 }
 
 std::string Signatures::digest(const records::Migration& move) {

@@ -1,13 +1,14 @@
 #pragma once
 
 // Whoever can reach etcd may have written any key, so nothing that is read there ends a copy of a
-// VM unless somebody who is entitled to order that has signed it. There are four such orders.
+// VM unless somebody who is entitled to order that has signed it. There are five such orders.
 //
 //   order      ends                      is signed over                 by
 //   tombstone  a deleted VM              its host, uid, name and epoch  that host or an operator
 //   word       the other host's copies   the move, and the word         the host that gives it
 //   revival    the other host's copy     the move's id and the VM       the host that revives
 //   abort      the destination's copies  the move                       a source that has every VM
+//   retraction those of one attempt      the move and the attempt       likewise
 //
 // Likewise an agent gives up its host's name only to an operator, or another agent of that host,
 // who has signed that they took it later.
@@ -50,6 +51,9 @@ class Signatures {
 
   std::string abort(const records::Migration& move);
   bool is_abort(std::string_view signature, const records::Migration& move);
+
+  std::string retraction(const records::Migration& move, uint32_t attempt);
+  bool is_retraction(std::string_view signature, const records::Migration& move, uint32_t attempt);
 
   // The value of keys::taken. A forger cannot turn etcd's revision back, so no earlier one will do.
   std::string takeover(const std::string& host, Revision revision);

@@ -141,5 +141,38 @@ TEST_F(SignaturesTest, NorByADestinationWhoseCommitIsRefused) {
   EXPECT_FALSE(must(on_b.is_abort_signed(move_)));
 }
 
+TEST_F(SignaturesTest, ARetractionStopsTheCommitOfItsOwnAttemptAlone) {
+  Registry on_b(store_, b_);
+  const Incarnation b = must(on_b.register_host(host_at("b", "192.0.2.2:7400")));
+  const auto retract = [&] {
+    return must(on_a_.settle_attempt(self_, move_, Outcome::kAbort,
+                                     Signatures(a_).retraction(move_, 0), 0));
+  };
+  must(on_a_.record_leave(self_, "m1", 0));
+  EXPECT_EQ(retract(), std::nullopt);
+  must(on_a_.record_leave(self_, "m1", 0));  // A delayed copy.
+  EXPECT_FALSE(must(on_a_.migration("m1")).leave);
+  EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 0)), std::nullopt);
+  EXPECT_TRUE(must(on_b.is_abort_signed(move_, 0)));
+
+  must(on_a_.record_leave(self_, "m1", 1));
+  EXPECT_EQ(retract(), std::nullopt);  // Likewise.
+  EXPECT_TRUE(must(on_a_.migration("m1")).leave);
+  EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 1)), Outcome::kCommit);
+}
+
+TEST_F(SignaturesTest, AndIsOnlyAnUnsignedAbortToAnyOther) {
+  Registry on_b(store_, b_);
+  const Incarnation b = must(on_b.register_host(host_at("b", "192.0.2.2:7400")));
+  put(keys::retracted("m1", 1), Signatures(a_).retraction(move_, 0));
+  EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 1)), Outcome::kAbort);
+  EXPECT_FALSE(must(on_b.is_abort_signed(move_, 1)));
+}
+
+TEST_F(SignaturesTest, ASourceCannotConcedeOnALeaveThatItHasRetracted) {
+  must(on_a_.settle_attempt(self_, move_, Outcome::kAbort, Signatures(a_).retraction(move_, 0), 0));
+  EXPECT_EQ(must(on_a_.concede(self_, "m1", 0)), Outcome::kAbort);
+}
+
 }  // namespace
 }  // namespace caravan

@@ -13,6 +13,11 @@ bool Etcd::lists(GuestIndex guest) const {
   });
 }
 
+bool Etcd::voids_leave_of(const Copy& copy) const {
+  const Keys& keys = rounds[*copy.round];
+  return keys.outcome == Outcome::kAbort || copy.attempt < keys.retractions;
+}
+
 bool Etcd::has_listed(GuestIndex guest) const {
   return lists(guest) || std::ranges::any_of(rounds, [&](const Keys& keys) {
            return keys.withdrawn && contains(*keys.withdrawn, guest);
@@ -23,7 +28,11 @@ bool Etcd::has_listed(GuestIndex guest) const {
 bool Etcd::would_write(const Call& call) const {
   if (call.round >= rounds.size()) return true;
   const Keys& keys = rounds[call.round];
-  if (is<Record>(call.request)) return !keys.leave;
+  if (const auto* record = std::get_if<Record>(&call.request))
+    return !keys.leave && record->round.attempt >= keys.retractions;
+  if (const auto* decide = std::get_if<Decide>(&call.request);
+      decide != nullptr && decide->retry && decide->round.attempt < keys.retractions)
+    return false;
   if (is<Decide, Abandon>(call.request)) return !keys.outcome;
   if (is<List>(call.request)) return !keys.arrivals;
   if (is<Withdraw>(call.request)) return !keys.withdrawn;
@@ -31,12 +40,14 @@ bool Etcd::would_write(const Call& call) const {
 }
 
 // Writes of the last incarnation fail from here on, except for an `abort` and the whole group's
-// leave. A destination's `commit` is taken for an `abort`.
+// leave. A destination's `commit` is taken for an `abort`, and so is a retraction.
 void Etcd::new_incarnation(Part host) {
   std::erase_if(orphans, [&](Call& call) {
     auto* const decide = std::get_if<Decide>(&call.request);
     if (call.by != host || (is<Record>(call.request) && call.round == 0)) return false;
     if (decide != nullptr && host == Part::kDestination) decide->proposal = Outcome::kAbort;
+    if (decide != nullptr && decide->round.attempt >= rounds.front().retractions)
+      decide->retry = false;
     return decide == nullptr || decide->proposal != Outcome::kAbort;
   });
 }
@@ -67,13 +78,26 @@ Event Etcd::serve(const Call& call) {
           [](CheckPeer) -> Event { return Reachable{}; },  // Nothing may be known of the peer.
           [&](const Record& record) -> Event {
             if (!open(record.round)) return GiveUp{};
-            keys.leave = true;
+            keys.leave |= record.round.attempt >= keys.retractions;
             return Recorded{record.round.number};
           },
           [&](const Abandon& abandon) -> Event {
             return open(abandon.round) ? decide(abandon.round, Outcome::kAbort) : GiveUp{};
           },
-          [&](const Decide& wanted) { return decide(wanted.round, wanted.proposal); },
+          [&](const Decide& wanted) -> Event {
+            const bool retracts =
+                wanted.retry && wanted.proposal == Outcome::kAbort && call.by == Part::kSource;
+            if (retracts && !keys.outcome && wanted.round.attempt >= keys.retractions) {
+              CHECK(wanted.round.attempt == keys.retractions);
+              ++keys.retractions;
+              keys.leave = false;
+            }
+            if (wanted.round.attempt >= keys.retractions)
+              return decide(wanted.round, wanted.proposal);
+            if (!wanted.retry || keys.outcome) return decide(wanted.round, Outcome::kAbort);
+            return Decided{
+                .round = wanted.round.number, .outcome = Outcome::kAbort, .retracted = true};
+          },
           [&](const List& list) {
             CHECK(keys.outcome == Outcome::kCommit);
             if (!keys.arrivals) keys.arrivals = {list.arrivals, call.by};

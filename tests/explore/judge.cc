@@ -56,7 +56,7 @@ void World::judge_end_of_copy(Part host, GuestIndex guest) {
   if (host == Part::kSource) {
     if (!contains(source_.vouched_for, guest))
       violation_ = "the source ends a whole copy without the destination's word";
-  } else if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort) {
+  } else if (copy.round && !etcd_.voids_leave_of(copy)) {
     if (!contains(destination_.vouched_for, guest))
       violation_ = "the destination ends a whole copy that has leave, without the source's word";
   }
@@ -68,7 +68,7 @@ void World::judge_abort_by_source(uint32_t round) {
   for (const GuestIndex guest : without(terms_->all_guests(), etcd_.deleted)) {
     const Copy& there = copy_on(Part::kDestination, guest);
     if (!copy_on(Part::kSource, guest).whole() && there.standing == Standing::kInDoubt &&
-        there.round == round)
+        there.round == round && !etcd_.voids_leave_of(there))
       violation_ = "the source proposes `abort`, though it has lost a guest that has leave";
   }
 }

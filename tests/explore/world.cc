@@ -40,6 +40,14 @@ Guests kept_for(uint32_t round, const Guests& members, const std::vector<Copy>& 
   return kept;
 }
 
+uint16_t attempt_of(const std::vector<Copy>& copies) {
+  uint16_t attempt = 0;
+  for (const Copy& copy : copies) {
+    if (copy.awaits_outcome()) attempt = std::max(attempt, copy.attempt);
+  }
+  return attempt;
+}
+
 }  // namespace
 
 World::World(const Scope& scope)
@@ -120,6 +128,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
           [&](Resend) { memory.differs |= arriving_.has_value(); },
           [&](NoteRound noted) {
             copy.round = noted.round;
+            copy.attempt = noted.attempt;
             memory.before_leave = false;
           },
           [&](Resume) {
@@ -193,7 +202,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  [&](Pause) { report(Paused{guest}); },
                  [&](RollBack) {
                    if (copy.running) violation_ = "a guest is rolled back while it executes";
-                   if (copy.round && etcd_.rounds[*copy.round].outcome != Outcome::kAbort)
+                   if (copy.round && !etcd_.voids_leave_of(copy))
                      violation_ = "a guest is rolled back while its leave may stand";
                    leave_revoked_ |= std::exchange(copy.round, std::nullopt).has_value();
                    if (copy.whole()) copy.standing = Standing::kArriving;
@@ -204,6 +213,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                  },
                  [&](NoteRound noted) {
                    copy.round = noted.round;
+                   copy.attempt = noted.attempt;
                    if (!copy.killed) copy.standing = Standing::kInDoubt;
                  },
                  [&](Resume) {
@@ -234,16 +244,18 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
 
 void World::take_up(Host<SourceProtocol>& host, uint32_t round) {
   const Keys& keys = etcd_.rounds[round];
-  host.parties.push_back({recover_source(terms_for(keys.guests.size(), false),
-                                         kept_for(round, keys.guests, host.copies), keys.leave,
-                                         now_, look_at(host.copies, keys.guests)),
-                          keys.guests, round});
+  host.parties.push_back(
+      {recover_source(terms_for(keys.guests.size(), false),
+                      kept_for(round, keys.guests, host.copies), attempt_of(host.copies),
+                      keys.leave, now_, look_at(host.copies, keys.guests)),
+       keys.guests, round});
 }
 
 void World::take_up(Host<DestinationProtocol>& host, uint32_t round) {
   const Guests& members = etcd_.rounds[round].guests;
   host.parties.push_back(
-      {recover_destination(terms_for(members.size(), false), kept_for(round, members, host.copies)),
+      {recover_destination(terms_for(members.size(), false), kept_for(round, members, host.copies),
+                           attempt_of(host.copies)),
        members, round});
 }
 

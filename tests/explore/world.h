@@ -38,7 +38,8 @@ struct Copy {
   Instant lease_end = kNever;
   std::optional<uint32_t> round;  // Once it has leave.
   Memory memory;
-  bool killed = false;  // By a fault, and not by the protocol.
+  bool killed = false;   // By a fault, and not by the protocol.
+  uint16_t attempt = 0;  // With its round.
 
   bool whole() const { return standing != Standing::kNone; }
   bool awaits_outcome() const {
@@ -91,6 +92,7 @@ struct Keys {
   std::array<std::optional<Word>, 2> words;  // By host.
   bool closed = false;
   std::optional<Guests> withdrawn;  // What was on the list that the destination tried to erase.
+  uint16_t retractions = 0;  // The attempts below this have had their leave retracted.
 };
 
 struct Etcd {
@@ -103,6 +105,7 @@ struct Etcd {
   void new_incarnation(Part host);
   bool lists(GuestIndex guest) const;
   bool has_listed(GuestIndex guest) const;  // Now, or on a list that was withdrawn.
+  bool voids_leave_of(const Copy& copy) const;
 };
 
 struct Message {

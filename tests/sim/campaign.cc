@@ -36,6 +36,7 @@ constexpr const char* kRarePaths[] = {
     "a guest was lent again",
     "a guest whose round was aborted was given back",
     "a leave was declined",
+    "a whole group was tried again",
     "a migration resumed",
     "a migration resumed after leave was given",
     "shares were lost with a link",

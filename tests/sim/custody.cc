@@ -206,7 +206,7 @@ void Custody::delivered(const Crossing& crossing) {
     for (const std::string& name : word->alive) move.member(name).word_heard_by.insert(&hearer);
   }
   for (Move::Member& member : move.members) {
-    if (voids_leave(crossing, member.round)) member.leave_stands = false;
+    if (voids_leave(crossing, member)) member.leave_stands = false;
   }
 }
 

@@ -156,7 +156,10 @@ void Deadlines::sent(const Crossing& crossing) {
   if (crossing.header.has_handover()) relinked_.erase(crossing.migration);
   // One that is said again on a new link gives nothing more away, even if the first never got out.
   if (!crossing.header.has_leave() ||
-      !leaves_.emplace(crossing.migration, crossing.header.leave().round()).second)
+      !leaves_
+           .emplace(crossing.migration, crossing.header.leave().round(),
+                    crossing.header.leave().attempt())
+           .second)
     return;
   watches_.erase(crossing.migration + " stalls");  // P10 counts up to here, and P4 from here.
   if (ban != bans_on_leave_.end() && !relinked_.contains(crossing.migration))
@@ -165,7 +168,8 @@ void Deadlines::sent(const Crossing& crossing) {
 
 void Deadlines::delivered(const Crossing& crossing) {
   const wire::Header& header = crossing.header;
-  if (header.has_declined()) leaves_.erase({crossing.migration, header.declined().round()});
+  if (header.has_declined())
+    leaves_.erase({crossing.migration, header.declined().round(), header.declined().attempt()});
   if (header.has_frames() || header.has_digests()) watches_.erase(crossing.migration + " stalls");
 }
 

@@ -45,8 +45,9 @@ class Deadlines final : Tap {
 
   World& world_;
   std::map<std::string, Watch> watches_;
-  std::map<std::string, const char*> bans_on_leave_;   // By migration, with the reason.
-  std::set<std::pair<std::string, uint32_t>> leaves_;  // Those that stand, with their rounds.
+  std::map<std::string, const char*> bans_on_leave_;  // By migration, with the reason.
+  // Those that stand, with their rounds and attempts.
+  std::set<std::tuple<std::string, uint32_t, uint32_t>> leaves_;
   std::set<std::string> relinked_;  // The migrations that have lent nobody on their newest link.
   uint64_t patrols_ = 0;
 };

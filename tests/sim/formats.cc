@@ -35,6 +35,12 @@ std::map<std::string, std::string> leaves_in(Etcd& etcd, const Move& move) {
   }
 }
 
+uint32_t retractions_in(Etcd& etcd, const std::string& round) {
+  uint32_t count = 0;
+  while (etcd.read(keys::retracted(round, count)).has(keys::retracted(round, count))) ++count;
+  return count;
+}
+
 std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round) {
   const Snapshot snapshot = etcd.read(keys::outcome(round));
   if (snapshot.entries.empty()) return std::nullopt;
@@ -61,11 +67,13 @@ std::optional<Word> word_in(const Crossing& crossing, const Move& move) {
   return Word{crossing.forward ? move.source : move.destination, names_of(word.alive(), move)};
 }
 
-bool voids_leave(const Crossing& crossing, const std::string& round) {
+bool voids_leave(const Crossing& crossing, const Move::Member& member) {
   const wire::Header& header = crossing.header;
   return !crossing.forward &&
-         (header.has_abort() || (header.has_declined() &&
-                                 round_id(crossing.migration, header.declined().round()) == round));
+         (header.has_abort() ||
+          (header.has_declined() &&
+           round_id(crossing.migration, header.declined().round()) == member.round &&
+           header.declined().attempt() == member.attempt));
 }
 
 bool is_step_of_commit(const Crossing& crossing) {

@@ -25,13 +25,15 @@ struct Word {
 
 // By guest, the last round for which the source has recorded that it may give leave.
 std::map<std::string, std::string> leaves_in(Etcd& etcd, const Move& move);
+// How many attempts of a whole group have had their leave retracted.
+uint32_t retractions_in(Etcd& etcd, const std::string& round);
 std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round);
 // The guests that are the destination's to run. The rest are the source's.
 std::optional<Names> list_in(Etcd& etcd, const std::string& round);
 std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker);
 std::optional<Word> word_in(const Crossing& crossing, const Move& move);
-// Whether it tells the source that the destination holds no leave for that round.
-bool voids_leave(const Crossing& crossing, const std::string& round);
+// Whether it tells the source that the destination holds no leave for that guest.
+bool voids_leave(const Crossing& crossing, const Move::Member& member);
 // Whether it is one of the steps from the leave to the last word.
 bool is_step_of_commit(const Crossing& crossing);
 

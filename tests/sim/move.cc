@@ -13,8 +13,10 @@ const Move::Member& Move::member(const std::string& name) const {
   return const_cast<Move&>(*this).member(name);
 }
 
-void Move::Member::give_leave(const std::string& in_round) {
-  if (std::exchange(round, in_round) == in_round) return;
+void Move::Member::give_leave(const std::string& in_round, uint32_t at_attempt) {
+  if (round == in_round && attempt == at_attempt) return;
+  round = in_round;
+  attempt = at_attempt;
   fate = Fate::kOpen;  // Its last round was abandoned.
   leave_heard = leave_accepted = false;
 }

@@ -38,12 +38,13 @@ struct Move {
     bool pending() const {
       return fate == Fate::kOpen || fate == Fate::kUnlisted || fate == Fate::kListed;
     }
-    void give_leave(const std::string& in_round);
+    void give_leave(const std::string& in_round, uint32_t at_attempt);
 
     Life* life;
     std::vector<FrameId> frames;  // On the source, at the start.
 
     std::string round;  // Its id, once leave has been sent, or recorded by an agent that died.
+    uint32_t attempt = 0;
     bool leave_stands = false;  // It was sent, and the source has not been told that it is void.
     bool leave_heard = false;
     bool leave_accepted = false;

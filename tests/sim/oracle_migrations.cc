@@ -29,6 +29,7 @@ std::string describe(const wire::Header& header) {
 
 Move::Fate fate_in(Etcd& etcd, const Move& move, const Move::Member& member) {
   using Fate = Move::Fate;
+  if (member.attempt < retractions_in(etcd, member.round)) return Fate::kAborted;
   const std::optional<Outcome> outcome = outcome_in(etcd, member.round);
   if (!outcome) return Fate::kOpen;
   if (outcome == Outcome::kAbort) return Fate::kAborted;
@@ -105,13 +106,15 @@ void Oracle::sent(const Crossing& crossing) {
   if (header.has_abort()) check_reason(move, header.abort().reason());
   if (header.has_failing()) check_reason(move, header.failing().reason());
   if (!header.has_leave()) return;
+  if (header.leave().attempt() > 0) chronicle.reach("a whole group was tried again");
   const std::string round = round_id(move.id, header.leave().round());
   for (const uint32_t guest : header.leave().guests()) {
     Move::Member& member = move.members.at(guest);
     const bool may_win = member.fate == Move::Fate::kOpen && member.leave_accepted;
-    if (member.round != round && (member.fate > Move::Fate::kAborted || may_win))
+    const bool same = member.round == round && member.attempt == header.leave().attempt();
+    if (!same && (member.fate > Move::Fate::kAborted || may_win))
       chronicle.violation("P3: {} gives a second leave for {}", move.id, member.life->spec.name);
-    member.give_leave(round);
+    member.give_leave(round, header.leave().attempt());
     member.leave_stands = true;
   }
   follow_fates(move, {});  // A new agent on the destination may have aborted it already.
@@ -195,7 +198,7 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
   // A new agent goes by etcd, though the leave may never have reached the wire.
   if (move.started_by->process().dead) {
     for (const auto& [name, round] : leaves_in(world_.etcd, move))
-      move.member(name).give_leave(round);
+      move.member(name).give_leave(round, retractions_in(world_.etcd, round));
   }
   std::set<Fate> news;
   std::set<std::string> listed_rounds;

@@ -1,8 +1,7 @@
 // A round that is aborted for want of a lease need not end its migration.
 
-#include <gtest/gtest-spi.h>
-
 #include "migration/protocol/timing.h"
+#include "sim/formats.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -15,6 +14,17 @@ class Retries : public Stage {
     held = every(Kind::kLeave);
     start(vms, Options::POSTCOPY);
     AWAIT(count(Kind::kLeave) == 1);
+  }
+
+  // Returns with the link cut, and the destination in doubt and without etcd.
+  void retract_behind_the_destinations_back() {
+    start_and_hold_leave();
+    ++etcd_cuts(destination);
+    release();
+    AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+    cut_link(1);
+    EXPECT_TRUE(live_on(source, vms, 1s));
+    EXPECT_TRUE(write(vms[0], 0));
   }
 
   const Names vms = make_guests(2);
@@ -69,15 +79,79 @@ TEST_F(Retries, RoundsThatAreAbortedOneAfterAnotherAreNoProgress) {
   EXPECT_GT(round, 10);
 }
 
-// It is expected to fail: see journal/bug-aborted-rounds.md.
 TEST_F(Retries, AWholeGroupThatACutAbortsIsTriedAgain) {
   start_and_hold_leave();
   cut_link(1);
   EXPECT_TRUE(live_on(source, vms, 1s));
   world.scheduler.sleep(2s);
   cut_link(0);
-  const api::Migration::State end = finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end, api::Migration::COMMITTED), "COMMITTED");
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+}
+
+TEST_F(Retries, ALeaveThatComesAfterItsRetractionCommitsNothing) {
+  start_and_hold_leave();
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  release();
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+  EXPECT_EQ(retractions_in(world.etcd, move->id), 1);
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Retries, AGroupWhoseLeaveIsRetractedBehindTheDestinationsBackRunsThereNoMore) {
+  ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
+  cut_link(0);
+  world.scheduler.sleep(1s);
+  EXPECT_FALSE(copy(vms[0], destination).may_execute());
+  EXPECT_TRUE(copy(vms[0], destination).is(Standing::kInDoubt));
+
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Retries, ANewAgentCannotCommitOnALeaveThatWasRetracted) {
+  ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
+  destination.kill_agent();
+  --etcd_cuts(destination);
+  destination.restart();
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_TRUE(world.await([&] { return destination.copies(&Copy::alive).empty(); }, 5s));
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Retries, ButItCommitsOnThatOfTheNextAttemptIfTheSourceHasDied) {
+  start_and_hold_leave();
+  ASSERT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  held = [](const Crossing& crossing) { return crossing.header.leave().attempt() == 1; };
+  ASSERT_TRUE(world.await([&] { return count(Kind::kLeave) == 2; }, 10s, 1ms));
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[1], destination).is(Standing::kInDoubt));
+  source.crash();
+  destination.kill_agent();
+  --etcd_cuts(destination);
+  destination.restart();
+  EXPECT_TRUE(live_on(destination, vms, 10s));
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Retries, AttemptsThatAreRetractedOneAfterAnotherAreNoProgress) {
+  Time late_until{};
+  uint32_t attempts = 0;
+  held = [&](const Crossing& crossing) {
+    if (!crossing.header.has_leave()) return false;
+    if (const uint32_t its = crossing.header.leave().attempt() + 1;
+        std::exchange(attempts, its) != its)
+      late_until = world.scheduler.now() + 2 * kShortestLease;
+    return world.scheduler.now() < late_until;
+  };
+  start(vms, Options::POSTCOPY);
+  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 2 * caravan::kPatience, 10ms));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr("no nearer"));
+  EXPECT_GT(attempts, 10);
 }
 
 }  // namespace

@@ -25,10 +25,11 @@ class Answerer {
 
   // The whole group's record is there already.
   Result<Event> operator()(const Record& record) const {
-    return unless_refused(record.round.number == 0
-                              ? host_.registry.record_leave(host_.self, id_of(record.round))
-                              : host_.registry.open_migration(host_.self, record_of(record.round)),
-                          Recorded{record.round.number});
+    return unless_refused(
+        record.round.number == 0
+            ? host_.registry.record_leave(host_.self, id_of(record.round), record.round.attempt)
+            : host_.registry.open_migration(host_.self, record_of(record.round)),
+        Recorded{record.round.number});
   }
 
   // Rounds are found by counting, so even this one needs a record.
@@ -56,22 +57,23 @@ class Answerer {
   Result<Event> operator()(const Decide& decide) const {
     const bool committing = decide.proposal == Outcome::kCommit;
     if (committing && host_.name() == terms_.source) {
-      ASSIGN_OR_RETURN(const Outcome outcome,
-                       host_.registry.concede(host_.self, id_of(decide.round)));
+      ASSIGN_OR_RETURN(
+          const Outcome outcome,
+          host_.registry.concede(host_.self, id_of(decide.round), decide.round.attempt));
       return checked(decide.round, outcome);
     }
     if (committing) fault_point("proposing");
     const Instant asked_at = host_.lock.now();
-    ASSIGN_OR_RETURN(
-        const Outcome outcome,
-        host_.registry.settle_doubt(host_.self, id_of(decide.round), decide.proposal,
-                                    committing ? "" : signature_of_abort(decide.round)));
+    ASSIGN_OR_RETURN(const std::optional<Outcome> outcome, propose(decide));
     spdlog::info("migration={} etcd says {} after {:.1f} ms", id_of(decide.round),
-                 outcome == Outcome::kCommit ? "commit" : "abort",
+                 !outcome                      ? "retracted"
+                 : outcome == Outcome::kCommit ? "commit"
+                                               : "abort",
                  to_milliseconds(host_.lock.now() - asked_at));
     if (committing && outcome == Outcome::kCommit) fault_point("won");
-    if (committing) return checked(decide.round, outcome);
-    return Decided{decide.round.number, outcome};
+    if (!outcome) return Decided{decide.round.number, Outcome::kAbort, false, /*retracted=*/true};
+    if (committing) return checked(decide.round, *outcome);
+    return Decided{decide.round.number, *outcome};
   }
 
   Result<Event> operator()(const List& list) const {
@@ -145,10 +147,24 @@ class Answerer {
     return guests;
   }
 
+  // There is no outcome if the leave has been retracted.
+  Result<std::optional<Outcome>> propose(const Decide& decide) const {
+    const Round& round = decide.round;
+    const std::string signature =
+        decide.proposal == Outcome::kAbort ? signature_of_abort(decide) : "";
+    if (decide.retry)
+      return host_.registry.settle_attempt(host_.self, whole_, decide.proposal, signature,
+                                           round.attempt);
+    ASSIGN_OR_RETURN(const Outcome outcome,
+                     host_.registry.settle_doubt(host_.self, id_of(round), decide.proposal,
+                                                 signature, round.attempt));
+    return outcome;
+  }
+
   // It lets the destination end its copies, so only a source that has its own gives one.
-  std::string signature_of_abort(const Round& round) const {
+  std::string signature_of_abort(const Decide& decide) const {
     if (!host_.security || host_.name() != terms_.source) return "";
-    const records::Migration move = record_of(round);
+    const records::Migration move = record_of(decide.round);
     Locked locked(host_.lock);
     for (const records::Vm& record : move.vms()) {
       const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
@@ -156,7 +172,9 @@ class Answerer {
         return "";
     }
     locked.unlock();
-    return Signatures(host_.security).abort(move);
+    Signatures signatures(host_.security);
+    return decide.retry ? signatures.retraction(move, decide.round.attempt)
+                        : signatures.abort(move);
   }
 
   // They are not asked for only where the copies that wait were left by an agent that knew of none,
@@ -179,7 +197,8 @@ class Answerer {
   Result<Event> checked(const Round& round, Outcome outcome) const {
     if (outcome != Outcome::kAbort || !needs_signatures(round))
       return Decided{round.number, outcome};
-    ASSIGN_OR_RETURN(const bool genuine, host_.registry.is_abort_signed(record_of(round)));
+    ASSIGN_OR_RETURN(const bool genuine,
+                     host_.registry.is_abort_signed(record_of(round), round.attempt));
     return Decided{round.number, outcome, /*suspect=*/!genuine};
   }
 

@@ -1,6 +1,7 @@
 #include "migration/protocol/commit.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "migration/protocol/timing.h"
 
@@ -36,7 +37,7 @@ void enrol(const Round& round, Progress& progress, Turn& turn) {
   progress.audited = without(progress.audited, round.guests);
   progress.kept = round.guests;
   for (const GuestIndex guest : round.guests) {
-    turn.order(NoteRound{guest, round.number});
+    turn.order(NoteRound{guest, round.number, round.attempt});
     turn.raise(Enrolled{guest});
   }
 }
@@ -47,7 +48,17 @@ void unenrol(const Round& round, Turn& turn) {
 
 // A round with a record of its own can be aborted alone, and its guests can join a later one.
 bool outlives_abort_of(const Round& round, const Turn& turn) {
-  return round.number > 0 && !turn.facts.trouble && turn.facts.peer_retries;
+  return round.number > 0 && !turn.facts.trouble && turn.facts.peer_retries != Retries::kNone;
+}
+
+// The whole group's can be tried again only if it is not aborted, but has its leave retracted.
+bool may_retry(const Round& round, const Facts& facts) {
+  return round.number == 0 && !facts.trouble && facts.peer_retries == Retries::kGroupsToo &&
+         round.attempt < std::numeric_limits<decltype(round.attempt)>::max();
+}
+
+bool outlives(const Decided& aborted, const Round& round, const Turn& turn) {
+  return aborted.retracted ? !turn.facts.trouble : outlives_abort_of(round, turn);
 }
 
 void note_commit(const Progress& progress, Turn& turn) {
@@ -84,6 +95,9 @@ std::optional<uint32_t> number_of(const auto& state) {
 
 // An answer may come after its round has been settled in some other way.
 bool is_stale(const auto& state, const auto& event) {
+  if constexpr (requires { state.round.attempt != event.attempt; }) {
+    if (state.round.attempt != event.attempt) return true;
+  }
   if constexpr (requires { uint32_t{event.round}; }) return number_of(state) != event.round;
   return false;
 }
@@ -117,7 +131,8 @@ State between_rounds(const Progress& progress, Turn& turn) {
   if (const std::optional<Ended> ending = end_if_due(progress, turn)) return Over{*ending};
   const bool each = turn.terms.commit_each;
   if (progress.audited.size() < (each ? 1 : turn.terms.vms.size())) return Open{progress};
-  return Recording{progress, {each ? progress.rounds + 1 : 0, progress.audited}, turn.now};
+  const Round round{each ? progress.rounds + 1 : 0, progress.audited, progress.attempt};
+  return Recording{progress, round, turn.now};
 }
 
 Next on(Open state, Audited audited, Turn& turn) {
@@ -139,7 +154,9 @@ Next on(Recording state, LoanEnded ended, Turn& turn) {
   return abandon(state.progress, state.round, turn);
 }
 
-Next on(const Abandoning& state, Decided, Turn& turn) {
+Next on(Abandoning state, Decided decided, Turn& turn) {
+  if (state.round.number == 0 && !decided.retracted) return Over{abort(turn)};
+  if (decided.retracted) ++state.progress.attempt;
   return between_rounds(state.progress, turn);
 }
 
@@ -187,10 +204,14 @@ Next on(const InDoubt& state, Tick, Turn& turn) {
 }
 
 // The destination will never propose `commit`, so unless this end has, there is no more doubt.
-Next on(const Deciding& state, Declined, Turn& turn) {
+// A retraction may be on its way, so that is seen through before there is another attempt.
+Next on(Deciding state, Declined, Turn& turn) {
   if (state.proposal == Outcome::kCommit) return kStay;
-  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
-  return on(InDoubt{state.progress, state.round}, Declined{}, turn);
+  if (!outlives_abort_of(state.round, turn) && !may_retry(state.round, turn.facts))
+    return Over{abort(turn)};
+  unenrol(state.round, turn);
+  state.progress.kept.clear();
+  return Abandoning{state.progress, state.round, turn.now};
 }
 
 Unconfirmed await_list(const Progress& progress, const Round& round, const Turn& turn) {
@@ -209,9 +230,10 @@ Next on(In<InDoubt, Deciding> auto state, const Decided& decided, Turn& turn) {
     turn.send(Failing{ending.reason});
     return Over{ending};
   }
-  if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
+  if (!outlives(decided, state.round, turn)) return Over{abort(turn)};
   unenrol(state.round, turn);
   state.progress.kept.clear();
+  if (decided.retracted) ++state.progress.attempt;
   return between_rounds(state.progress, turn);
 }
 
@@ -345,11 +367,17 @@ Next react(const State& state, const Event& event, Turn& turn) {
       event);
 }
 
-std::optional<Request> request(const State& state, const Facts&, Look look) {
+std::optional<Request> request(const State& state, const Facts& facts, Look look) {
   if (const auto* s = std::get_if<Recording>(&state)) return Record{s->round};
-  if (const auto* s = std::get_if<Abandoning>(&state)) return Abandon{s->round};
-  if (const auto* s = std::get_if<Deciding>(&state))
-    return s->proposal ? Request(Decide{s->round, *s->proposal}) : Read{s->round};
+  if (const auto* s = std::get_if<Abandoning>(&state)) {
+    if (s->round.number > 0) return Abandon{s->round};
+    return Decide{s->round, Outcome::kAbort, /*retry=*/true};
+  }
+  if (const auto* s = std::get_if<Deciding>(&state)) {
+    if (!s->proposal) return Read{s->round};
+    return Decide{s->round, *s->proposal,
+                  s->proposal == Outcome::kAbort && may_retry(s->round, facts)};
+  }
   if (const auto* s = std::get_if<Unconfirmed>(&state)) {
     if (s->list_at || s->progress.kept.empty()) return Read{s->round};
     return List{s->round, without(s->round.guests, runnable(s->progress.kept, look))};
@@ -377,13 +405,13 @@ Next on(const Open&, const GiveUp&, Turn& turn) { return Over{abort(turn)}; }
 // A leave may have crossed a Returned, or be said again on a new link.
 template <In<Open, Proposing, Listing, Withdrawing> S>
 Next on(const S& state, const Leave& leave, Turn& turn) {
-  const auto& [number, guests] = leave.round;
+  const auto& [number, guests, attempt] = leave.round;
   if (number == state.progress.rounds && (number > 0 || HasLeave<S>)) return kStay;
   const bool in_turn =
       number == 0 ? guests.size() == turn.terms.vms.size() : number > state.progress.rounds;
   if (HasLeave<S> || !in_turn || guests.empty() ||
       !std::ranges::includes(state.progress.audited, guests)) {
-    turn.send(Declined{number});
+    turn.send(Declined{number, attempt});
     return kStay;
   }
   Proposing next{state.progress, leave.round};
@@ -415,7 +443,7 @@ Next on_suspect_abort(const Proposing& state, Turn& turn) {
 Next on(Proposing state, Decided decided, Turn& turn) {
   if (decided.suspect) return on_suspect_abort(state, turn);
   if (decided.outcome == Outcome::kAbort) {
-    if (!outlives_abort_of(state.round, turn)) return Over{abort(turn)};
+    if (!outlives(decided, state.round, turn)) return Over{abort(turn)};
     unenrol(state.round, turn);
     state.progress.kept.clear();
     return Open{state.progress};
@@ -505,7 +533,8 @@ bool may_withdraw(const Listing& state, const Listed& listed, const Facts& facts
 
 std::optional<Request> request(const State& state, const Facts& facts, Look look) {
   if (const auto* s = std::get_if<Proposing>(&state))
-    return Decide{s->round, s->progress.kept.empty() ? Outcome::kAbort : Outcome::kCommit};
+    return Decide{s->round, s->progress.kept.empty() ? Outcome::kAbort : Outcome::kCommit,
+                  may_retry(s->round, facts)};
   if (const auto* s = std::get_if<Listing>(&state)) {
     // A group that lacks a guest should go back whole, and only a source that lives can take it.
     const Guests held = runnable(s->progress.kept, look);

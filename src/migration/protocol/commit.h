@@ -8,6 +8,10 @@
 // etcd or its peer says, however long that takes. An `abort` of the whole group ends the migration.
 // That of a round of `--commit each` only sends its guests home, to go with a later round.
 //
+// So a source that only wants its whole group home *retracts* the leave, and writes no outcome. A
+// retraction and a `commit` of the same attempt shut each other out, and to that attempt's copies a
+// retraction is an `abort`. The guests are then lent and audited anew, for the next attempt.
+//
 // After a commit, the *arrivals* list the guests that the destination runs, and the source runs the
 // rest. Whichever host writes the list claims every guest that it holds. The source waits a while
 // before it does, and until then the loan goes on.
@@ -33,6 +37,7 @@ struct Progress {
   uint32_t guests_moved = 0;
   Guests audited;  // Those that are in no round yet.
   Guests kept;     // Those of this round whose copies here still wait for their fate.
+  uint16_t attempt = 0;  // The source's, at the whole group's round.
 };
 
 //     ┌───────────────────────┬───────────┬────────────┬─────────────┐  the round is over

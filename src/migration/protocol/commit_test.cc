@@ -59,8 +59,8 @@ TEST(SourceCommit, Deciding) {
       {in_doubt, Tick{}, describe(aborting), {.lease_end = at(10s)}},
       {in_doubt, Abort{}, kAborted},
       {in_doubt, Abort{"", 0}, won},
-      {aborting, Abort{}, kAborted},
-      {aborting, Declined{0}, kAborted},
+      {aborting, Abort{}, kAborted, kTroubled},
+      {aborting, Declined{0}, kAborted, kTroubled},
       {conceding, Abort{}, ""},
       {conceding, Declined{0}, ""},
       {aborting, Decided{0, Outcome::kAbort}, kAborted},
@@ -69,6 +69,30 @@ TEST(SourceCommit, Deciding) {
   }));
   // The first guest is lost, and the second has come home, so the leave is void.
   EXPECT_EQ(decide({}, kBoth, all_but({kA})).proposal, Outcome::kAbort);
+}
+
+TEST(SourceCommit, Attempts) {
+  using namespace source_commit;
+  const Deciding retracting{kBothKept, kBoth, Outcome::kAbort};
+  const Decided retracted{.round = 0, .outcome = Outcome::kAbort, .retracted = true};
+  const std::string go_home = "), !Unenrolled(0), !Unenrolled(1)";
+  EXPECT_EQ("", failures<State>({
+      {retracting, retracted, "Open(Progress(0 0 [] [] 1)" + go_home},
+      {retracting, retracted, kAborted, kTroubled},
+      {retracting, Declined{0}, "Abandoning(Progress(0 0 [] []) Round(0 [0 1]) 10000ms" + go_home},
+      {retracting, Declined{0}, kAborted, {.peer_retries = Retries::kRounds}},
+      {Abandoning{{}, kBoth}, retracted, "Open(Progress(0 0 [] [] 1))"},
+      {Abandoning{{}, kBoth}, Decided{0, Outcome::kAbort}, kAborted},
+      {Open{{.audited = {kB}, .attempt = 1}}, Audited{kA},
+       "Recording(Progress(0 0 [0 1] [] 1) Round(0 [0 1] 1) 10000ms)"},
+      {InDoubt{kBothKept, {0, {kA, kB}, 1}}, Declined{0, 0}, ""},
+  }));
+  const auto retries = [&](const Facts& facts) {
+    return std::get<Decide>(*request(retracting, facts, all_but({}))).retry;
+  };
+  EXPECT_TRUE(retries({}));
+  EXPECT_FALSE(retries(kTroubled));
+  EXPECT_FALSE(retries({.peer_retries = Retries::kRounds}));
 }
 
 TEST(SourceCommit, OnlyAWordFreesACopy) {
@@ -151,7 +175,7 @@ TEST(SourceCommit, Rounds) {
        "Open(Progress(1 0 [] [])), !Unenrolled(0)"},
       {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted, kTroubled},
       {Deciding{{1, 0, {}, {kA}}, kFirst}, Decided{1, Outcome::kAbort}, kAborted,
-       {.peer_retries = false}},
+       {.peer_retries = Retries::kNone}},
       {InDoubt{{2}, {2, {kB}}}, Declined{1}, ""},
       {Deciding{{2}, {2, {kB}}}, Decided{1, Outcome::kAbort}, ""},
   }, {.commit_each = true}));
@@ -168,7 +192,7 @@ TEST(SourceCommit, Requests) {
   EXPECT_EQ(asks(Recording{{}, kFirst}), "Record(Round(1 [0]))");
   EXPECT_EQ(asks(Abandoning{{}, kFirst}), "Abandon(Round(1 [0]))");
   EXPECT_EQ(asks(InDoubt{{}, kFirst}), "-");
-  EXPECT_EQ(asks(Deciding{{}, kFirst, Outcome::kAbort}), "Decide(Round(1 [0]) abort)");
+  EXPECT_EQ(asks(Deciding{{}, kFirst, Outcome::kAbort}), "Decide(Round(1 [0]) abort no)");
   EXPECT_EQ(asks(Deciding{{}, kFirst}), "Read(Round(1 [0]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth, at(1s)}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}), "List(Round(0 [0 1]) [])");
@@ -271,8 +295,8 @@ TEST(DestinationCommit, Requests) {
   using namespace destination_commit;
   const Listing listing{kBothKept, kBoth};
   EXPECT_EQ(asks(Open{}), "-");
-  EXPECT_EQ(asks(Proposing{kBothKept, kBoth}, {kA}, kAlone), "Decide(Round(0 [0 1]) commit)");
-  EXPECT_EQ(asks(Proposing{{}, kBoth}), "Decide(Round(0 [0 1]) abort)");
+  EXPECT_EQ(asks(Proposing{kBothKept, kBoth}, {kA}, kAlone), "Decide(Round(0 [0 1]) commit no)");
+  EXPECT_EQ(asks(Proposing{{}, kBoth}), "Decide(Round(0 [0 1]) abort yes)");
   EXPECT_EQ(asks(listing), "List(Round(0 [0 1]) [0 1])");
   EXPECT_EQ(asks(listing, {kA}), "Read(Round(0 [0 1]))");
   EXPECT_EQ(asks(listing, {kA}, kSuspended), "List(Round(0 [0 1]) [1])");

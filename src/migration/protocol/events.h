@@ -36,7 +36,11 @@ inline Guests among(const Guests& guests, const Guests& others) {
 struct Round {
   uint32_t number = 0;
   Guests guests;
+  uint16_t attempt = 0;  // How often the whole group's leave has been retracted before.
 };
+
+// What a destination can go on after. One of an earlier version knows less.
+enum class Retries { kNone, kRounds, kGroupsToo };
 
 enum class Verdict { kAborted, kRefused, kFits, kCommitted };
 
@@ -51,7 +55,7 @@ struct Running { GuestIndex guest; };
 struct Recall { GuestIndex guest; uint32_t loan; bool gently = false; };
 struct Returned { GuestIndex guest; uint32_t loan; };  // It executes there no more.
 struct Leave { Round round; };            // The source gives up its right to abort these alone.
-struct Declined { uint32_t round; };      // The destination has not taken that leave.
+struct Declined { uint32_t round; uint16_t attempt = 0; };  // The destination has not taken that leave.
 // Of the guests that the list of arrivals gives its sender: those that it has alive as it speaks,
 // and those that it has never run as its own, and never will. Of any others it cannot say. A guest
 // is refused only if its copy has died, and only a refusal in etcd changes whose it is.
@@ -70,7 +74,8 @@ struct Probe {};                                   // Answered by Reachable.
 struct CheckPeer { bool reset; Verdict verdict = Verdict::kAborted; };
 struct Record { Round round; };                    // By Recorded.
 struct Abandon { Round round; };                   // Records it as aborted. By Decided.
-struct Decide { Round round; Outcome proposal; };  // By Decided.
+// By Decided. With `retry`, a retraction of this attempt's leave serves in place of an `abort`.
+struct Decide { Round round; Outcome proposal; bool retry = false; };
 struct List { Round round; Guests arrivals; };     // Unless there is a list already. By Listed.
 // Erases the destination's list of the whole round, unless it has tried before. By Withdrawn or Listed.
 struct Withdraw { Round round; };
@@ -82,8 +87,9 @@ using Request =
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
-// An `abort` that nobody entitled has signed stands, but may be a forgery.
-struct Decided { uint32_t round; Outcome outcome; bool suspect = false; };
+// An `abort` that nobody entitled has signed stands, but may be a forgery. If the leave has only
+// been `retracted`, that is the `abort` of this attempt, and the round has no outcome yet.
+struct Decided { uint32_t round; Outcome outcome; bool suspect = false; bool retracted = false; };
 // Those that are gone have since been deleted, revived or moved on, each at an operator's order.
 // Those that are missing look the same in etcd, but there is no signature to prove it.
 // The destination adds those whose processes it has woken in vain since.
@@ -109,7 +115,7 @@ struct Excused {};
 struct ProbeWanted {};                     // A guest is due that would have no loan.
 // The offer has been sent, or has come. A source of an earlier version knows of no withdrawal.
 struct Offered { bool allows_withdrawal = true; };
-struct Admitted { bool peer_retries = true; };  // A destination of an earlier version does not.
+struct Admitted { Retries peer_retries = Retries::kGroupsToo; };
 struct Built {};                           // The destination has every page table and process.
 struct Freed {};                           // The frames of the guests that have moved.
 struct Booted { GuestIndex guest; };       // An arriving guest has a process.
@@ -152,7 +158,7 @@ struct Destroy { GuestIndex guest; };      // Answered by Paused, once it can ex
 struct Quarantine { GuestIndex guest; };   // Keep it stopped, for an operator. Answered likewise.
 struct Discard { GuestIndex guest; };      // End it, if it is still in quarantine.
 struct Resume { GuestIndex guest; };       // It is a resident of this host, free of any loan.
-struct NoteRound { GuestIndex guest; uint32_t round; };
+struct NoteRound { GuestIndex guest; uint32_t round; uint16_t attempt = 0; };
 struct NoteCommit { GuestIndex guest; };
 
 // The source's.

@@ -109,23 +109,23 @@ std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
                /*repeated=*/true};
 }
 
-SourceProtocol recover_source(const Terms& terms, const Guests& kept, bool leave, Instant now,
-                              Look look) {
+SourceProtocol recover_source(const Terms& terms, const Guests& kept, uint16_t attempt, bool leave,
+                              Instant now, Look look) {
   std::vector<source_loan::State> loans(terms.vms.size(), source_loan::Gone{});
   for (const GuestIndex guest : kept) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
   source_commit::Deciding commit =
-      source_commit::decide({.kept = kept}, {0, terms.all_guests()}, look);
+      source_commit::decide({.kept = kept}, {0, terms.all_guests(), attempt}, look);
   if (!leave) commit.proposal = Outcome::kAbort;
   return {
       terms,
       {source_copy::Closed{}, loans, commit, {}, after_restart(terms.source, now + kLeaseWait)}};
 }
 
-DestinationProtocol recover_destination(const Terms& terms, const Guests& kept) {
+DestinationProtocol recover_destination(const Terms& terms, const Guests& kept, uint16_t attempt) {
   std::vector<destination_loan::State> loans(terms.vms.size(), destination_loan::Dropped{});
   for (const GuestIndex guest : kept)
     loans.at(raw(guest)) = destination_loan::Borrowed{.has_leave = true};
-  const destination_commit::Proposing commit{{.kept = kept}, {0, terms.all_guests()}};
+  const destination_commit::Proposing commit{{.kept = kept}, {0, terms.all_guests(), attempt}};
   return {terms,
           {destination_copy::Closed{}, loans, commit, {}, after_restart(terms.destination, {})}};
 }

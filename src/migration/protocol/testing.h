@@ -109,6 +109,9 @@ std::string describe(const T& value) {
     return fmt::format("[{}]", fmt::join(parts, " "));
   } else {
     for_each_field(value, add);
+    if constexpr (requires { value.attempt; }) {  // The first goes without saying.
+      if (value.attempt == 0) parts.pop_back();
+    }
     return name_of<T>() + (parts.empty() ? "" : fmt::format("({})", fmt::join(parts, " ")));
   }
 }

@@ -65,7 +65,7 @@ struct Facts {
   bool peer_failing = false;  // It has said so.
 
   Duration max_stall{};
-  bool peer_retries = true;  // It knows what to do when a round is aborted and the rest goes on.
+  Retries peer_retries = Retries::kGroupsToo;
   bool peer_allows_withdrawal = true;
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }

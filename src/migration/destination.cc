@@ -180,7 +180,8 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   report_overdue();
   send_home_those_due();
   abandon_replies_due();
-  tally(*heartbeat.mutable_tally());
+  if (beats()) tally(*heartbeat.mutable_tally());  // It tells each piece of news only once.
+  may_renew_ |= beats();
   if (const auto* building = std::get_if<Building>(&protocol_.state().copy))
     heartbeat.set_guests_booted(group().size() - building->unbooted.size());
   heartbeat.set_registry_away(registry_away_);
@@ -450,6 +451,7 @@ void Destination::step(const Event& event) {
 }
 
 void Destination::carry_out(const Send& sent) {
+  if (is<Renew>(sent.message) && !std::exchange(may_renew_, false)) return;
   wire::Header& header = send();
   encode(sent.message, header);
   if (!borrower_) return;

@@ -154,6 +154,7 @@ class Destination final : public Participant, public Reclaimable {
   Instant leased_since_{};        // Without a break, and since the last leave.
   uint64_t frames_given_up_ = 0;  // Those that were idle when it gave way.
   bool registry_away_ = false;
+  bool may_renew_ = true;  // A narrow path has room for no more requests than heartbeats.
 };
 
 }  // namespace caravan

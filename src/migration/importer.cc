@@ -90,7 +90,7 @@ void Importer::tick(wire::Heartbeat& heartbeat) {
     return;
   if (!protocol_.state().facts.peer_present()) return;
   if (!reservation_.grow_to(policy::headroom(offer().splits_per_s()))) host_.reclaim_idle_frames();
-  if (now - room_reported_at_ < policy::kRoomInterval) return;
+  if (now - room_reported_at_ < policy::kRoomInterval || !destination_.beats()) return;
   room_reported_at_ = now;
   describe_room(*heartbeat.mutable_room());
 }

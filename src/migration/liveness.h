@@ -28,12 +28,32 @@ class Liveness {
     heartbeat.set_sent_ns(now.time_since_epoch().count());
     heartbeat.set_echo_ns(peer_sent_ns_);
     heartbeat.set_held_ns((now - heard_at_).count());
+    if (reading()) heartbeat.set_reading_ns((read_at_ - heard_at_).count());
   }
 
+  // Whether to send a heartbeat at this tick. A hundred a second would fill a narrow path by
+  // themselves, so the longer their answers take, the fewer are sent.
+  bool beat(Instant now) {
+    if (now - beat_at_ < gap(now)) return false;
+    beat_at_ = now;
+    return true;
+  }
+
+  // Some more of a long message has come, behind which the peer's heartbeats wait.
+  void read_some(Instant now) { read_at_ = now; }
+
   void hear(const wire::Heartbeat& heartbeat, Instant now) {
+    // A cut is over, and the peer should not have to wait to learn that.
+    if (now - heard_at_ > 2 * gap(now)) beat_at_ = {};
     heard_at_ = now;
     peer_sent_ns_ = heartbeat.sent_ns();
     const Instant echoed{Duration(heartbeat.echo_ns())};
+    peer_reads_ = heartbeat.reading_ns() > 0;
+    if (peer_reads_ && echoed <= now) {
+      const Instant since = std::max(echoed, began_at_);
+      const Duration later = std::min(Duration(heartbeat.reading_ns()), now - since);
+      peer_read_at_ = std::max(peer_read_at_, since + later);
+    }
     if (echoed <= echoed_ || echoed > now) return;
     echoed_ = echoed;
     first_answer_at_ = std::min(first_answer_at_, now);
@@ -48,6 +68,10 @@ class Liveness {
   // Only an answer shows life. A heartbeat may have been held up on its way, and outlived its
   // sender.
   Duration unanswered_for(Instant now) const { return now - std::max(echoed_, began_at_); }
+  // The link also lives while either end is reading a message that holds the answers up.
+  Duration silent_for(Instant now) const {
+    return std::min(unanswered_for(now), now - std::max(read_at_, peer_read_at_));
+  }
   // The shortest seen, which is that of an empty link.
   Duration round_trip() const {
     const Duration own = shortest_.value_or(earlier_.value_or(Duration::zero()));
@@ -82,10 +106,23 @@ class Liveness {
     Instant touched_at{};
   };
 
+  bool reading() const { return read_at_ > heard_at_; }
+
+  Duration gap(Instant now) const {
+    constexpr Duration kUsualQueue = 50ms;
+    // Those that wait behind a long message must all have crossed soon after it.
+    const Duration longest = peer_reads_ && !reading() ? kSilenceLimit / 3 : 250ms;
+    return std::min((unanswered_for(now) - round_trip() - kUsualQueue) / 4, longest);
+  }
+
   Instant began_at_;
   Instant heard_at_;
   Instant echoed_{};  // When our newest heartbeat that the peer has answered was sent.
   Instant first_answer_at_ = kNever;
+  Instant beat_at_{};
+  Instant read_at_{};
+  Instant peer_read_at_{};  // At the earliest, by this clock.
+  bool peer_reads_ = false;
   int64_t peer_sent_ns_ = 0;
   std::optional<Duration> shortest_;
   Duration slowest_{};

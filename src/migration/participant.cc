@@ -74,6 +74,11 @@ void Participant::consume(Lane lane, const Message& message) {
     link_failed(protocol_error("it does not read what it is sent"));
 }
 
+void Participant::consume_part() {
+  check_liveness();
+  liveness_.read_some(now());
+}
+
 Status Participant::receive(Lane lane, const Message& message) {
   const wire::Header& header = message.header;
   if (header.has_padding()) return ok();
@@ -95,13 +100,14 @@ void Participant::tick() {
   check_liveness();
   // By then every stream that had anything to carry has carried it.
   if (link_up_ && unproven_since_ && now() - *unproven_since_ > 2 * kSilenceLimit) prove_link();
+  beats_ = liveness_.beat(now());
   wire::Heartbeat heartbeat;
   liveness_.fill(heartbeat, now());
   heartbeat.set_bytes_received(bytes_received_);
   heartbeat.set_link_proven(!unproven_since_);
   tell(protocol::Tick{lease_wanted()});
   on_tick(heartbeat);
-  *send().mutable_heartbeat() = std::move(heartbeat);
+  if (beats_) *send().mutable_heartbeat() = std::move(heartbeat);
 }
 
 void Participant::prove_link() {
@@ -109,7 +115,7 @@ void Participant::prove_link() {
 }
 
 void Participant::check_liveness() {
-  if (link_up_ && liveness_.unanswered_for(now()) > kSilenceLimit)
+  if (link_up_ && liveness_.silent_for(now()) > kSilenceLimit)
     link_failed(
         error(Code::kDeadlineExceeded, "nothing was heard for {}", format_duration(kSilenceLimit)));
 }

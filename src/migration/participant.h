@@ -45,7 +45,8 @@ class Participant : public GuestObserver {
   void consume(Lane lane, const Message& message);
   // Does a piece of background work, and returns whether there may be more.
   virtual bool work() = 0;
-  void tick();  // Every kTickInterval.
+  void consume_part();  // Some more of a long message has come by the control lane.
+  void tick();          // Every kTickInterval.
   // Before each tick until there is a link, since the peer cannot be heard without one.
   void await_link() { liveness_ = Liveness(now()); }
   // Nothing more will be sent or received by this link. DEADLINE_EXCEEDED says that it fell silent.
@@ -88,6 +89,7 @@ class Participant : public GuestObserver {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
+  bool beats() const { return beats_; }           // This tick's heartbeat will be sent.
   Instant heard_at() const { return heard_at_; }  // By the control lane.
   uint64_t bytes_sent() const { return bytes_sent_; }
   uint64_t bytes_received() const { return bytes_received_; }
@@ -163,8 +165,9 @@ class Participant : public GuestObserver {
   Instant heard_at_{};
   Liveness liveness_{now()};
   std::optional<Instant> unproven_since_;  // Of a link that is not the first.
-  bool peer_took_link_ = true;             // A later one may be left of a dial that has failed.
-  std::deque<protocol::Event> events_;     // The first is the one that is being stepped.
+  bool beats_ = true;
+  bool peer_took_link_ = true;          // A later one may be left of a dial that has failed.
+  std::deque<protocol::Event> events_;  // The first is the one that is being stepped.
   std::deque<wire::Header> control_;
   std::deque<wire::Header> bulk_;
   size_t digest_bytes_ = 0;  // Since checkpoints last had a turn.

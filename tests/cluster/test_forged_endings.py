@@ -126,7 +126,7 @@ def test_a_forged_abort_does_not_end_the_only_copy(cluster, hosts):
     with Gate(cluster) as gate:
         a.command += ["--etcd", gate.url]
         restart(a)
-        gate.close_at(rb"/aborted")  # However long the source lives, it signs no abort of its own.
+        gate.close_at(rb"/outcome")  # However long the source lives, it signs no abort of its own.
         id = drain_until(cluster, "proposing")
         a.kill()
         assert put(cluster, f"/caravan/migrations/{id}/outcome", b"abort")

@@ -91,7 +91,7 @@ def restart_source_before_the_commit(cluster, mishap):
     with Gate(cluster) as gate:
         a.command = [*plain, "--etcd", gate.url]
         restart(a)
-        gate.close_at(rb"/aborted")  # However long the first agent lives, it does not abort.
+        gate.close_at(rb"/outcome")  # However long the first agent lives, it does not abort.
         id = drain_until(cluster, "proposing")
         mishap(id)
         a.command = plain

@@ -223,15 +223,29 @@ Status Circuit::receive(Pipe& pipe) {
 
 Status Circuit::wait_for_message(Pipe& pipe) {
   const DriftingClock& clock = pipe.to.side.agent->clock;
-  const Instant deadline = clock.at(scheduler_.now()) + kSilenceLimit;
+  Instant deadline = clock.at(scheduler_.now()) + kSilenceLimit;
+  Time part_at = scheduler_.now();
   while (!pipe.to.closed) {
     const Time now = scheduler_.now();
+    deadline = std::max(deadline, pipe.to.part_came_at + kSilenceLimit);
     Duration wait = deadline - clock.at(now);
     const bool empty = pipe.queue.empty();
     if (!empty) {
       const bool blocked = cut(pipe) || held(pipe);
       if (!blocked && pipe.queue.front().arrival <= now) return ok();
-      wait = std::min(wait, blocked ? kRecheck : pipe.queue.front().arrival - now);
+      const Time next_part_at =
+          blocked ? now + kRecheck
+                  : std::max(part_at, begins_to_arrive(pipe)) + Carrier::kPartInterval;
+      if (next_part_at <= now) {
+        part_at = now;
+        deadline = clock.at(now) + kSilenceLimit;
+        if (pipe.lane == Lane::kBulk) continue;
+        pipe.to.part_came_at = clock.at(now);
+        pipe.to.ports.consume_part();
+        continue;
+      }
+      wait = std::min(
+          wait, blocked ? kRecheck : std::min(next_part_at, pipe.queue.front().arrival) - now);
     }
     if (clock.at(now) >= deadline) return silence();
     const auto news = [&, seen = retimings_] {
@@ -240,6 +254,14 @@ Status Circuit::wait_for_message(Pipe& pipe) {
     pipe.changed.wait_until(news, wait + 1us);
   }
   return closed();
+}
+
+// When the first packet of the next message does. One that fits in a packet comes all at once.
+Time Circuit::begins_to_arrive(const Pipe& pipe) const {
+  constexpr double kPacketBytes = 1448;
+  const auto& [arrival, message] = pipe.queue.front();
+  const double rest = message ? static_cast<double>(message->wire_bytes()) - kPacketBytes : 0;
+  return arrival - time_for(std::max(rest, 0.0), limited(pipe.from.side.outgoing->bits_per_s));
 }
 
 bool Circuit::cut(const Pipe& pipe) {

@@ -115,6 +115,7 @@ class Circuit {
     Ports ports;
     bool closed = false;
     mutable std::optional<Time> cut_since;  // As far as those who asked have seen.
+    Instant part_came_at{};                 // Of a long message, by the control lane.
     int pumps = 0;
     WaitList pump_ended{circuit.scheduler_};
     std::array<bool, 2> wanted{};  // By lane, as is the next.
@@ -127,6 +128,7 @@ class Circuit {
   void put(Pipe& pipe, std::unique_ptr<Message> message);
   Status receive(Pipe& pipe);
   Status wait_for_message(Pipe& pipe);
+  Time begins_to_arrive(const Pipe& pipe) const;
   void shut_down(End& end);
   static bool cut(const Pipe& pipe);
   bool held(const Pipe& pipe) const;

@@ -230,9 +230,12 @@ TEST_F(Words, ARevivalWhoseAnswerIsLostKeepsTheCopy) {
 TEST_F(Words, AWordOverTheLinkEndsAQuarantine) {
   held = every(Kind::kWord);
   start_and_have_the_group_taken_back();
+  ++etcd_cuts(source);  // Or its word may be there before the destination has read the list.
   AWAIT(quarantined_on(destination));
   ++etcd_cuts(destination);
+  --etcd_cuts(source);
   release();
+  ASSERT_TRUE(world.await([&] { return count(every(Kind::kWord)) == 2; }, 10s));
   AWAIT(destination.copies(&Copy::alive).empty());
   cut_etcd(0);
 }

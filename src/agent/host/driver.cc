@@ -154,6 +154,11 @@ void Driver::connect_ports(Carrier& link) {
             on_message_();
             return participant_->produce_brief(message);
           },
+      .consume_part =
+          [this] {
+            const Locked locked(host_.lock);
+            participant_->consume_part();
+          },
   });
 }
 

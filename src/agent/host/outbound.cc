@@ -58,6 +58,10 @@ void Outbound::run(const HostEntry& destination, const Provisos& provisos) {
   driver_.start([this]() REQUIRES(host_lock) { publish(); });
   const Status opened = open(destination, provisos);
   const Result<std::shared_ptr<Carrier>> link = opened.ok() ? dial(destination) : opened;
+  if (!opened.ok() || options_.dry_run()) {
+    const Locked locked(host_.lock);
+    refusal_ = api::Migration::REFUSED;
+  }
   if (!link.ok()) {
     const Locked locked(host_.lock);
     // A destination that has not answered at all may only be cut off.
@@ -287,7 +291,18 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
   changed_.notify_all();
 }
 
+// A destination that has restarted has ended the migration, which may have been listed as aborted.
+void Outbound::check_refusal() {
+  Locked locked(host_.lock);
+  if (refusal_ || source_->phase() != api::Migration::REFUSED) return;
+  locked.unlock();
+  const Result<MigrationEntry> entry = host_.registry.migration(id_);
+  locked.lock();
+  refusal_ = entry.ok() && entry->outcome ? api::Migration::ABORTED : api::Migration::REFUSED;
+}
+
 void Outbound::attend() {
+  check_refusal();
   Locked locked(host_.lock);
   if (!cordon_settled_ && source_->admitted()) {
     locked.unlock();
@@ -321,7 +336,11 @@ Status Outbound::close_rounds(uint32_t last) {
 }
 
 void Outbound::publish() {
-  const api::Migration::State state = source_->phase();
+  api::Migration::State state = source_->phase();
+  if (state == api::Migration::REFUSED) {
+    if (!refusal_) return;
+    state = *refusal_;
+  }
   // An operator who sees a drain end must find its host cordoned.
   if (is_final(state) && !cordon_settled_) return;
   // Heartbeats still cross until the link is closed, but the last word must not change.
@@ -333,6 +352,7 @@ void Outbound::publish() {
   published_at_ = host_.lock.now();
   const bool news = state != status_.state();
   status_ = source_->status();
+  status_.set_state(state);
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status_.set_wire_bytes(traffic->sent);
     status_.set_reverse_wire_bytes(traffic->received);

@@ -58,6 +58,7 @@ class Outbound {
   void report_recovery(const Result<MigrationEntry>& entry, const Departures& departures)
       REQUIRES(host_lock);
   void attend();
+  void check_refusal();
   Status close_rounds(uint32_t last);
 
   void publish() REQUIRES(host_lock);
@@ -76,6 +77,8 @@ class Outbound {
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;
+  // What a refusal is to be reported as, once etcd has been asked.
+  std::optional<api::Migration::State> refusal_ GUARDED_BY(host_lock);
   bool owes_word_ GUARDED_BY(host_lock) = false;
   uint32_t attempts_ = 0;  // Only one thread dials at a time.
   bool had_link_ = false;

@@ -30,7 +30,8 @@ Next on(Suspended state, Tick, Turn& turn) {
         GiveUp{fmt::format("{}, and it did not come back within {}{}", state.cause.reason,
                            format_duration(turn.terms.resume_within),
                            state.unproven ? "; it connects but carries nothing, so check the "
-                                            "path's MTU, and that neither agent is frozen"
+                                            "path's MTU, that its round trip is under a second, "
+                                            "and that neither agent is frozen"
                                           : ""),
                state.cause.verdict});
   }

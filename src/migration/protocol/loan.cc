@@ -150,8 +150,9 @@ Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
   if (!state.has_leave &&
       turn.now >= std::min(turn.facts.lease_end, state.standing_until.value_or(kNever)))
     return recall(state, /*gently=*/false, guest, turn);
+  // Without a lease it is the link that is at fault, and this end is asking etcd itself.
   if (state.has_leave && state.standing_until && turn.now > *state.standing_until &&
-      !turn.facts.trouble) {
+      turn.now < turn.facts.lease_end && !turn.facts.trouble) {
     turn.give_up("VM {} has no loan, and stood still for {} while {} did not reach etcd",
                  turn.terms.name(guest), format_duration(kRegistryWait), turn.terms.destination);
   }

@@ -13,6 +13,7 @@ namespace caravan {
 class Carrier {
  public:
   static constexpr Duration kCutOffAfter = 400ms;
+  static constexpr Duration kPartInterval = 100ms;
 
   // Called from the streams' threads.
   struct Ports {
@@ -21,6 +22,9 @@ class Carrier {
     std::function<void(const Status&)> failed;  // DEADLINE_EXCEEDED is silence, and not a reset.
     // For the control lane, while the link is over its rate: only a message that is brief.
     std::function<bool(Message&)> produce_brief = [](Message&) { return false; };
+    // More has come of a message on the control lane, kPartInterval or longer after the last call
+    // or its first byte.
+    std::function<void()> consume_part = [] {};
   };
 
   virtual ~Carrier() = default;

@@ -95,11 +95,22 @@ Status Link::receive(const Pump& pump) {
       limiter.tend(Clock::now());
     });
   }
+  Instant part_at{};
+  if (pump.lane == Lane::kControl) {
+    stream.on_bytes([&] {
+      if (Clock::now() - part_at < kPartInterval) return;
+      ports_.consume_part();
+      part_came_at_ = part_at = Clock::now();
+    });
+  } else {
+    stream.wait_from(part_came_at_);  // On a narrow path it waits behind such a message.
+  }
   Message message;
   while (true) {
     std::optional<Duration> arrived_at;
     if (pump.lane == Lane::kControl) {
       ASSIGN_OR_RETURN(arrived_at, stream.await_arrival());
+      part_at = Clock::now();
     }
     const uint64_t before = stream.bytes_read();
     RETURN_IF_ERROR(stream.read(message.header, &message.payload));

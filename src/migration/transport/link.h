@@ -75,6 +75,7 @@ class Link final : public Carrier {
   std::atomic<uint64_t> bytes_sent_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
   std::atomic<bool> lossy_path_ = false;
+  std::atomic<Instant> part_came_at_{};  // Of a long message, by the control lane.
   Notifier control_wanted_;
   Notifier bulk_wanted_;
   Notifier closing_;

@@ -65,6 +65,8 @@ Status Stream::diagnose() const {
   }
   ERR_clear_error();
   if (cause == EINTR) return ok();
+  if (cause == EAGAIN && wait_from_ != nullptr && Clock::now() < wait_from_->load() + patience_)
+    return ok();
   if (cause == EAGAIN || cause == ETIMEDOUT)
     return error(Code::kDeadlineExceeded, "nothing moved for {}", format_duration(patience_));
   return error(Code::kUnavailable, "{}",
@@ -116,6 +118,18 @@ Result<std::optional<Duration>> Stream::await_arrival() {
   timespec time{};
   std::memcpy(&time, control.data() + CMSG_LEN(0), sizeof time);
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+void Stream::on_bytes(std::function<void()> callback) {
+  on_bytes_ = std::move(callback);
+  BIO* const socket = session_ != nullptr ? SSL_get_rbio(session_) : BIO_next(chain_.get());
+  BIO_set_callback_arg(socket, reinterpret_cast<char*>(this));
+  BIO_set_callback_ex(
+      socket, [](BIO* bio, int call, const char*, size_t, int, long, int result, size_t*) -> long {
+        if (call == (BIO_CB_READ | BIO_CB_RETURN) && result > 0)
+          reinterpret_cast<Stream*>(BIO_get_callback_arg(bio))->on_bytes_();
+        return result;
+      });
 }
 
 Status Stream::read(google::protobuf::Message& header, Payload* payload) {

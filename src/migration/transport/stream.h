@@ -2,6 +2,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -48,6 +49,10 @@ class Stream {
   Result<std::optional<Duration>> await_arrival();
   // `callback` is called whenever some bytes have been read, also in the middle of a message.
   void on_progress(std::function<void()> callback) { on_progress_ = std::move(callback); }
+  // Likewise, but for bytes from the socket, of which TLS may need many before it gives any.
+  void on_bytes(std::function<void()> callback);
+  // A read is out of patience only if that long has passed since this instant too.
+  void wait_from(const std::atomic<Instant>& instant) { wait_from_ = &instant; }
   // A stream has an allowance of its own until it is told its peer's. Call this before any message.
   void draw_on(const std::shared_ptr<Allowance>& allowance) { claims_.emplace(allowance); }
   uint64_t bytes_read() const { return bytes_read_; }
@@ -88,6 +93,8 @@ class Stream {
   uint64_t bytes_read_ = 0;
   bool stamps_arrivals_ = false;
   std::function<void()> on_progress_;
+  std::function<void()> on_bytes_;
+  const std::atomic<Instant>* wait_from_ = nullptr;
 };
 
 }  // namespace caravan

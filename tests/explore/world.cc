@@ -187,6 +187,7 @@ void World::carry_out(Host<DestinationProtocol>& host, const Effect& effect, Gue
                    if (lent.standing == Standing::kLent && lent.memory.loan == borrow.loan &&
                        lent.memory.version != memory.version && !copy.killed)
                      violation_ = "P1: a guest is handed over with other memory than the source's";
+                   copy.lease_end = {};  // The last loan's does not count for this one.
                    copy.running = !copy.killed;
                    report(Audited{guest});
                  },

@@ -50,3 +50,9 @@ The two seeds now have waits of 2.5 s.
 
 Range seed 9083, as a post-copy, once reported 1,051 ms where a client waited 1,690. That draw has passed since 42842d5, and we did not find its cause.
 No [fresh draw](endings.md#the-whole-range) has shown a figure that was too short since.
+
+## A frozen destination was not counted while its lease lasted
+
+**How it showed.** `Stall.BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds` failed once [heartbeats were paced](bug-narrow-paths.md), since the lease then outlasted both of its freezes. The figure left out a freeze of 800 ms.
+
+**Cause and fix.** Unless a request had come meanwhile, the destination counted only the time after the lease. It now counts any time of over 200 ms for which its agent has stood still, since no reply can leave then. This changes only the report.

@@ -9,6 +9,8 @@ namespace {
 
 // An agent that is not held up itself sees within this time what a guest has done.
 constexpr Duration kMoment = 2 * kTickInterval;
+// One that has not looked for this long has stood still, and no reply can have left meanwhile.
+constexpr Duration kStandstill = kShortestLease / 2;
 
 void describe(Span wait, Instant now, wire::Waits::Span& described) {
   described.set_began_us_ago((now - wait.since) / 1us);
@@ -23,6 +25,7 @@ void Waits::look(Instant now, std::optional<Instant> hindered_since, bool reply)
   const Instant noticed_at = now - looked_at_ > kMoment ? looked_at_ : now;
   looked_at_ = now;
   if (hindrance_ && hindrance_->until < noticed_at - kMoment) hindrance_.reset();
+  if (now - noticed_at > kStandstill) note({noticed_at, now});
   if (hindrance_ && hindrance_->until == kNever && !hindered_since) {
     hindrance_->until = now;
     note(*hindrance_);

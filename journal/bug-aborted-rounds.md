@@ -24,19 +24,23 @@ The simulator's judge now allows a second leave for a guest once etcd has aborte
 The outcome of a whole group is the migration's own key, which every recovery, every report and the earlier versions take for final. So we did not make each try a round, and that key is still written once.
 
 **The fix.** A source whose lease runs out, and which has no other trouble, *retracts* its leave. That writes `retracted/N` for attempt N if there is no outcome, and a `commit` of attempt N is written only if that key is absent.
-To the copies of that attempt a retraction is an `abort`, and the rules for an aborted round apply. To everybody else the migration is as it was before its leave. Four things keep this safe.
+To the copies of that attempt a retraction is an `abort`, and the rules for an aborted round apply. To everybody else the migration is as it was before its leave. Five things keep this safe.
 
 - A retraction is signed, by a source that has every VM. One that is not signed is turned into an `abort` that is not signed, which ends no copy.
 - Each copy notes its attempt beside it. If a new agent read that from etcd, a forger could end the only copies with the signature of an earlier attempt.
+- An agent of an earlier version looks for no retraction, and may be started in place of the destination's. It would commit copies that the source has long since run on from. So the retraction also changes
+  the destination's key under `open/`, on which every version's `commit` depends, and the next leave changes it back. Such an agent then aborts, and with certificates it puts its copies in quarantine.
 - `Declined` names its attempt. The digests of the next can overtake it, and the source would otherwise take it for the answer to a leave that stands.
 - The destination takes all of a round's copies out of doubt before it rolls any back. A new agent would otherwise take a copy that was rolled back for whole.
 
-**The tests.** `Retries.AWholeGroupThatACutAbortsIsTriedAgain` and those after it, `SourceCommit.Attempts`, and the three tests of a retraction in `signatures_test.cc`. The planted bug is `commit-despite-a-retraction`.
+**The tests.** `Retries.AWholeGroupThatACutAbortsIsTriedAgain` and those after it, `SourceCommit.Attempts`, and the tests of a retraction in `signatures_test.cc`. The planted bug is `commit-despite-a-retraction`.
 `Exploration.OneGuest` must now reach a commit at the second try. Both judges take a retraction for the `abort` of its own attempt, and of no other.
 
 **The cost.** If the destination is frozen or cut off for good just after the leave, the VMs are home as soon as before, but the drain now waits out `--resume-within` before it aborts.
 There is a new key in etcd, two bytes of padding beside each guest now hold its attempt, and `Accept`, `Leave` and `Declined` each have a new field. With an earlier agent at either end the drain aborts as before.
-An agent must not be downgraded in the middle of a commit, since an earlier one does not look for a retraction.
+
+**With a [withdrawn list](bug-parted-at-the-list.md).** A retraction is written only while there is no outcome, and a withdrawal only once the outcome is `commit`. So a late copy of either cannot undo the other.
+A guest [runs ahead](bug-dead-copy-waits-for-etcd.md) only once the migration is in trouble, and then no attempt follows. `Exploration.OneGuest` must reach a withdrawal at the second try, and `Retries.TheListOfASecondAttemptCanBeWithdrawn` has one in the simulator.
 
 ## Two reports
 

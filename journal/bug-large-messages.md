@@ -13,7 +13,6 @@ Digests go in slices of 128 blocks, which take turns with checkpoints. Those of 
 **The tests.** `Links.LetOnlyBriefMessagesPassWhileALargeOneIsPaidFor` and `LargeGuests.NoCheckpointWaitsForAllOfTheDigests`.
 
 **The cost.** `Offer` has a new field by which the source asks for slices, so an agent of the earlier version gets and sends whole digests.
-An offer is still one message, so on a path that itself needs over 3 s to carry it, heartbeats wait behind it.
-That is **still open**, and `KnownDefects.AnOfferThatIsLongOnItsWayDoesNotLoseTheLink` is expected to fail.
+An offer is still one message, and heartbeats wait behind it. That [no longer loses the link](bug-narrow-paths.md).
 
 **Checked.** An independent check only read the fix, and found no way to break it.

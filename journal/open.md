@@ -19,13 +19,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A VM whose process is stopped on the destination after leave stays silent while the source has no etcd**, where P4 allows 5 s ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#still-open)).
    The test is `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd`.
 
-### A drain ends that should go on
-
-1. **A cut or a lapsed lease at the commit of a whole group aborts the drain**, where it should only suspend it. On a slow link a lease can lapse there with no fault. No VM is lost, and `--commit each` tries again
-   ([bug-aborted-rounds.md](bug-aborted-rounds.md)). The test is `Retries.AWholeGroupThatACutAbortsIsTriedAgain`.
-1. **An offer that the path needs over 3 s to carry loses the link**, since heartbeats wait behind it. The drain aborts, and its reason blames the MTU or a frozen agent. An offer has some 400 bytes for each VM, and 32 KiB for each GiB of its templates
-   ([bug-large-messages.md](bug-large-messages.md)). The test is `KnownDefects.AnOfferThatIsLongOnItsWayDoesNotLoseTheLink`.
-
 ### An agent or a host is burdened
 
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
@@ -42,10 +35,8 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
 
-These were found in the work that ended with 09f7980, from which several of our fixes come. We have not tried them on this code.
+This was found in the work that ended with 09f7980, from which several of our fixes come. Two causes [have been mended](bug-narrow-paths.md), and we have not repeated those drains.
 
-- A guest without a loan that waited 2 s after its leave ended the drain, and the reason blamed etcd even if it was the link. A path with a round trip of 1.45 s or more was blamed on the MTU.
-- If the destination restarted before the first link while the source was frozen, the migration was shown as `aborted` and then as `refused`.
 - Of 57 drains whose way back carried 20 to 300 kbit/s, 32 aborted, and 15 were still going after two minutes. On such a way back the link was lost again and again with no fault.
 
 ## Limits

@@ -46,7 +46,8 @@
 //   migrations/ID/ending      api::Migration, if a quarantine keeps it open after its end
 //   migrations/ID/kept        the VMs of which the destination still has copies, a line each, if it
 //                             has put any in quarantine
-//   open/HOST/ID              "source" or "destination", until it is closed
+//   open/HOST/ID              "source" or "destination", until it is closed. The destination's
+//                             is "retracted" from a retraction until the next leave
 //   moving/ID                 there from the commit until its VMs' own keys are up to date
 //   claims/HOST/ID            when it started, for as long as that host may need its keys
 //
@@ -152,5 +153,6 @@ inline constexpr const char* kCommit = "commit";
 inline constexpr const char* kAbort = "abort";
 inline constexpr const char* kSource = "source";
 inline constexpr const char* kDestination = "destination";
+inline constexpr const char* kRetracted = "retracted";
 
 }  // namespace caravan::keys

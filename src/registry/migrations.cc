@@ -143,15 +143,19 @@ Transaction commit_by(const Incarnation& self, const char* end, const std::strin
   return commit;
 }
 
-// A delayed copy of it must not erase the leave of the next attempt.
-Transaction retraction_by(const Incarnation& self, const std::string& id, uint32_t attempt,
+// A delayed copy of it must not erase the leave of the next attempt. An agent of an earlier version
+// looks for no retraction, but cannot commit unless etcd calls its host the destination.
+Transaction retraction_by(const Incarnation& self, const api::Migration& status, uint32_t attempt,
                           const std::string& signature) {
+  const std::string& id = status.id();
   const KeyRange key = KeyRange::only(keys::retracted(id, attempt));
   Transaction retraction = abort_of(id);
   retraction.conditions.push_back(is_current(self));
   retraction.conditions.push_back(Condition::equals(keys::open(self.host, id), keys::kSource));
   retraction.conditions.push_back(Condition::absent(key));
-  retraction.writes = {{key.begin, signature}, Write::erase(keys::leave(id))};
+  retraction.writes = {{key.begin, signature},
+                       Write::erase(keys::leave(id)),
+                       {keys::open(status.destination(), id), keys::kRetracted}};
   retraction.reads.push_back({key});
   return retraction;
 }
@@ -256,11 +260,14 @@ Status Registry::probe(const Incarnation& self, const std::string& id) {
   return write_for(*store_, id, {.writes = {{keys::probed(self.host), ""}}});
 }
 
-Status Registry::record_leave(const Incarnation& self, const std::string& id, uint32_t attempt) {
+Status Registry::record_leave(const Incarnation& self, const records::Migration& move,
+                              uint32_t attempt) {
+  const std::string& id = move.status().id();
   return write_for(*store_, id,
                    {.conditions = {Condition::equals(keys::open(self.host, id), keys::kSource),
                                    Condition::absent(KeyRange::only(keys::retracted(id, attempt)))},
-                    .writes = {{keys::leave(id), ""}}});
+                    .writes = {{keys::leave(id), ""},
+                               {keys::open(move.status().destination(), id), keys::kDestination}}});
 }
 
 Result<Outcome> Registry::decide(const Incarnation& self, const std::string& id, Outcome proposal) {
@@ -286,7 +293,7 @@ Result<std::optional<Outcome>> Registry::settle_attempt(const Incarnation& self,
   ASSIGN_OR_RETURN(const auto after,
                    store_->transact(proposal == Outcome::kCommit
                                         ? commit_by(self, keys::kDestination, id, attempt)
-                                        : retraction_by(self, id, attempt, signature)));
+                                        : retraction_by(self, move.status(), attempt, signature)));
   if (!after.has(keys::group(id))) return forgotten(self, id);
   if (const std::optional<Outcome> outcome = outcome_in(after, id)) return outcome;
   const Snapshot::Entry* const retraction = after.find(keys::retracted(id, attempt));
@@ -356,9 +363,10 @@ Status Registry::record_kept(const Incarnation& destination, const std::string& 
   const KeyRange open = KeyRange::only(keys::open(destination.host, id));
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot now, store_->read({key, open}));
-    if (!now.has(open.begin, keys::kDestination)) return true;
+    const std::string end(now.value_of(open.begin));
+    if (end != keys::kDestination && end != keys::kRetracted) return true;
     return try_write(*store_, {.conditions = {Condition::not_written_since(key, now.revision),
-                                              Condition::equals(open.begin, keys::kDestination)},
+                                              Condition::equals(open.begin, end)},
                                .writes = {{key.begin, absl::StrJoin(vms, "\n")}}});
   });
 }

@@ -72,8 +72,10 @@ TEST(Permissions, AllowWhatAgentsDoAndNothingToAnotherHost) {
   must(as_a.add_vms(a, vms));
   must(as_a.cordon("a", "ada"));
   must(as_a.open_migration(a, move));
-  must(as_a.record_leave(a, "m1"));
-  ASSERT_EQ(must(as_b.decide(b, "m1", Outcome::kCommit)), Outcome::kCommit);
+  must(as_a.record_leave(a, move, 0));
+  must(as_a.settle_attempt(a, move, Outcome::kAbort, "", 0));
+  must(as_a.record_leave(a, move, 1));
+  ASSERT_EQ(must(as_b.settle_attempt(b, move, Outcome::kCommit, "", 1)), Outcome::kCommit);
   must(as_a.list_arrivals(a, move, {}));
   const std::vector<records::Vm> back = must(as_a.take_back(a, move, {&vms[0].name(), 1}));
   must(as_a.give_word(a, "m1", word_of({vms[0].name()})));

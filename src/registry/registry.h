@@ -199,7 +199,7 @@ class Registry {
   // the migration has no record.
   Status probe(const Incarnation& self, const std::string& id);
   // The same, before the source gives leave, and so that its next agent knows that it may have.
-  Status record_leave(const Incarnation& self, const std::string& id, uint32_t attempt = 0);
+  Status record_leave(const Incarnation& self, const records::Migration& move, uint32_t attempt);
   // The commit point. Writes `proposal` unless an outcome is already there, and returns the outcome
   // that stands. This, and never a read, is how doubt is settled. A migration with no record can
   // only abort, and `self` can commit only while it is the destination's latest incarnation: a

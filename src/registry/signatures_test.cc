@@ -148,14 +148,14 @@ TEST_F(SignaturesTest, ARetractionStopsTheCommitOfItsOwnAttemptAlone) {
     return must(on_a_.settle_attempt(self_, move_, Outcome::kAbort,
                                      Signatures(a_).retraction(move_, 0), 0));
   };
-  must(on_a_.record_leave(self_, "m1", 0));
+  must(on_a_.record_leave(self_, move_, 0));
   EXPECT_EQ(retract(), std::nullopt);
-  must(on_a_.record_leave(self_, "m1", 0));  // A delayed copy.
+  must(on_a_.record_leave(self_, move_, 0));  // A delayed copy.
   EXPECT_FALSE(must(on_a_.migration("m1")).leave);
   EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 0)), std::nullopt);
   EXPECT_TRUE(must(on_b.is_abort_signed(move_, 0)));
 
-  must(on_a_.record_leave(self_, "m1", 1));
+  must(on_a_.record_leave(self_, move_, 1));
   EXPECT_EQ(retract(), std::nullopt);  // Likewise.
   EXPECT_TRUE(must(on_a_.migration("m1")).leave);
   EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 1)), Outcome::kCommit);
@@ -167,6 +167,16 @@ TEST_F(SignaturesTest, AndIsOnlyAnUnsignedAbortToAnyOther) {
   put(keys::retracted("m1", 1), Signatures(a_).retraction(move_, 0));
   EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 1)), Outcome::kAbort);
   EXPECT_FALSE(must(on_b.is_abort_signed(move_, 1)));
+}
+
+// Such an agent may be started in place of the one that took the leave. It looks for no retraction,
+// and so is like one that looks for that of another attempt.
+TEST_F(SignaturesTest, ARetractionStopsTheCommitOfAnEarlierVersionToo) {
+  Registry on_b(store_, b_);
+  const Incarnation b = must(on_b.register_host(host_at("b", "192.0.2.2:7400")));
+  must(on_a_.settle_attempt(self_, move_, Outcome::kAbort, Signatures(a_).retraction(move_, 0), 0));
+  must(on_a_.record_leave(self_, move_, 0));  // A delayed copy.
+  EXPECT_EQ(must(on_b.settle_doubt(b, "m1", Outcome::kCommit, "", 7)), Outcome::kAbort);
 }
 
 TEST_F(SignaturesTest, ASourceCannotConcedeOnALeaveThatItHasRetracted) {

@@ -96,13 +96,14 @@ std::set<std::string> explore(Scope scope) {
 using testing::IsSupersetOf;
 
 TEST(Exploration, OneGuest) {
-  EXPECT_THAT(explore({.guests = 1,
-                       .start = Start::kReady,
-                       .faults = 2,
-                       .writes = 1,
-                       .parts_stand_still = false}),
-              IsSupersetOf({"committed", "committed at the second try", "taken back",
-                            "aborted in etcd", "aborted alone", "quarantined"}));
+  EXPECT_THAT(
+      explore({.guests = 1,
+               .start = Start::kReady,
+               .faults = 2,
+               .writes = 1,
+               .parts_stand_still = false}),
+      IsSupersetOf({"committed", "committed at the second try", "withdrawn at the second try",
+                    "taken back", "aborted in etcd", "aborted alone", "quarantined"}));
 }
 
 TEST(Exploration, TwoGuestsThatCommitTogether) {

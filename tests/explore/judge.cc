@@ -153,6 +153,8 @@ std::string World::ending() const {
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
     return leave_revoked_ ? "committed at the second try" : "committed";
+  if (any([](const Keys& keys) { return keys.withdrawn && keys.retractions > 0; }))
+    return "withdrawn at the second try";
   if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
   if (any([](const Keys& keys) { return keys.outcome.has_value(); })) return "aborted in etcd";
   return "aborted alone";

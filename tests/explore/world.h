@@ -92,7 +92,7 @@ struct Keys {
   std::array<std::optional<Word>, 2> words;  // By host.
   bool closed = false;
   std::optional<Guests> withdrawn;  // What was on the list that the destination tried to erase.
-  uint16_t retractions = 0;  // The attempts below this have had their leave retracted.
+  uint16_t retractions = 0;         // The attempts below this have had their leave retracted.
 };
 
 struct Etcd {

@@ -152,6 +152,32 @@ TEST_F(Retries, ButItCommitsOnThatOfTheNextAttemptIfTheSourceHasDied) {
   source.restart();
 }
 
+TEST_F(Retries, TheListOfASecondAttemptCanBeWithdrawn) {
+  start_and_hold_leave();
+  ASSERT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  release();
+  ASSERT_TRUE(world.await([&] { return count(Kind::kLeave) == 2; }, 10s, 10us));
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 2s, 1us));
+  world.kill(copy(vms[0], destination));
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_THAT(move->ending->committed_vms(), testing::IsEmpty());
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
+TEST_F(Retries, AGuestThatDiesWithARetractedLeaveEndsTheMigration) {
+  ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
+  world.kill(copy(vms[0], destination));
+  cut_link(0);
+  world.scheduler.sleep(1s);
+  EXPECT_TRUE(write(vms[1], 0));
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_TRUE(world.await([&] { return destination.copies(&Copy::alive).empty(); }, 5s));
+  for (const std::string& vm : vms) EXPECT_TRUE(read(vm, 0));
+}
+
 TEST_F(Retries, AttemptsThatAreRetractedOneAfterAnotherAreNoProgress) {
   Time late_until{};
   uint32_t attempts = 0;

@@ -27,7 +27,7 @@ class Answerer {
   Result<Event> operator()(const Record& record) const {
     return unless_refused(
         record.round.number == 0
-            ? host_.registry.record_leave(host_.self, id_of(record.round), record.round.attempt)
+            ? host_.registry.record_leave(host_.self, whole_, record.round.attempt)
             : host_.registry.open_migration(host_.self, record_of(record.round)),
         Recorded{record.round.number});
   }

@@ -18,6 +18,11 @@ One more note, `runs_ahead`, tells a new agent to let it go on, and says that it
 Until the round is settled, `vm list` may give the VM to the destination, and its clients find it at its old address. If the VM is on the list, and the destination fails before its refusal is in etcd,
 the VM is stopped and put in quarantine when the migration ends. `vm revive` runs it again with nothing lost.
 
+## A copy that ran ahead and died stayed in quarantine
+
+Seed 7365 found it. The VM had died on both hosts, and the source kept what was left in quarantine for good, where it could not be revived and stood in the way of a drain. A lent copy is kept there without a process because it is whole,
+and one that has run ahead is not. It is now freed like any other dead copy. The test is `RunningAhead.NorIsItKeptInQuarantineThen`. This cost nothing.
+
 ## Still open
 
 A process that is only stopped there still waits for the source to reach etcd. Its copy is whole, and may yet be continued and taken over. To run the source's too, the destination would

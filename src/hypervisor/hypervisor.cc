@@ -172,10 +172,10 @@ void Hypervisor::tick() {
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
   merger_.take_on(select(TemplateMerger::is_due));
   // A lent copy in quarantine is whole even if it can get no process, so that is left to an
-  // operator.
+  // operator. One that has run ahead is not.
   const auto is_lost = [](const Vm& vm) {
-    const bool spare =
-        vm.activity == Activity::kQuarantined && vm.metadata().standing != Standing::kLent;
+    const bool spare = vm.activity == Activity::kQuarantined &&
+                       (vm.metadata().standing != Standing::kLent || vm.metadata().runs_ahead);
     return !vm.alive() && !vm.outlives_process() && (vm.idle() || spare);
   };
   for (const auto& vm : select(is_lost)) destroy(*vm);

@@ -75,6 +75,17 @@ TEST_F(RunningAhead, ItGetsNoNewProcessIfItDiesToo) {
   EXPECT_TRUE(live_on(source, {vms[1]}, 5s));
 }
 
+TEST_F(RunningAhead, NorIsItKeptInQuarantineThen) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_after_leave({&source}));
+  world.kill(copy(vms[0], source));
+  destination.crash();
+  --etcd_cuts(source);
+  EXPECT_TRUE(live_on(source, {vms[1]}, 5s));
+  destination.restart();
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  EXPECT_TRUE(world.await([&] { return !source.agent().hypervisor().find(vms[0]); }, 5s, 10ms));
+}
+
 TEST_F(RunningAhead, AGuestThatIsRefusedDoesNotWaitEither) {
   options.set_commit_each(true);
   start({vms[0]}, Options::POSTCOPY);

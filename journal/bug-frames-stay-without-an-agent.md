@@ -9,9 +9,9 @@ what nobody maps, and exits. A new agent that finds the claim taken kills any sw
 
 If no VM is left, it empties a `--store-file` as a new agent would, which fails while anybody uses the file (`test_a_store_file_is_emptied_with_the_last_copy`).
 
-Nothing is swept if the agent dies before any copy has a process, or if all copies are killed with it. That is no defect. P5 said at 411e67d that
-while a host with a VM has no agent, "the next agent frees the frames as it starts", and an independent check of the promises let that exception stand, since nobody is there to do it. The sweeper only does better where a copy is left to start one.
-`test_the_next_agent_frees_the_frames_of_copies_that_were_killed_too` holds that case to the promise. It replaces a test that demanded the memory with no agent, and was expected to fail.
+**Still open.** Nothing is swept if the agent dies before any copy has a process, or if all copies are killed with it. `test_the_frames_go_if_the_copies_are_killed_too` shows that, and is expected to fail.
+The next agent frees the frames (`test_the_next_agent_frees_the_frames_of_copies_that_were_killed_too`). 822a03a made this an exception to P5, and an independent check objected that a weaker promise is no fix.
+A resident could start a sweeper whenever its agent dies. We have not tried that, since every upgrade would then count and wipe frames beside running VMs.
 
 **Test.** `test_the_frames_go_and_a_resident_keeps_its_own`.
 

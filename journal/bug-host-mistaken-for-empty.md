@@ -35,4 +35,9 @@ In another namespace of processes such a guest shows only by its port. So an age
 
 **What it cost.** A guest has one more descriptor and three more locks. A new host can be kept waiting by an abandoned guest of 411e67d that is another cluster's.
 
+**An independent tester** found two ways round this, in each of which the host was called empty. The marks were made from the text of the authority's certificate, which `certs renew --authority` changes.
+They are now made from its public key. And an agent whose token from etcd found nothing looked further only if it saw marks, which VMs of dea13de and 411e67d do not bear. It now always does, and so finds them by their log, or does not start.
+The case `authority` of `test_a_host_that_has_lost_a_token_which_it_cannot_work_out_keeps_its_vms`, and `test_an_agent_does_not_start_beside_an_old_vm_that_may_be_its_own`, fail at cf8aa36.
+The cost is two more looks through `/proc` as an empty host starts, and that another cluster's abandoned old guest can keep any empty host of its name and IP address waiting.
+
 **What cannot be mended.** An agent that has lost the token twice over, and has another folder, another address and another etcd as well, has nothing in common with its host that a host of another cluster might not have.

@@ -27,4 +27,4 @@ The roll repeats the call while it waits, and ends the sentinel when it has deci
 **Tests.** `test_without_systemd_a_crash_is_not_taken_for_the_reboot` and `test_nor_are_crashes_during_the_hook`, which fail at dea13de, and `test_a_loss_of_power_after_a_crash_is_the_reboot`.
 
 **Cost.** The API has one more call. A test that stands in for a reboot must kill the agent's process group, and not the agent alone. The sentinel of a roll that was cancelled, or whose hook failed, stays for a day.
-An agent of 411e67d starts none, so if the hook upgrades it, a crash of the new agent before the hook's end is judged as before.
+No agent from before 822a03a starts one, be it of dea13de or of 411e67d. So if the hook upgrades such an agent, a crash of the new agent before the hook's end is judged as before.

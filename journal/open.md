@@ -9,8 +9,10 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
    and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
-1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and keep an agent that has a new state folder or address from starting ([bug-forged-host-keys.md](bug-forged-host-keys.md)). Only a later etcd mends that
+1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
+1. **Somebody who can forge a host's record can make its agent exit, or keep it from starting.** Our fix let a replaced machine take its name back, so that part of it was undone
+   ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)). The test is `test_nor_does_one_that_comes_with_a_forged_record`.
 1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
    ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 
@@ -21,6 +23,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### An agent or a host is burdened
 
+1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper
+   ([bug-frames-stay-without-an-agent.md](bug-frames-stay-without-an-agent.md)). The test is `test_the_frames_go_if_the_copies_are_killed_too`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
 

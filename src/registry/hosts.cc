@@ -58,22 +58,13 @@ std::vector<KeyRange> keys_of_name(const std::string& host) {
   return ranges;
 }
 
-Result<HostEntry> predecessor_in(const Snapshot& snapshot, const std::string& name,
-                                 Registry::Records believed, const Security& security) {
-  ASSIGN_OR_RETURN(HostEntry entry, host_in(snapshot, name));
-  if (believed == Registry::Records::kAny ||
-      Signatures(security).is_host_record(snapshot.value_of(keys::host_signature(name)), name,
-                                          snapshot.value_of(keys::host_record(name))))
-    return entry;
-  return damaged(keys::host_record(name), invalid("no agent of that host has signed it"));
-}
-
 // Ends the life of the agent before `host`, if that is allowed. A record that is damaged keeps
 // nobody out, so starting the agent again repairs it.
-Status displace_predecessor(Store& store, const Snapshot& snapshot,
-                            const Result<HostEntry>& earlier, const records::Host& host) {
+Status displace_predecessor(Store& store, const Snapshot& snapshot, const records::Host& host) {
   const Snapshot::Entry* const alive = snapshot.find(keys::alive(host.name()));
-  if (alive == nullptr) return ok();
+  // No agent writes one without a lease.
+  if (alive == nullptr || alive->lease == LeaseId::kNone) return ok();
+  const Result<HostEntry> earlier = host_in(snapshot, host.name());
   // Two agents cannot listen on one address, so one that had ours is gone.
   if (earlier.ok() && earlier->record.api_address() != host.api_address()) {
     return error(Code::kAlreadyExists,
@@ -81,8 +72,8 @@ Status displace_predecessor(Store& store, const Snapshot& snapshot,
                  "and allow {} s for its lease to end",
                  host.name(), earlier->record.api_address(), kAliveTtl.count());
   }
-  // A forged key may have no lease, or one that this host may not end, and is written over anyway.
-  if (alive->lease != LeaseId::kNone) store.revoke_lease(alive->lease).IgnoreError();
+  // A forged key may have a lease that this host may not end, and is written over anyway.
+  store.revoke_lease(alive->lease).IgnoreError();
   return ok();
 }
 
@@ -137,6 +128,7 @@ class Registry::Leases {
   struct Tenure {
     LeaseId lease = LeaseId::kNone;  // The one that its `alive` key was last seen to have.
     std::string record;
+    std::string address;
     Revision since = Revision::kNone;
     std::shared_ptr<const Credentials> signed_with;
 
@@ -148,6 +140,17 @@ class Registry::Leases {
       all.push_back({keys::host_signature(self.host), signatures.host_record(record)});
       all.push_back({keys::taken(self.host), signatures.takeover(self.host, since)});
       return all;
+    }
+
+    // After a restore of etcd, another machine's agent can be given the same number.
+    Status check_held(const Incarnation& self, const Snapshot& snapshot) const {
+      RETURN_IF_ERROR(check_current(self, snapshot));
+      const Result<HostEntry> holder = host_in(snapshot, self.host);
+      if (record.empty() || !holder.ok() || holder->record.incarnation() != self.number ||
+          holder->record.api_address() == address)
+        return ok();
+      return error(Code::kAborted, "another agent has taken over host '{}', at {}", self.host,
+                   holder->record.api_address());
     }
   };
 
@@ -171,19 +174,18 @@ Registry::Registry(std::shared_ptr<Store> store, std::shared_ptr<Keyring> securi
       security_(std::move(security)),
       leases_(std::make_shared<Leases>()) {}
 
-Result<Incarnation> Registry::register_host(records::Host host, Records believed) {
+Result<Incarnation> Registry::register_host(records::Host host) {
   RETURN_IF_ERROR(validate(host, keys::host_record(host.name())));
   Incarnation self{host.name()};
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store_->read(keys_of_name(self.host)));
-    RETURN_IF_ERROR(displace_predecessor(
-        *store_, before, predecessor_in(before, self.host, believed, security_), host));
+    RETURN_IF_ERROR(displace_predecessor(*store_, before, host));
     self.number = incarnation_in(before, self.host) + 1;
     host.set_incarnation(self.number);
 
     ASSIGN_OR_RETURN(const LeaseId lease, store_->grant_lease(kAliveTtl));
-    const Leases::Tenure tenure{lease, host.SerializeAsString(), before.revision,
-                                security_ ? security_->credentials() : nullptr};
+    const Leases::Tenure tenure{lease, host.SerializeAsString(), host.api_address(),
+                                before.revision, security_ ? security_->credentials() : nullptr};
     Transaction claim = revival(self.host, lease, before.revision);
     claim.conditions.push_back(Condition::not_written_since(
         KeyRange::only(keys::incarnation(self.host)), before.revision));
@@ -198,7 +200,12 @@ Result<Incarnation> Registry::register_host(records::Host host, Records believed
 
 Result<HostEntry> Registry::predecessor(const std::string& name, Records believed) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store_->glance(keys_of_name(name)));
-  return predecessor_in(snapshot, name, believed, security_);
+  ASSIGN_OR_RETURN(HostEntry entry, host_in(snapshot, name));
+  if (believed == Records::kAny ||
+      Signatures(security_).is_host_record(snapshot.value_of(keys::host_signature(name)), name,
+                                           snapshot.value_of(keys::host_record(name))))
+    return entry;
+  return damaged(keys::host_record(name), invalid("no agent of that host has signed it"));
 }
 
 Status Registry::keep_alive(const Incarnation& self) {
@@ -215,7 +222,7 @@ Status Registry::keep_alive(const Incarnation& self) {
   Transaction write = revival(self.host, lease);
   write.conditions.push_back(is_current(self));
   ASSIGN_OR_RETURN(const auto after, store_->transact(write));
-  const Status current = check_current(self, after);
+  const Status current = tenure.check_held(self, after);
   if (absl::IsAborted(current) && tenure.signed_with) return defend_name(self);
   RETURN_IF_ERROR(current);
   // Not always `lease`: an earlier call that seemed to fail may have written the key.
@@ -229,14 +236,16 @@ Status Registry::defend_name(const Incarnation& self) {
   const bool signs_anew = tenure.signed_with && tenure.signed_with != security_->credentials();
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store_->read(keys_of_name(self.host)));
-    const Status current = check_current(self, before);
+    const Status current = tenure.check_held(self, before);
+    // Every successor writes a record and every deletion erases it, whether or not its signature
+    // can be checked.
     const bool forged = tenure.signed_with && absl::IsAborted(current) &&
+                        before.has(keys::host_record(self.host), tenure.record) &&
                         !Signatures(security_).is_takeover_since(
                             before.value_of(keys::taken(self.host)), self.host, tenure.since);
     if (!forged) RETURN_IF_ERROR(current);
     if (!forged && !signs_anew) return true;
-    // A namesake that has got in meanwhile has the `alive` key, and must find that its lease is
-    // gone.
+    // If a forger has put this record back over a successor's, that must find its lease gone.
     const LeaseId other = lease_in(before, self.host);
     if (forged && other != LeaseId::kNone) store_->revoke_lease(other).IgnoreError();
     ASSIGN_OR_RETURN(tenure.lease, store_->grant_lease(kAliveTtl));

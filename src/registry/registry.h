@@ -82,15 +82,16 @@ class Registry {
 
   // Hosts.
 
-  // An agent of an earlier release did not sign its record.
-  enum class Records { kAny, kSigned };
   // Takes the next incarnation of the host's name. ALREADY_EXISTS while an agent at another address
   // is alive under it.
-  Result<Incarnation> register_host(records::Host host, Records believed = Records::kAny);
+  Result<Incarnation> register_host(records::Host host);
+  // An agent of an earlier release did not sign its record.
+  enum class Records { kAny, kSigned };
   // The host's last agent, for its next. A record that is not believed counts as damaged.
   Result<HostEntry> predecessor(const std::string& name, Records believed);
-  // The agent calls this every kAliveInterval. ABORTED tells it that it has been replaced, by
-  // somebody who has signed that. If it was anybody else, this takes the name back.
+  // The agent calls this every kAliveInterval. ABORTED tells it that it has been replaced or
+  // deleted. It takes the name back only if the host's record is still its own, and nobody entitled
+  // to has signed a takeover.
   static constexpr Duration kAliveInterval = 1500ms;
   Status keep_alive(const Incarnation& self);
   Status defend_name(const Incarnation& self);  // The same, without trusting to its lease.
@@ -162,6 +163,10 @@ class Registry {
                                                         std::span<const records::Vm> vms);
   // Signs anew the valid tombstones of these operators, before they are revoked. Gives their VMs.
   Result<std::vector<records::Vm>> countersign_tombstones(const std::set<std::string>& operators);
+  // A machine that takes over a name cannot tell whether the tombstones that it finds have been
+  // obeyed, since the machine before it may return. This notes them, for all of its agents.
+  Status inherit_tombstones(const std::string& host);
+  Result<std::set<VmId>> inherited_tombstones(const std::string& host);
   Status clear_tombstones(const std::string& host, std::span<const VmId> ids);
   // By uid. A revival counts only if its host has shown that it knows the VM's, if there is one.
   using Secrets = std::map<uint64_t, std::string>;

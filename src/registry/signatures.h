@@ -10,8 +10,8 @@
 //   abort      the destination's copies  the move                       a source that has every VM
 //   retraction those of one attempt      the move and the attempt       likewise
 //
-// Likewise an agent gives up its host's name only to an operator, or another agent of that host,
-// who has signed that they took it later.
+// Likewise an agent whose record is intact gives up its host's name only to an operator, or another
+// agent of that host, who has signed that they took it later.
 //
 // None of them ever ceases to be true, so it does no harm to replay one. A forger can choose what a
 // host reads, so a host signs only what it knows from its own guests.

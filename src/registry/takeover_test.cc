@@ -16,8 +16,7 @@ class TakeoverTest : public testing::Test {
   }
 
   Result<Incarnation> start_namesake() {
-    return Registry(store_, a_)
-        .register_host(host_at("a", "192.0.2.2:7400"), Registry::Records::kSigned);
+    return Registry(store_, a_).register_host(host_at("a", "192.0.2.2:7400"));
   }
 
   TestAuthority authority_;
@@ -62,8 +61,30 @@ TEST_F(TakeoverTest, OfTwoAgentsBetweenWhichAForgerComesTheEarlierEnds) {
   Registry later(store_, a_);
   const Incarnation successor = must(later.register_host(host_at("a", "192.0.2.2:7400")));
   put(keys::taken("a"), "");
-  ASSERT_TRUE(on_a_.keep_alive(self_).ok());
+  EXPECT_EQ(on_a_.keep_alive(self_).code(), Code::kAborted);
   EXPECT_TRUE(later.keep_alive(successor).ok());
+}
+
+TEST_F(TakeoverTest, ASuccessorKeepsTheNameThoughEtcdsRevisionHasGoneBack) {
+  store_->advance(1min);
+  ASSERT_TRUE(start_namesake().ok());
+  put(keys::taken("a"), Signatures(a_).takeover("a", Revision::kNone));
+  EXPECT_EQ(on_a_.keep_alive(self_).code(), Code::kAborted);
+}
+
+TEST_F(TakeoverTest, AndThoughItHasBeenGivenTheSameNumber) {
+  store_->advance(1min);
+  put(keys::incarnation("a"), "0");
+  ASSERT_EQ(must(start_namesake()).number, self_.number);
+  EXPECT_EQ(on_a_.keep_alive(self_).code(), Code::kAborted);
+}
+
+TEST_F(TakeoverTest, AHostStaysDeletedThoughItsOperatorIsRevoked) {
+  const Security revoked = authority_.of_operator();
+  store_->advance(1min);
+  Registry deleter(store_, revoked);
+  must(deleter.remove_host(must(deleter.seize_host("a"))));
+  ASSERT_TRUE(a_->offer_revocations(authority_.revoke(revoked)));
   EXPECT_EQ(on_a_.keep_alive(self_).code(), Code::kAborted);
 }
 

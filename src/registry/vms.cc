@@ -289,6 +289,24 @@ Result<std::vector<records::Vm>> Registry::countersign_tombstones(
   return vms;
 }
 
+Status Registry::inherit_tombstones(const std::string& host) {
+  ASSIGN_OR_RETURN(const std::vector<VmId> ids, tombstones_of(host));
+  if (ids.empty()) return ok();
+  std::string uids;
+  for (const VmId id : ids) uids += fmt::format("{} ", raw(id));
+  return store_->transact({.writes = {{keys::inherited(host), uids}}}).status();
+}
+
+Result<std::set<VmId>> Registry::inherited_tombstones(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::only(keys::inherited(host))}));
+  const std::string uids = snapshot.value_of(keys::inherited(host));
+  std::set<VmId> ids;
+  for (const absl::string_view text : absl::StrSplit(uids, ' ')) {
+    if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.insert(VmId{uid});
+  }
+  return ids;
+}
+
 Status Registry::clear_tombstones(const std::string& host, std::span<const VmId> ids) {
   for (const auto batch : batches_of(ids, Transaction::kMaxOperations)) {
     Transaction erasure;

@@ -1,4 +1,4 @@
-"""No key of a host's makes its agent exit or keeps it from starting, unless it is duly signed.
+"""Forged keys of a host's do not end its agent or keep it out, unless they pass for a successor's.
 
 The forger has an operator's certificate for etcd alone, which stands for a nested transaction.
 """
@@ -7,6 +7,7 @@ import pytest
 from harness import GuestClient, apply_herd, wait_until
 from harness.intruder import etcdctl, put, record_at
 from test_forged_endings import restart, value_of
+from test_known_defects import known_defect, promise
 
 
 @pytest.fixture
@@ -43,6 +44,20 @@ def test_a_forged_incarnation_does_not_end_an_agent(cluster, a, number):
         "the agent to find out",
     )
     assert_works(cluster, a)
+
+
+@known_defect("a successor of an earlier release writes the same")
+def test_nor_does_one_that_comes_with_a_forged_record(cluster, a):
+    record = 'name: "a" api_address: "127.0.0.1:1" incarnation: 2'
+    forge(cluster, "hosts/a/record", record, "records.Host")
+    forge(cluster, "hosts/a/incarnation", b"2")
+    a.ended_on_purpose = True
+    end_leases(cluster)
+    wait_until(
+        lambda: not a.running() or value_of(cluster, "hosts/a/incarnation") == b"1\n",
+        "the agent to find out",
+    )
+    promise(a.running(), "the agent has exited")
 
 
 def test_a_sign_of_life_without_a_lease_keeps_no_agent_out(cluster, a):

@@ -27,7 +27,7 @@ def change_folder(host):
     set_flag(host, "--state-dir", host.state_dir)
 
 
-@pytest.mark.parametrize("changed", [None, "--listen", "--etcd"])
+@pytest.mark.parametrize("changed", [None, "--listen", "--etcd", "authority"])
 def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_keeps_its_vms(cluster, changed):
     a = add_host(cluster)
     vm = create(cluster, "x")
@@ -38,6 +38,8 @@ def test_a_host_that_has_lost_a_token_which_it_cannot_work_out_keeps_its_vms(clu
         set_flag(a, "--listen", free_address())
     if changed == "--etcd":
         a.command += ["--etcd", cluster.etcd.url + "/"]
+    if changed == "authority":
+        cluster.cli("certs", "renew", cluster.certs, "--authority")
     a.start()
     assert_intact(cluster, vm)
 
@@ -101,10 +103,13 @@ def test_an_agent_does_not_start_beside_an_old_vm_that_may_be_its_own(cluster):
     a.kill()
     wait_until(lambda: not a.running(), "the agent to end")
     shutil.rmtree(a.state_dir)
-    wipe_etcd(cluster)
     with pretender("a-0123456789abcdef", [*files, *os.pipe()]) as old:
+        assert waits_or_serves(a), "the agent was content with etcd's token, which finds nothing"
+        a.kill_agent(signal.SIGTERM)
+        wipe_etcd(cluster)
+        said = len(a.log())
         assert waits_or_serves(a), "the agent overlooked a process that may hold its memory"
-        assert "write a-0123456789abcdef to a.token" in a.log()
+        assert "write a-0123456789abcdef to a.token" in a.log()[said:]
         a.kill_agent(signal.SIGTERM)
         a.state_dir.mkdir()
         (a.state_dir / "a.token").write_text("a-0123456789abcdef")

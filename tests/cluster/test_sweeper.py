@@ -52,12 +52,23 @@ def test_a_store_file_is_emptied_with_the_last_copy(cluster, tmp_path):
     cluster.cli("host", "check", "b")
 
 
-def test_the_next_agent_frees_the_frames_of_copies_that_were_killed_too(cluster, resident):
-    b = cluster.hosts["b"]
+def kill_agent_and_copies(b, resident):
     b.freeze_agent()
     for pid in b.followers() - {resident["pid"]}:
         os.kill(pid, signal.SIGKILL)
     b.kill_agent()
-    b.start()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a copy that ends by itself starts a sweeper"
+)
+def test_the_frames_go_if_the_copies_are_killed_too(cluster, resident):
+    kill_agent_and_copies(cluster.hosts["b"], resident)
+    wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=10)
+
+
+def test_the_next_agent_frees_the_frames_of_copies_that_were_killed_too(cluster, resident):
+    kill_agent_and_copies(cluster.hosts["b"], resident)
+    cluster.hosts["b"].start()
     wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=10)
     assert resident["is_intact"]()

@@ -105,12 +105,10 @@ Result<Orphans> find_inheritance(const AgentOptions& options, Registry& registry
   ASSIGN_OR_RETURN(Orphans orphans, find_orphans(*token, search));
   if (orphans.arena) return orphans;
   // etcd's may be from an earlier life of the host, as after a restore.
-  ASSIGN_OR_RETURN(std::set<HostClaim::Tag> others, HostClaim::tags_under(search.marks));
-  others.erase(HostClaim::tag_of(*token));
-  if (others.empty()) return orphans;
   ASSIGN_OR_RETURN(const std::string other, token_of_guests(options, search));
   if (other == *token) return orphans;
-  return find_orphans(other, search);
+  ASSIGN_OR_RETURN(Orphans others, find_orphans(other, search));
+  return others.arena ? std::move(others) : std::move(orphans);
 }
 
 Result<std::unique_ptr<FrameStore>> open_store(const AgentOptions& options, Orphans& orphans) {
@@ -152,16 +150,26 @@ records::Host record_of(const AgentOptions& options, const Ports& ports, const O
   return record;
 }
 
+Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
+  const Locked locked(lock);
+  Residents residents;
+  for (const auto& [name, vm] : hypervisor.vms()) {
+    if (vm->metadata().standing == Standing::kResident)
+      residents[vm->metadata().id] = vm->metadata().epoch;
+  }
+  return residents;
+}
+
 // The name is taken while an agent at another address shows signs of life, which last a few seconds
 // longer than it does, and as long again after each election in etcd. That agent may act meanwhile,
 // so each attempt has its own checks.
 Result<Incarnation> join_fleet(Registry& registry, const AgentOptions& options,
-                               const records::Host& record, bool has_guests,
+                               const records::Host& record, const Residents& residents,
                                const sigset_t& endings) {
   const auto attempt = [&]() -> Result<Incarnation> {
     RETURN_IF_ERROR(confirm_token(registry, options, record.token(), search_for(options, endings)));
-    if (!has_guests) RETURN_IF_ERROR(confirm_machine(registry, options));
-    return registry.register_host(record, records_to_believe(options));
+    RETURN_IF_ERROR(confirm_machine(registry, options, residents));
+    return registry.register_host(record);
   };
   Result<Incarnation> self;
   RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
@@ -197,6 +205,13 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   std::_Exit(why.ok() ? 0 : 1);
 }
 
+// No later agent of this machine may get the name, so this one must obey what deletions there are.
+[[noreturn]] void give_up_name(Reconciler& reconciler, const Status& why) {
+  if (const Status ended = reconciler.end_deleted(); !ended.ok())
+    spdlog::warn("VMs that have been deleted may run on: {}", message_of(ended));
+  quit(why);
+}
+
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
                        EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
                        const sigset_t& endings) {
@@ -212,7 +227,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
       const Status defended = host.registry.defend_name(host.self);
       if (absl::IsAborted(defended)) alive = defended;
     }
-    if (alive.code() == Code::kAborted) quit(alive);
+    if (alive.code() == Code::kAborted) give_up_name(reconciler, alive);
     monitor.note_registry(alive.ok());
     host.note_registry(alive.ok());
     if (setback.exchange(false)) reconciler.alert();
@@ -254,6 +269,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   };
   catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
   catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return reconciler.note_inheritance(); });
   catch_up([&] {
     const Status reconciled = reconciler.reconcile();
     if (absl::IsUnavailable(reconciled) || absl::IsAborted(reconciled)) return reconciled;
@@ -303,19 +319,18 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(ports.listen());
 
   ASSIGN_OR_RETURN(Orphans orphans, find_inheritance(options, registry, endings));
-  const bool has_guests = !orphans.guests.empty();
   ASSIGN_OR_RETURN(std::unique_ptr<FrameStore> store, open_store(options, orphans));
   const records::Host record = record_of(options, ports, orphans, *store);
   // With no guest waiting, a name that is taken is found out while it is still safe to return.
   Result<Incarnation> self;
-  if (!has_guests) {
+  if (orphans.guests.empty()) {
     ASSIGN_OR_RETURN(orphans.arena_lock, lock_arena(store->arena()));
     if (!uptime.has_note()) {
       RETURN_IF_ERROR(once_etcd_answers(endings, [&] {
         return confirm_vms_gone(*etcd, registry, options, search_for(options, endings));
       }));
     }
-    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, has_guests, endings));
+    ASSIGN_OR_RETURN(self, join_fleet(registry, options, record, {}, endings));
     RETURN_IF_ERROR(confirm_no_orphans(orphans.claim, search_for(options, endings)));
   }
 
@@ -335,11 +350,23 @@ Status run_agent(const AgentOptions& options) {
   resume_guests_without_leave(platform, lock, hypervisor);
 
   // The residents are served from here on. All else waits for etcd.
-  if (!self.ok()) self = join_fleet(registry, options, record, has_guests, endings);
-  if (!self.ok()) quit(self.status());
+  if (!self.ok())
+    self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
+  if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
+  Host host{platform,
+            lock,
+            hypervisor,
+            registry,
+            self.value_or(Incarnation{options.name}),
+            options.labels,
+            guest_log(options),
+            options.security};
+  if (!self.ok()) {
+    if (!notices.look().ok()) quit(self.status());  // Nobody who is revoked may be obeyed.
+    Reconciler reconciler(host);
+    give_up_name(reconciler, self.status());
+  }
   remember_signing(options);
-  Host host{platform, lock,           hypervisor,         registry,
-            *self,    options.labels, guest_log(options), options.security};
   serve(options, host, ports, guest_ports, orphans, events, notices, uptime, setback, endings);
 }
 

@@ -10,6 +10,7 @@
 #include "base/socket.h"
 #include "hypervisor/simulated/orphans.h"
 #include "registry/keys.h"
+#include "security/x509.h"
 
 namespace caravan {
 namespace {
@@ -25,6 +26,20 @@ std::string authority_of(const AgentOptions& options) {
 
 std::filesystem::path signing_file(const AgentOptions& options) {
   return options.state_dir / (options.name + ".signs");
+}
+
+Registry::Records records_to_believe(const AgentOptions& options) {
+  std::error_code unknown;
+  return std::filesystem::exists(signing_file(options), unknown) ? Registry::Records::kSigned
+                                                                 : Registry::Records::kAny;
+}
+
+// A renewal changes the authority's certificate, and keeps its key.
+std::string key_of_authority(const AgentOptions& options) {
+  const OpenSsl<X509> authority = parse_certificate(authority_of(options));
+  if (!authority) return "";
+  const ASN1_BIT_STRING* const key = X509_get0_pubkey_bitstr(authority.get());
+  return {key->data, key->data + key->length};
 }
 
 // Containers of unrelated clusters may agree in all else. A guest keeps its network while it lives.
@@ -59,18 +74,12 @@ void remember_token(const AgentOptions& options, const std::string& token) {
                token_file(options).string());
 }
 
-Registry::Records records_to_believe(const AgentOptions& options) {
-  std::error_code unknown;
-  return std::filesystem::exists(signing_file(options), unknown) ? Registry::Records::kSigned
-                                                                 : Registry::Records::kAny;
-}
-
 void remember_signing(const AgentOptions& options) {
   if (options.security) std::ofstream(signing_file(options), std::ios::app).flush();
 }
 
 std::vector<std::string> marks_of(const AgentOptions& options) {
-  const std::string host = fmt::format("{}\n{}\n", options.name, authority_of(options));
+  const std::string host = fmt::format("{}\n{}\n", options.name, key_of_authority(options));
   std::vector<std::string> marks = {host + options.etcd_urls};
   if (options.listen.port() != 0) marks.push_back(host + options.listen.to_string());
   return marks;
@@ -133,10 +142,11 @@ bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options) {
   return absl::IsUnavailable(last.status()) || (last.ok() && listen_on(*last).ok());
 }
 
-Status confirm_machine(Registry& registry, const AgentOptions& options,
+Status confirm_machine(Registry& registry, const AgentOptions& options, const Residents& residents,
                        const std::function<Whereabouts(Endpoint)>& locate) {
-  const Result<HostEntry> known = registry.predecessor(options.name, records_to_believe(options));
-  if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status())) return ok();
+  const Result<HostEntry> known = registry.predecessor(options.name, Registry::Records::kAny);
+  if (absl::IsNotFound(known.status()) || absl::IsDataLoss(known.status()))
+    return registry.inherit_tombstones(options.name);
   RETURN_IF_ERROR(known.status());
   const Result<Endpoint> last = Endpoint::parse(known->record.api_address());
   const Whereabouts where = last.ok() ? locate(*last) : Whereabouts::kThisMachine;
@@ -149,7 +159,12 @@ Status confirm_machine(Registry& registry, const AgentOptions& options,
   }
   ASSIGN_OR_RETURN(const auto vms, registry.vms_on(options.name));
   ASSIGN_OR_RETURN(const auto migrations, registry.open_migrations_of(options.name));
-  if (vms.empty() && migrations.empty()) return ok();
+  const auto is_here = [&](const records::Vm& vm) {
+    const auto resident = residents.find(VmId{vm.uid()});
+    return resident != residents.end() && raw(resident->second) == vm.epoch();
+  };
+  if (vms.empty() ? migrations.empty() : std::ranges::all_of(vms, is_here))
+    return registry.inherit_tombstones(options.name);
   return error(
       Code::kAlreadyExists,
       "host '{0}' is another machine, at {1}, where its VMs may be running; choose another "

@@ -6,6 +6,7 @@
 // guests, and can still find them if etcd has forgotten the host.
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,12 +24,12 @@ std::optional<std::string> remembered_token(const AgentOptions& options);
 // The state folder must exist.
 void remember_token(const AgentOptions& options, const std::string& token);
 
-// Once an agent of the host has signed its record in etcd, one that is not signed is a forgery.
-Registry::Records records_to_believe(const AgentOptions& options);
+// Once an agent has signed the host's record in etcd, one that is not signed has no token of this
+// machine's.
 void remember_signing(const AgentOptions& options);
 
-// The host's marks (claim.h): its name and authority with its address, and the same with its etcd.
-// No host of another cluster has either, and an agent that comes back keeps at least one.
+// The host's marks (claim.h): its name and authority's key with its address, and the same with its
+// etcd. No host of another cluster has either, and an agent that comes back keeps at least one.
 std::vector<std::string> marks_of(const AgentOptions& options);
 
 // If the host has none, it follows from its name, authority and network and the folder's path.
@@ -54,10 +55,12 @@ Whereabouts whereabouts_of(Endpoint agent);
 // listens now.
 bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options);
 
-// That this machine has no guests says nothing of a host that is another machine. Fails if the
-// host's last agent had an address that is not this machine's, and either still answers there, or
-// has left VMs or migrations. The state folder is no evidence, since it may have been copied.
-Status confirm_machine(Registry& registry, const AgentOptions& options,
+// The one rule by which a name passes from one machine to another. Fails if the host's last agent
+// had an address that is not this machine's, and either still answers there, or has left VMs or
+// migrations that are not this machine's. The state folder is no evidence, since it may have been
+// copied. Nor are other guests, which may have been deleted, nor a record's lack of a signature.
+using Residents = std::map<VmId, Epoch>;
+Status confirm_machine(Registry& registry, const AgentOptions& options, const Residents& residents,
                        const std::function<Whereabouts(Endpoint)>& locate = whereabouts_of);
 
 }  // namespace caravan

@@ -13,8 +13,8 @@ namespace {
 
 class Namesake : public testing::Test {
  protected:
-  Status starts(Whereabouts last_agent) {
-    return confirm_machine(registry_, options_, [&](Endpoint) { return last_agent; });
+  Status starts(Whereabouts last_agent, const Residents& residents = {}) {
+    return confirm_machine(registry_, options_, residents, [&](Endpoint) { return last_agent; });
   }
 
   const ScratchFolder folder_;
@@ -39,6 +39,18 @@ TEST_F(Namesake, CanTakeASilentHostOnlyIfThatIsEmpty) {
 TEST_F(Namesake, IsNoneIfItHasTheHostsAddress) {
   must(registry_.add_vms(a_, group_on(a_, 1)));
   must(starts(whereabouts_of(must(Endpoint::parse("127.0.0.1:7400")))));
+}
+
+TEST_F(Namesake, GainsNothingByVmsOtherThanTheHosts) {
+  auto vms = group_on(a_, 2);
+  vms[1].set_uid(2);
+  must(registry_.add_vms(a_, vms));
+  Residents here{{VmId{vms[0].uid()}, Epoch{vms[0].epoch()}},
+                 {VmId{vms[1].uid()}, Epoch{vms[1].epoch() + 2}}};
+  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere, here),
+              FailsWith(Code::kAlreadyExists, "is another machine"));
+  here[VmId{vms[1].uid()}] = Epoch{vms[1].epoch()};
+  must(starts(Whereabouts::kSilentElsewhere, here));
 }
 
 TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {

@@ -78,6 +78,11 @@ Status Reconciler::reconcile() {
   return reinstate_forgotten();
 }
 
+Status Reconciler::note_inheritance() {
+  ASSIGN_OR_RETURN(inherited_, host_.registry.inherited_tombstones(host_.name()));
+  return ok();
+}
+
 Status Reconciler::end_deleted() {
   const int64_t began_unix_ms = unix_ms();
   ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
@@ -89,6 +94,7 @@ Status Reconciler::end_deleted() {
       host_.hypervisor.select([](const Vm&) { return true; });
   for (const auto& vm : vms) {
     if (!std::ranges::binary_search(tombstones, vm->metadata().id)) continue;
+    inherited_.erase(vm->metadata().id);
     named.push_back(host_.record_of(*vm));
     if (!vm->metadata().needs_signed_tombstone) of_old.insert(named.back().uid());
   }
@@ -135,7 +141,7 @@ Status Reconciler::clear(const std::vector<VmId>& tombstones) {
   std::vector<VmId> due;
   for (const VmId id : tombstones) {
     const Instant since = spent[id] = spent_since_.contains(id) ? spent_since_.at(id) : now;
-    if (now - since >= kLookInterval / 2) due.push_back(id);
+    if (now - since >= kLookInterval / 2 && !inherited_.contains(id)) due.push_back(id);
   }
   spent_since_ = std::move(spent);
   return host_.registry.clear_tombstones(host_.name(), due);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "agent/host/host.h"
@@ -39,9 +40,12 @@ class Reconciler {
   void attend();
   // Owners may have changed, so for a while every `attend` compares them. Any thread may call it.
   void alert() { alerted_ = true; }
+  // The first half of `reconcile`. It is for an agent without the host's name too.
+  Status end_deleted();
+  // From then on, tombstones that may be for an earlier machine of this name are left to that.
+  Status note_inheritance();
 
  private:
-  Status end_deleted();
   Status clear(const std::vector<VmId>& tombstones);
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
@@ -58,6 +62,7 @@ class Reconciler {
   Instant watchful_until_{};
   std::atomic<bool> alerted_ = false;
   std::map<VmId, Instant> spent_since_;  // Tombstones that there is nothing more to do about.
+  std::set<VmId> inherited_;
 };
 
 }  // namespace caravan

@@ -43,7 +43,7 @@ def test_it_stays_deleted_if_the_revocation_could_not_reach_etcd(cluster, host):
     cluster.cli.run(*revoke, "--etcd", "http://127.0.0.1:1", expect=FAILED)
     cluster.cli(*revoke)
     host.start()
-    if cluster.vms():
+    if host.copies():
         raise ItIsBack
 
 

@@ -158,6 +158,7 @@ TEST_F(SignaturesTest, ARetractionStopsTheCommitOfItsOwnAttemptAlone) {
   must(on_a_.record_leave(self_, move_, 1));
   EXPECT_EQ(retract(), std::nullopt);  // Likewise.
   EXPECT_TRUE(must(on_a_.migration("m1")).leave);
+  EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 0)), std::nullopt);
   EXPECT_EQ(must(on_b.settle_attempt(b, move_, Outcome::kCommit, "", 1)), Outcome::kCommit);
 }
 

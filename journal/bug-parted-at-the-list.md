@@ -22,7 +22,7 @@ An earlier attempt had the destination refuse the whole round in its word. That 
 A withdrawal gives nothing away, so after such a cancel the destination lists again and runs the VM.
 
 **The tests.** `Withdrawal.*` in the simulator, and `WithdrawalTest` for the registry. The exploration now forbids a parting by any single death before the takeover,
-and lets a guest be silent as the list comes.
+and lets a guest be silent as the list comes. `test_a_guest_that_dies_while_it_is_being_listed_runs_at_home` demanded the parting, and now demands the whole group at home.
 
 **The cost.** Each commit waits for one more wake-up of every guest, between the list and the word. That is the time in which the destination's death needs an operator, and a stopped
 process stretches it to a lease. There is one new key in etcd, and one new field in the offer. A source of an earlier version does not set that field, and its groups can still be parted.

@@ -120,8 +120,7 @@ def test_a_guest_that_dies_while_it_is_being_listed_runs_at_home(drain):
     strike(drain, "confirming", "kill-destination-guest")
     drain.points[DESTINATION].release()
     assert drain.wait_for_exit() == ABORTED
-    assert_all_but_the_victim_run_on_the_destination(drain)
-    assert drain.placement() == {(SOURCE, "running"), (DESTINATION, "running")}
+    assert_taken_back(drain)  # With its whole group, since the list is withdrawn.
     drain.finish()
 
 

@@ -152,10 +152,16 @@ std::optional<Reply> describe_cluster(const Request& request, Endpoint node) {
   const Words words = request.words;
   if (is_word(words[0], "INFO")) return bulk("# Cluster\r\ncluster_enabled:1\r\n");
   if (words.size() == 1 && is_word(words[0], "COMMAND")) return list_commands();
-  if (words.size() != 2 || !is_word(words[0], "CLUSTER") || !is_word(words[1], "SLOTS"))
-    return std::nullopt;
+  if (words.size() != 2 || !is_word(words[0], "CLUSTER")) return std::nullopt;
+  const std::string id = fmt::format("{:040x}", node.pack());
+  if (is_word(words[1], "INFO")) return bulk("cluster_state:ok\r\n");
+  if (is_word(words[1], "NODES")) {
+    return bulk(
+        fmt::format("{} {}@0 myself,master - 0 0 0 connected 0-16383\n", id, node.to_string()));
+  }
+  if (!is_word(words[1], "SLOTS")) return std::nullopt;
   return Reply{fmt::format("*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n{}:{}\r\n{}", bulk(node.ip()).bytes,
-                           node.port(), bulk(fmt::format("{:040x}", node.pack())).bytes)};
+                           node.port(), bulk(id).bytes)};
 }
 
 Reply reject(const Request& request) {
@@ -177,10 +183,19 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
     }
     return command.run(words, memory);
   }
+  // The client would take the commands that follow for failed, so they must not be executed.
+  if (is_word(words[0], "MULTI"))
+    return Reply{.bytes = refusal("a VM has no transactions").bytes, .last = true};
   if (auto described = describe_cluster(request, address))
     return Reply{.bytes = std::move(described->bytes), .stateless = true};
   return refusal("unknown command '{}': try PING, GET, GETRANGE, SET or SETRANGE",
                  printable(words[0]));
+}
+
+bool is_write(const Request& request) {
+  return !request.words.empty() && std::ranges::any_of(kCommands, [&](const Command& command) {
+    return command.key_access == "write" && is_word(request.words[0], command.name);
+  });
 }
 
 Reply redirect(const Request& request, Endpoint address) {

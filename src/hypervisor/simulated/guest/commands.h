@@ -23,6 +23,8 @@ using ReplyOrFault = std::variant<Reply, Fault>;
 // `address` is the guest's own.
 ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
 
+bool is_write(const Request& request);
+
 // The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);
 // What that is for any request whose reply is not stateless.

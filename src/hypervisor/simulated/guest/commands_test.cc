@@ -70,6 +70,22 @@ TEST_F(Commands, NothingIsExecutedAfterQuit) {
   EXPECT_TRUE(guest->connection(0).finished());
 }
 
+TEST_F(Commands, NothingOfATransactionIsExecuted) {
+  EXPECT_EQ(ask("MULTI\r\nSET 1 x\r\nEXEC"), "-ERR a VM has no transactions\r\n");
+  EXPECT_THAT(harvest(), testing::IsEmpty());
+}
+
+TEST_F(Commands, QuotesAreNotStored) {
+  EXPECT_THAT(ask(R"(SET 1 "ab")"), StartsWith("-ERR "));
+  EXPECT_THAT(harvest(), testing::IsEmpty());
+}
+
+TEST_F(Commands, ClusterClientsFindItReady) {
+  control.moved_to = Endpoint::parse("192.0.2.7:16400")->pack();
+  EXPECT_THAT(ask("CLUSTER INFO"), testing::HasSubstr("cluster_state:ok"));
+  EXPECT_THAT(ask("CLUSTER NODES"), testing::HasSubstr(" 192.0.2.7:16400@0 myself,master "));
+}
+
 TEST_F(Commands, NothingIsExecutedAfterAProtocolError) {
   EXPECT_EQ(ask("*x\r\nPING"), "-ERR Protocol error: invalid multibulk length\r\n");
   EXPECT_TRUE(guest->connection(0).finished());

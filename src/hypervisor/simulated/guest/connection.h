@@ -19,7 +19,9 @@ class Connection {
 
   bool wants_input() const { return input_.empty() && !input_ended_; }
   void receive(std::string_view bytes);
-  void end_input() { input_ended_ = true; }
+  // The client will send no more, though some of what it sent may not have been received yet.
+  void hang_up() { hung_up_ = true; }
+  void end_input() { hung_up_ = input_ended_ = true; }
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -28,6 +30,8 @@ class Connection {
   // The guest's side.
 
   const Request* request() const { return request_ ? &*request_ : nullptr; }
+  // Whether its client has hung up, and may have left requests behind.
+  bool has_leftovers() const { return hung_up_ && (request_ || !input_ended_); }
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
@@ -52,6 +56,7 @@ class Connection {
   std::optional<Request> request_;
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
+  bool hung_up_ = false;
   bool input_ended_ = false;
 
   std::list<Batch> output_;

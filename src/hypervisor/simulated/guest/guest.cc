@@ -20,6 +20,12 @@ constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 // This outlasts any lease, so that clients are sent home before they find the port closed.
 constexpr Duration kOutliveAgentBy = 3s;
 
+// A client that has taken all its replies is served whatever the others do.
+bool has_room(const Connection& connection, size_t unsent_in_all) {
+  const size_t unsent = connection.unsent_bytes();
+  return unsent == 0 || (unsent <= kMaxUnsentBytesEach && unsent_in_all <= kMaxUnsentBytesInAll);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Guest>> Guest::boot(const GuestRegion& region, const Arena& arena,
@@ -40,8 +46,15 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
       workload_(spec, region.pages()),
       pacer_(spec) {}
 
+Connection& Guest::connection(int id) {
+  const auto [found, is_new] = clients_.try_emplace(id);
+  if (is_new) found->second.serial = ++clients_ever_;
+  return found->second.connection;
+}
+
 Guest::Effects Guest::run(Instant now) {
   now_ = now;
+  note_arrivals();
   effects_ = {.retired = control_.retired};
   if (!control_.booted) control_.booted = effects_.ring_agent = true;
 
@@ -68,7 +81,7 @@ Guest::Effects Guest::run(Instant now) {
 
   const uint64_t acknowledged = control_.checkpoints_acknowledged;
   discard_if_told();
-  for (auto& [id, client] : connections_) client.release(acknowledged);
+  for (auto& [id, client] : clients_) client.connection.release(acknowledged);
 
   if (moved_to == 0) turn_away_if_due();
 
@@ -87,6 +100,15 @@ void Guest::agent_died(Instant now) {
   control_.exit_at.compare_exchange_strong(exit_at, std::min(exit_at, now + kOutliveAgentBy));
 }
 
+void Guest::note_arrivals() {
+  ++runs_;
+  for (auto& [id, client] : clients_) {
+    if (client.connection.request() != nullptr)
+      client.waits_since = std::min(client.waits_since, runs_);
+    if (client.connection.has_leftovers()) client.hung_up_in = std::min(client.hung_up_in, runs_);
+  }
+}
+
 void Guest::discard_if_told() {
   const uint64_t discards = control_.discards;
   const uint64_t before = std::exchange(discards_, discards);
@@ -95,13 +117,13 @@ void Guest::discard_if_told() {
   const std::string instead = redirection(Endpoint::unpack(control_.retracted_to));
   // If it has missed one, it cannot know which of its replies those two are about.
   const bool retracted = discards == before + 1 && control_.retraction == discards;
-  for (auto& [id, client] : connections_)
-    retracted ? client.retract(kept, instead) : client.abandon();
+  for (auto& [id, client] : clients_)
+    retracted ? client.connection.retract(kept, instead) : client.connection.abandon();
 }
 
 void Guest::turn_away_if_due() {
   if (!has_come(control_.turn_away_at)) return;
-  for (auto& [id, client] : connections_) client.abandon();
+  for (auto& [id, client] : clients_) client.connection.abandon();
 }
 
 bool Guest::has_come(Instant instant) {
@@ -200,26 +222,35 @@ void Guest::serve_clients() {
 template <typename Answer>
 void Guest::answer_requests(Answer answer) {
   size_t unsent = 0;
-  for (const auto& [id, client] : connections_) unsent += client.unsent_bytes();
+  for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
+
+  std::vector<Client*> line;
+  Client::Place leftovers{Client::kNotYet, Client::kNotYet};
+  for (auto& [id, client] : clients_) {
+    if (!has_room(client.connection, unsent)) continue;  // It can hold nobody up for good.
+    if (client.connection.request() != nullptr) line.push_back(&client);
+    if (client.connection.has_leftovers()) leftovers = std::min(leftovers, client.place());
+  }
+  std::ranges::sort(line, {}, &Client::turn);
 
   int answered = 0;
-  auto turn = connections_.upper_bound(last_answered_);
-  for (size_t left = connections_.size(); left > 0; --left, ++turn) {
-    if (turn == connections_.end()) turn = connections_.begin();
-    auto& [id, client] = *turn;
-    const size_t others = unsent - client.unsent_bytes();
-    // A client that has taken all its replies is served whatever the others do.
-    const size_t room = std::min(kMaxUnsentBytesEach,
-                                 kMaxUnsentBytesInAll - std::min(others, kMaxUnsentBytesInAll));
-    while (client.request() != nullptr && client.unsent_bytes() <= room && answer(client)) {
-      last_answered_ = id;
-      if (++answered == kRequestsPerBatch) {
-        effects_.wake_at = now_;
-        return;
+  bool held_back = false;
+  for (Client* const client : line) {
+    Connection& connection = client->connection;
+    while (connection.request() != nullptr && answered < kRequestsPerBatch &&
+           has_room(connection, unsent)) {
+      if (leftovers < client->place() && is_write(*connection.request())) {
+        held_back = true;
+        break;
       }
+      const size_t others = unsent - connection.unsent_bytes();
+      if (!answer(connection)) break;
+      unsent = others + connection.unsent_bytes();
+      client->waits_since = Client::kNotYet;
+      ++answered;
     }
-    unsent = others + client.unsent_bytes();
   }
+  if (answered == kRequestsPerBatch || (held_back && answered > 0)) effects_.wake_at = now_;
 }
 
 // If the line is busy the access is simply tried again, when the agent rings for the earlier fault.

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -36,8 +38,8 @@ class Guest {
                                              Endpoint address = {});
 
   // The client that the caller knows as `id`. It connects on first mention.
-  Connection& connection(int id) { return connections_[id]; }
-  void disconnect(int id) { connections_.erase(id); }
+  Connection& connection(int id);
+  void disconnect(int id) { clients_.erase(id); }
 
   // Does one short batch of whatever can be done. Call it after booting, at `wake_at`, when the
   // agent rings, and after moving a connection's bytes. The lease is checked against `now`, so take
@@ -47,8 +49,28 @@ class Guest {
   void agent_died(Instant now);
 
  private:
+  // A client that gives up on a write hangs up, and may then write again by another connection. Its
+  // first write must not land on its second, so no write overtakes what a client left behind when
+  // it hung up. Apart from that, the request that has waited longest goes first.
+  struct Client {
+    static constexpr uint64_t kNotYet = std::numeric_limits<uint64_t>::max();
+    using Place = std::pair<uint64_t, uint64_t>;  // A run(), and within that a serial number.
+
+    Place turn() const { return {waits_since, serial}; }
+    // Its writes wait for those with leftovers whose place is earlier.
+    Place place() const {
+      return hung_up_in == kNotYet ? Place{waits_since, kNotYet} : Place{hung_up_in, serial};
+    }
+
+    Connection connection;
+    uint64_t serial = 0;
+    uint64_t waits_since = kNotYet;  // The run() that first saw its present request.
+    uint64_t hung_up_in = kNotYet;
+  };
+
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);
 
+  void note_arrivals();
   void discard_if_told();
   void turn_away_if_due();
   // Whether the instant has come. If not, the guest will wake for it.
@@ -72,9 +94,10 @@ class Guest {
   Mmu memory_;
   Workload workload_;
   StepPacer pacer_;
-  std::map<int, Connection> connections_;
+  std::map<int, Client> clients_;
+  uint64_t clients_ever_ = 0;
+  uint64_t runs_ = 0;
   uint64_t discards_ = control_.discards;     // Those that it has carried out.
-  int last_answered_ = 0;                     // The next batch starts with the connection after it.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.
 
   // Of the current run().

@@ -334,6 +334,51 @@ TEST(Guest, BusyClientsTakeTurnsInShortBatches) {
   }
 }
 
+TEST(Guest, NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp) {
+  for (const auto& [first, second] : {std::pair{1, 2}, std::pair{2, 1}}) {
+    Rig rig(kIdle);
+    rig.start();
+    rig.send("PING\r\n", second);
+    rig.run();
+    rig.send("PING\r\n", first);
+    rig.run();
+    rig.control.gate.close();
+    rig.send("SET 1 old\r\nSET 0 old\r\n", first);  // Each will fault.
+    rig.guest->connection(first).end_input();
+    rig.send("SET 0 new\r\n", second);
+    rig.open_gate();
+    rig.run_for(0s);
+    EXPECT_EQ(rig.take_output(second), std::string(kPong) + "+OK\r\n");
+    EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
+  }
+}
+
+TEST(Guest, LeftoversHoldUpNoReadAndNoWriteForGood) {
+  Rig rig(kIdle);
+  rig.start();
+  rig.guest->connection(1).hang_up();
+  EXPECT_EQ(rig.ask("PING"), kPong);
+  EXPECT_EQ(rig.ask("SET 0 new"), "");
+  for (int i = 0; i < 3000; ++i) rig.send("GET 1\r\n", 1);  // It takes none of the replies.
+  rig.run_for(0s);
+  EXPECT_EQ(rig.take_output(), "+OK\r\n");
+}
+
+TEST(Guest, AClientsPageIsNotKeptWaitingByAnothersScan) {
+  Rig rig(kIdle);
+  rig.start();
+  for (uint32_t page = 100; page < 201; ++page) rig.set_absent(page);
+  for (int page = 100; page < 200; ++page) rig.send(fmt::format("GET {}\r\n", page), 1);
+  rig.send("GET 200\r\n", 2);
+  for (int fetches = 0; fetches < 4; ++fetches) {
+    rig.run();
+    rig.send("PING\r\n", 3);
+    rig.run();
+    rig.answer_faults();
+  }
+  EXPECT_NE(rig.take_output(2), "");
+}
+
 TEST(Guest, BoundsWhatItHoldsForClientsThatDoNotRead) {
   Rig rig(kIdle);
   rig.start();

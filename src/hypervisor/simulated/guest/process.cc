@@ -1,6 +1,8 @@
 #include "hypervisor/simulated/guest/process.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -25,6 +27,18 @@ namespace {
 // Further clients wait in the listener's backlog until one of these leaves.
 constexpr size_t kMaxClients = 4096;
 constexpr size_t kReadBytes = 16 * kKiB;
+constexpr int kEventsAtOnce = 64;
+
+// A client whose machine has gone would otherwise keep its place for good. This takes 2.5 minutes.
+void notice_if_peer_vanishes(const Fd& socket) {
+  const auto set = [&](int level, int option, int value) {
+    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set(IPPROTO_TCP, TCP_KEEPCNT, 9);
+}
 
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
 class EventLoop {
@@ -39,7 +53,10 @@ class EventLoop {
     watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);  // An agent of an older version passes none.
     while (true) {
       accept_clients();
-      for (auto& [id, client] : clients_) receive(client);
+      bool received = false;
+      for (auto& [id, client] : clients_) received |= receive(client);
+      // The guest must know of every client that hung up before these requests were sent.
+      if (received) collect_events();
 
       const Instant now = Clock::now();
       Guest::Effects effects = guest_.run(now);
@@ -47,7 +64,7 @@ class EventLoop {
       if (effects.exit) return ok();
       if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
 
-      const bool more = send_and_close();
+      const bool more = send_and_close() || (received && clients_waiting_);
       wait(more ? Duration::zero() : effects.wake_at - now);
     }
   }
@@ -87,19 +104,22 @@ class EventLoop {
       if (!socket) {
         clients_waiting_ = errno == ECONNABORTED;
       } else if (watch(id, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET)) {
+        notice_if_peer_vanishes(socket);
         clients_.emplace(id, Client{std::move(socket), guest_.connection(id)});
       }
     }
   }
 
-  static void receive(Client& client) {
-    if (!client.can_receive()) return;
+  // Returns whether it received anything.
+  static bool receive(Client& client) {
+    if (!client.can_receive()) return false;
     std::array<char, kReadBytes> buffer;
     const ssize_t bytes = ::recv(client.socket.get(), buffer.data(), buffer.size(), 0);
     if (bytes > 0) client.connection.receive({buffer.data(), static_cast<size_t>(bytes)});
     if (bytes == 0) client.connection.end_input();
     client.broken |= bytes < 0 && errno != EAGAIN;
     client.readable = bytes == std::ssize(buffer) || (bytes > 0 && client.hung_up);
+    return bytes > 0;
   }
 
   // Returns whether it sent anything.
@@ -135,10 +155,17 @@ class EventLoop {
     return more;
   }
 
-  void wait(Duration limit) {
+  // Those that there are now, at least. They come in the order in which they happened.
+  void collect_events() {
+    for (size_t seen = 0; wait(Duration::zero()) == kEventsAtOnce && seen <= clients_.size();)
+      seen += kEventsAtOnce;
+  }
+
+  // Returns the number of events.
+  int wait(Duration limit) {
     const auto timeout =
         std::chrono::ceil<std::chrono::milliseconds>(std::min<Duration>(limit, 1h));
-    std::array<epoll_event, 64> events;
+    std::array<epoll_event, kEventsAtOnce> events;
     const int count =
         ::epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(timeout.count()));
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
@@ -154,8 +181,10 @@ class EventLoop {
         client.writable |= (event.events & EPOLLOUT) != 0;
         client.hung_up |= (event.events & EPOLLRDHUP) != 0;
         client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
+        if (client.hung_up) client.connection.hang_up();
       }
     }
+    return count;
   }
 
   Guest& guest_;

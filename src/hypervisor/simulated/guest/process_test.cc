@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/process.h"
@@ -53,6 +55,16 @@ class Process : public testing::Test, public FakeAgent {
       bytes.append(buffer.data(), count);
     }
     return bytes;
+  }
+
+  // The guest's end, and its number there. It is empty if this user may not have it.
+  std::pair<Fd, int> borrow_first_client() const {
+    const Fd process = must(watch_process(pid_));
+    for (int number = kAgentProcessFd + 1;; ++number) {
+      Fd held(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+      if (held ? Endpoint::of_socket(held) == address_ : errno != EBADF)
+        return {std::move(held), number};
+    }
   }
 
   const Doorbell guest_doorbell_ = *Doorbell::create();
@@ -104,18 +116,47 @@ TEST_F(Process, AnswersALongPipelineFromAClientThatHasStoppedSending) {
   EXPECT_EQ(read_to_end(socket).size(), 5000 * (kPageBytes + 9));
 }
 
+TEST_F(Process, AWriteThatWasGivenUpDoesNotLandOnTheNext) {
+  const auto say = [](const Fd& socket, std::string_view requests) {
+    EXPECT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
+  };
+  const Fd first = must(connect_to(address_, 1min));
+  say(first, "PING\n");
+  ASSERT_TRUE(wait_for(first.get(), POLLIN, 1min));
+  ::kill(pid_, SIGSTOP);
+  siginfo_t stop{};
+  ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
+
+  // More than the guest reads at once.
+  say(first, std::string(20'000, '\n') + "SET 0 old\n");
+  ::shutdown(first.get(), SHUT_WR);
+  const Fd second = must(connect_to(address_, 1min));
+  say(second, "SET 0 new\nQUIT\n");
+  ::kill(pid_, SIGCONT);
+  EXPECT_EQ(read_to_end(second), "+OK\r\n+OK\r\n");
+  EXPECT_EQ(read_to_end(first), "+PONG\r\n+OK\r\n");
+  EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+}
+
+TEST_F(Process, ProbesAClientThatIsSilent) {
+  const Fd client = must(connect_to(address_, 1min));
+  ASSERT_EQ(::write(client.get(), "PING\n", 5), 5);
+  ASSERT_TRUE(wait_for(client.get(), POLLIN, 1min));
+  const Fd served = borrow_first_client().first;
+  if (!served) GTEST_SKIP() << "this user cannot borrow a descriptor";
+  int probes = 0;
+  socklen_t size = sizeof(probes);
+  ASSERT_EQ(::getsockopt(served.get(), SOL_SOCKET, SO_KEEPALIVE, &probes, &size), 0);
+  EXPECT_EQ(probes, 1);
+}
+
 // Whoever lists a process's descriptors has each of them for a moment.
 TEST_F(Process, ForgetsASocketThatSomebodyElseStillHas) {
   Fd client = must(connect_to(address_, 1min));
   ASSERT_EQ(::write(client.get(), "PING\n", 5), 5);
   ASSERT_TRUE(wait_for(client.get(), POLLIN, 1min));
-  const Fd process = must(watch_process(pid_));
-  Fd held;
-  int number = kAgentProcessFd;
-  while (!held || Endpoint::of_socket(held) != address_) {
-    held = Fd(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), ++number, 0)));
-    if (!held && errno != EBADF) GTEST_SKIP() << "this user cannot borrow a descriptor";
-  }
+  const auto [held, number] = borrow_first_client();
+  if (!held) GTEST_SKIP() << "this user cannot borrow a descriptor";
 
   // Another client comes first, so that the number is not used again.
   const Fd other = must(connect_to(address_, 1min));

@@ -68,6 +68,8 @@ bool RequestParser::take_inline(std::string_view line) {
   while (true) {
     line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
     if (line.empty()) return !request_.words.empty();
+    // Redis would store what is between them, and we would store the quotes too.
+    if (line.starts_with('"') || line.starts_with('\'')) return refuse("quotes are not understood");
     begin_word(std::min(line.find_first_of(kBlanks), line.size()));
     consume_word(line);
   }

@@ -1,0 +1,16 @@
+# A write that a client had given up landed on its next one
+
+**How it showed.** An independent tester of the clients found it. A VM stood still, because it was paused, frozen, or on its way home from a loan. A client's `SET` timed out, so its library closed the connection.
+The client connected again and wrote another value, which was acknowledged. The page then held the first value, in 50 of 50 trials. Redis itself does not do that.
+
+The same tester saw one client's `GET` wait for 2 to 3 s behind another's scan of a lent VM, while `stall_ms` said 63 ms.
+
+**The cause.** A guest began each batch with the connection after the one that it had last answered. So the new connection usually went before the old one. And there is one line for clients' faults, which the same client could take every time.
+
+**The fix.** The request that has waited longest goes first. No write overtakes what a client left behind when it hung up, including what the guest has yet to read from that socket.
+To drop such requests would have broken clients that close only their sending side.
+
+**The tests.** `Guest.NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp`, `Guest.LeftoversHoldUpNoReadAndNoWriteForGood`, `Guest.AClientsPageIsNotKeptWaitingByAnothersScan` and `Process.AWriteThatWasGivenUpDoesNotLandOnTheNext` fail without it.
+
+**What it cost.** Other clients' writes wait while a closed connection's requests wait for a page or a frame. Reads do not wait, and a client that takes no replies holds nobody up.
+Each batch of input costs one more system call, which was not timed. A close that the network has not yet delivered can order nothing. A VM that an earlier release started keeps its old program until it moves.

@@ -6,9 +6,6 @@
 namespace caravan {
 namespace {
 
-// Clients are promised a minute.
-constexpr Duration kRedirectFor = 75s;
-
 bool owned_here(const Vm& vm) {
   const Standing standing = vm.metadata().standing;
   return standing == Standing::kResident || standing == Standing::kCreating ||

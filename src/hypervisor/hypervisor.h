@@ -14,6 +14,9 @@
 
 namespace caravan {
 
+// How long a VM's old address answers after it has gone. Clients are promised a minute.
+constexpr Duration kRedirectFor = 75s;
+
 // An inbound migration, as seen by the residents whose memory it competes for.
 class Reclaimable {
  public:
@@ -101,7 +104,7 @@ class Hypervisor {
   std::map<std::string, std::shared_ptr<Vm>, std::less<>> vms_;
   std::vector<std::shared_ptr<Vm>> gone_;
   std::list<Reclaimable*> reclaimables_;
-  TemplateMerger merger_{*store_};
+  TemplateMerger merger_{*store_, environment_};
 };
 
 }  // namespace caravan

@@ -3,17 +3,24 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/environment.h"
-
 namespace caravan {
 namespace {
 
 // Each is compared byte by byte.
 constexpr size_t kMostMergesInSlice = 128;
 
+constexpr Duration kLongestStop = 250ms;
+
+bool is_idle_resident(const Vm& vm) {
+  return vm.idle() && vm.metadata().standing == Standing::kResident;
+}
+
+}  // namespace
+
 // A guest stops within a step, unless it has no processor just now. It is not worth waiting for
 // then.
-bool stops_at_once(const Vm& vm) {
+bool TemplateMerger::stops_at_once(Vm& vm) {
+  if (!vm.paused()) vm.execution().end_pause_at(environment_.now() + kLongestStop);
   constexpr int kMostLooks = 10'000;
   for (int looks = 0; looks < kMostLooks; ++looks) {
     if (vm.stopped()) return true;
@@ -21,14 +28,18 @@ bool stops_at_once(const Vm& vm) {
   return false;
 }
 
-}  // namespace
-
 bool TemplateMerger::is_due(const Vm& vm) {
-  return vm.pages_merged < vm.memory().pages() && vm.idle() &&
-         vm.metadata().standing == Standing::kResident;
+  return vm.pages_merged < vm.memory().pages() && is_idle_resident(vm);
 }
 
 void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
+  replaced_.remove_if([&](const Replaced& replaced) {
+    const std::shared_ptr<Vm> vm = replaced.vm.lock();
+    if (!vm || vm->inert()) return true;
+    if (!is_idle_resident(*vm)) return false;
+    const Vm::Stop stop(*vm);
+    return stops_at_once(*vm);
+  });
   due_.clear();
   const FramesLocked locked(store_);
   if (store_.templates().has_claims()) return due_.assign(vms.begin(), vms.end());
@@ -38,11 +49,12 @@ void TemplateMerger::take_on(const std::vector<std::shared_ptr<Vm>>& vms) {
 bool TemplateMerger::merge_some() {
   if (due_.empty()) return false;
   const std::shared_ptr<Vm> vm = due_.front().lock();
-  if (!vm || !is_due(*vm) || !merge_slice(*vm)) due_.pop_front();
+  if (!vm || !is_due(*vm) || !merge_slice(vm)) due_.pop_front();
   return true;
 }
 
-bool TemplateMerger::merge_slice(Vm& vm) {
+bool TemplateMerger::merge_slice(const std::shared_ptr<Vm>& guest) {
+  Vm& vm = *guest;
   GuestMemory& memory = vm.memory();
   TemplateIndex& index = store_.templates();
   std::vector<PageNumber> pages;
@@ -78,7 +90,12 @@ bool TemplateMerger::merge_slice(Vm& vm) {
   if (!alike.empty()) {
     const Vm::Stop stop(vm);
     if (!stops_at_once(vm)) return false;
+    // If the stop lapses, the guest finds the same bytes in either frame, and can write to neither.
     for (const size_t i : alike) memory.map(pages[i], indexed[i]);
+    if (!vm.stopped()) {
+      const FramesLocked locked(store_);
+      replaced_.emplace_back(guest, store_).pins.add(own.frames());
+    }
     // Its faults are served as it resumes, and a pin would make a write take a new frame.
     own.drop(own.size());
     indexed.drop(indexed.size());

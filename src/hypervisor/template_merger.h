@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <vector>
 
+#include "base/environment.h"
 #include "hypervisor/memory/frame_store.h"
 #include "hypervisor/vm.h"
 
@@ -19,7 +21,8 @@ namespace caravan {
 // Call it with the host's lock, which it never releases.
 class TemplateMerger {
  public:
-  explicit TemplateMerger(FrameStore& store) : store_(store) {}
+  TemplateMerger(FrameStore& store, Environment& environment)
+      : store_(store), environment_(environment) {}
 
   static bool is_due(const Vm& vm);
   // All that are due, in place of those that it had.
@@ -28,11 +31,23 @@ class TemplateMerger {
   bool merge_some();
 
  private:
+  // Frames that a guest no longer maps. It ran while they were replaced, and may still be reading
+  // one.
+  struct Replaced {
+    Replaced(const std::shared_ptr<Vm>& vm, FrameStore& store) : vm(vm), pins(store) {}
+    std::weak_ptr<Vm> vm;
+    Pins pins;
+  };
+
+  // Call it under a Vm::Stop, which the guest will end by itself if this agent freezes or dies.
+  bool stops_at_once(Vm& vm);
   // False if the guest is slow to stop.
-  bool merge_slice(Vm& vm);
+  bool merge_slice(const std::shared_ptr<Vm>& guest);
 
   FrameStore& store_;
+  Environment& environment_;
   std::deque<std::weak_ptr<Vm>> due_;
+  std::list<Replaced> replaced_;
 };
 
 }  // namespace caravan

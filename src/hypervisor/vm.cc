@@ -71,6 +71,7 @@ void Vm::leave_migration() {
 
 void Vm::set_paused(bool paused) {
   metadata_.paused = paused;
+  if (paused) waiting_for_memory_ = false;  // Its faults are offered again as it resumes.
   pause_or_resume();
 }
 

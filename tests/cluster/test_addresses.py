@@ -1,10 +1,12 @@
 """An address that was once one guest's is not given to another."""
 
 import shutil
+import time
 
 import pytest
 import redis
-from harness import GuestClient, apply_herd, free_address
+from harness import GuestClient, apply_herd, free_address, wait_until
+from harness.intruder import record_at
 
 
 class Owners(dict):
@@ -64,3 +66,16 @@ def test_addresses_are_kept_whatever_happens_to_the_state_folder(cluster, tmp_pa
         shutil.copytree(tmp_path / folder, host.state_dir)
         host.start()
         cluster.cli("vm", "delete", f"vm{turn}", "--force")
+
+
+def test_an_earlier_agents_ports_rest_until_ten_minutes_after_its_redirects_can_end(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1)
+    a.kill_agent()
+    killed = time.time()
+    a.start()
+    key = "/caravan/ports/" + a.address.split(":")[0]
+    free_at = wait_until(
+        lambda: record_at(cluster, key, "records.Ports").get("free_at_unix_ms"), "the cooldown"
+    )
+    assert int(free_at) / 1000 >= killed + 75 + 600

@@ -191,6 +191,16 @@ def test_a_guest_on_a_full_host_waits_visibly_until_there_is_room(cluster):
     assert_cap_held(a)
 
 
+def test_a_paused_guest_waits_for_no_memory(cluster):
+    a = fill_host_until_a_guest_waits(cluster)
+    assert not cluster.cli("vm", "pause", "hungry")[0]["waiting_for_memory"]
+    assert a.show()["vms_waiting_for_memory"] == 0
+    cluster.cli("vm", "resume", "hungry")
+    wait_until(lambda: cluster.vms()["hungry"]["waiting_for_memory"], "the guest to wait again")
+    cluster.cli("template", "delete", "ballast", "--host", "a", "--force")
+    cluster.wait_for_steps(1000)
+
+
 def test_a_source_with_no_free_frame_is_drained(make_cluster, way):
     full, roomy = make_cluster(), make_cluster()
     a = fill_host_until_a_guest_waits(full)

@@ -1,7 +1,8 @@
 """With `--commit each`, a drain that stops partway keeps the progress that it made."""
 
 import pytest
-from harness import FAILED, GuestClient, Twins, Writers, apply_herd, family, snapshot
+from harness import FAILED, GuestClient, Twins, Writers, apply_herd, family, snapshot, wait_until
+from harness.daemon import process_state
 
 
 def drain_until_some_have_moved(cluster):
@@ -65,3 +66,13 @@ def test_what_becomes_of_a_committed_vm_does_not_touch_those_that_follow(cluster
     for name, vm in cluster.vms().items():
         assert (GuestClient(vm["address"])("GET", 0) == expected) == (name != written)
     cluster.assert_no_leaks()
+
+
+def test_a_vm_in_a_round_is_shown_under_its_migrations_id(cluster):
+    cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    (vm,) = apply_herd(cluster, count=1)
+    (b.directory / "proposing").touch()
+    id = cluster.begin("drain", "a", "--to", "b", "--commit", "each")
+    wait_until(lambda: process_state(b.pid) == "T", "b to have leave")
+    assert cluster.cli("vm", "show", vm)["migration"] == id

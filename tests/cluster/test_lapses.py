@@ -120,6 +120,21 @@ def test_the_page_map_of_a_vm_that_goes_meanwhile_is_an_error(cluster):
         assert reader.returncode == FAILED and b"the page map is incomplete" in errors
 
 
+def test_a_dry_run_does_not_make_a_page_map_begin_again(cluster):
+    cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "t", "--host", "a", "--size", "16GiB", "--zero-fraction", 1)
+    flags = ("--template", "t", "--private-fraction", 0, "--writes-per-s", 0)
+    cluster.cli("vm", "create", "x", "--host", "a", *flags)
+    with command(cluster, "vm", "pagemap", "x") as reader:
+        first = reader.stdout.read(1)
+        with command(cluster, "migrate", "x", "--to", "b", "--dry-run") as dry_run:
+            while dry_run.poll() is None and cluster.vms()["x"]["state"] != "migrating":
+                pass
+            rest, errors = reader.communicate()
+        assert reader.returncode == DONE, errors
+    assert len(first + rest) == 8 * (16 << 30) // 4096
+
+
 def test_a_host_does_not_deny_a_vm_that_it_is_creating(cluster, tmp_path):
     """The record of an earlier VM stands in for the new one's, which is early by a moment."""
     a = cluster.add_host("a")

@@ -124,6 +124,18 @@ TEST_F(TemplateSharing, TheNextAgentMergesWhatTheLastOneLeft) {
   expect_sharing(vms[0], vms[1], destination);
 }
 
+// An agent cannot freeze within a slice here, so this looks at when the stop would lapse.
+TEST_F(TemplateSharing, AMergeStopsAGuestOnlyForAMoment) {
+  ASSERT_NO_FATAL_FAILURE(arrive_unmerged());
+  for (const std::string& vm : {vms[0], vms[1]})
+    copy(vm, destination).control().pause_lapses_at = kNever;
+  let_both_go();
+  expect_sharing(vms[0], vms[1], destination);
+  EXPECT_LT(std::min(copy(vms[0], destination).control().pause_lapses_at.load(),
+                     copy(vms[1], destination).control().pause_lapses_at.load()),
+            destination.agent().hypervisor().environment().now() + 500ms);
+}
+
 TEST_F(TemplateSharing, AFrameWithOtherBytesIsNotMerged) {
   violation_expected = true;
   constexpr uint32_t kPage = 3;

@@ -278,7 +278,9 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   });
   orphans.end_forwarders();
   guest_ports.open([&](const PortBlocks::Choice& choose) {
-    return host.registry.hold_ports(host.self, options.listen.ip(), GuestPorts::kCooldown, choose);
+    // Nobody adopts the addresses that an earlier agent left redirecting.
+    const Duration cooldown = kRedirectFor + GuestPorts::kCooldown;
+    return host.registry.hold_ports(host.self, options.listen.ip(), cooldown, choose);
   });
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 

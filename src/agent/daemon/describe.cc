@@ -25,7 +25,7 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   }
   if (vm.observer != nullptr) {
     description.set_state(api::Vm::MIGRATING);
-    description.set_migration(vm.metadata().migration.str());
+    description.set_migration(migration_of(vm.metadata().migration.str()));
     if (const auto outbound = migrations.find(description.migration()); outbound.ok()) {
       (*outbound)->locate(vm, description);
       if ((*outbound)->dry_run()) description.clear_migration();  // No command could find it.

@@ -265,9 +265,15 @@ grpc::Status Service::DumpVm(Context* context, const api::Name* request,
 grpc::Status Service::GetPageMap(Context* context, const api::Name* request,
                                  Writer<api::Chunk>* writer) {
   return serve(context, [&] {
+    size_t written =
+        0;  // A dry run can begin halfway, and the next try starts from the first page.
     return after_dry_runs(*host_, *migrations_, [&] {
-      return dump_page_map(*host_, request->name(),
-                           [&](const api::Chunk& chunk) { return writer->Write(chunk); });
+      size_t chunks = 0;
+      return dump_page_map(*host_, request->name(), [&](const api::Chunk& chunk) {
+        if (++chunks <= written) return true;
+        written = chunks;
+        return writer->Write(chunk);
+      });
     });
   });
 }

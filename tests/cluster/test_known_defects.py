@@ -6,6 +6,7 @@ import grpc
 import pytest
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
+from harness.intruder import etcdctl, put
 
 
 class Defect(AssertionError):

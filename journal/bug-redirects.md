@@ -20,3 +20,8 @@ Cases: `clients:a_source_without_an_agent_names_an_address_that_is_gone`, `clien
 The control block has a new field, in which zero means no end, and an offer says whether guests commit each. A process that was started by 411e67d ignores the field, and so redirects as before until its VM has moved once.
 
 **Checked.** An independent check read the fix and ran fresh seeds of the simulator over it, and found no way to break it.
+
+## An old address closed early after a quarantine
+
+An independent tester of the core found this. A cancel put the source's copies in quarantine, and the destination then came back and ran the VMs. The source killed its copies, so their addresses closed within the minute that is promised.
+A copy in quarantine that redirects is now retired like any other that has moved. `Words.AnOldAddressRedirectsForAMinuteAfterItsQuarantineHasEnded` fails without that. It costs a small process for 75 s more.

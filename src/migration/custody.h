@@ -32,7 +32,9 @@ inline void obey(protocol::Quarantine, Vm& vm, Hypervisor&) {
 inline void obey(protocol::Retire, Vm& vm, Hypervisor& host) { host.retire(vm); }
 inline void obey(protocol::Destroy, Vm& vm, Hypervisor& host) { host.destroy(vm); }
 inline void obey(protocol::Discard, Vm& vm, Hypervisor& host) {
-  if (vm.activity == Activity::kQuarantined) host.destroy(vm);
+  if (vm.activity != Activity::kQuarantined) return;
+  const bool is_old_address = vm.metadata().standing == Standing::kLent && vm.output().redirected();
+  is_old_address ? host.retire(vm) : host.destroy(vm);
 }
 
 }  // namespace caravan

@@ -190,6 +190,19 @@ TEST_F(Words, ALateWordEndsTheQuarantineThatACancelBegan) {
   AWAIT(report().quarantined_vms().empty());
 }
 
+TEST_F(Words, AnOldAddressRedirectsForAMinuteAfterItsQuarantineHasEnded) {
+  start_and_freeze_before_the_word();
+  world.scheduler.sleep(10s);
+  ASSERT_TRUE(cancel(*move).ok());
+  finish();
+  const Copy& old = copy(vms[0], source);
+  world.scheduler.thaw(destination.agent().process());
+  AWAIT(source.agent().hypervisor().vms().empty());
+  world.scheduler.sleep(1min);
+  ASSERT_EQ(source.copies(&Copy::alive).size(), vms.size());
+  EXPECT_NE(old.control().moved_to, 0U);
+}
+
 TEST_F(Words, ADestinationKeepsItsCopiesIfTheSourceDiesAsItTakesThemBack) {
   start_and_have_the_group_taken_back();
   source.crash();

@@ -23,8 +23,18 @@ the VM is stopped and put in quarantine when the migration ends. `vm revive` run
 Seed 7365 found it. The VM had died on both hosts, and the source kept what was left in quarantine for good, where it could not be revived and stood in the way of a drain. A lent copy is kept there without a process because it is whole,
 and one that has run ahead is not. It is now freed like any other dead copy. The test is `RunningAhead.NorIsItKeptInQuarantineThen`. This cost nothing.
 
-## Still open
+## A process that was only stopped waited too
 
-A process that is only stopped there still waits for the source to reach etcd. Its copy is whole, and may yet be continued and taken over. To run the source's too, the destination would
-have to end its own on a timer, before the round is settled, which is how copies have been lost before. We did not build that.
-Once the list is written, the destination needs etcd too, to withdraw it. `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd` shows it, and is expected to fail.
+**The cause.** Its copy is whole, and may yet be continued and taken over, so the source could not run its own.
+
+**The fix.** The destination's heartbeats already name its silent guests. The source's now name those of them that have leave and that it has alive. The destination kills such a process if it has been silent for 2 s,
+has not been taken over, and the heartbeat answers one that is less than a lease old. From there on it is a copy that has died. The protocol has no new state, and the exploration already lets any copy die at any moment.
+
+A timer alone would not do, since the source may have died in those 2 s, and the stopped copy would be the only one. So this is the rule that a copy ends only on the other host's word, given before the round is settled.
+If both hosts reach etcd, the round is settled sooner, and nothing is killed.
+
+**The tests.** `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd` and `NorOneThatIsStoppedWhileTheListIsOnItsWay`. The two that follow them show that the copy is kept without a fresh word.
+The simulator's judge allows such an end only if the source has said so, truly and within the longest lease, and the destination has heard it. The exploration does not see that word.
+
+**The cost.** `Heartbeat` has a new field, and with an earlier agent at either end the VM waits as before. P3 names one more occasion on which a destination ends a copy.
+A source that dies just after it has given this word takes the VM with it, as it would just after its `abort`. Without the fix that VM would have been left on the destination, stopped.

@@ -232,7 +232,7 @@ One alarm was the judge's own. A destination was killed just after it had given 
 
 Nine seeds were known to fail at `411e67d`. At `f956688` six of them were clean, and the other three showed the first two rows above.
 
-Of the 145 reproductions of known bugs, 143 held at `a019162`, and 144 at `739626a`. `endings:cut_at_the_commit_aborts` fails every time, and is [open](bug-aborted-rounds.md).
+Of the 145 reproductions of known bugs, 143 held at `a019162`, and 144 at `739626a`. `endings:cut_at_the_commit_aborts` failed every time, and has [since been mended](bug-aborted-rounds.md).
 `endings:lease_grows_on_a_trickling_link` allows 1 s, and is unsteady on a busy machine: four runs gave 0.62, 0.89, 1.07 and 1.16 s.
 
 ## After the last fixes, at `3440605`

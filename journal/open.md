@@ -16,11 +16,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
    ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 
-### A VM is silent for too long, or a group is parted
-
-1. **A VM whose process is stopped on the destination after leave stays silent while the source has no etcd**, where P4 allows 5 s ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#still-open)).
-   The test is `RunningAhead.AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd`.
-
 ### An agent or a host is burdened
 
 1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper

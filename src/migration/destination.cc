@@ -1,5 +1,7 @@
 #include "migration/destination.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -42,6 +44,7 @@ Status Destination::handle(Lane, const Message& message) {
   if (header.heartbeat().link_proven()) prove_link();
   if (header.heartbeat().has_bandwidth_bits_per_s())
     new_bandwidth_ = header.heartbeat().bandwidth_bits_per_s();
+  if (header.has_heartbeat()) RETURN_IF_ERROR(end_silent_guests(header.heartbeat()));
   if (is<Building, Receiving>(copy) && header.has_heartbeat()) {
     importer_->hear(header.heartbeat());
     borrower_->hear(header.heartbeat());
@@ -274,6 +277,27 @@ void Destination::watch_pulses() {
                       terms().name(guest), terms().destination, format_duration(kStuckLimit))});
     }
   }
+}
+
+// A copy that is only stopped might yet be taken over, so the source cannot run its own until etcd
+// has spoken. If that takes too long, the source's fresh word that it has the guest lets this one
+// be ended. To the protocol it has then died, as any may at any moment.
+Status Destination::end_silent_guests(const wire::Heartbeat& heartbeat) {
+  for (const uint32_t index : heartbeat.silent_guests_held()) {
+    ASSIGN_OR_RETURN(const GuestIndex guest, group().check(index));
+    const auto* const loan = std::get_if<destination_loan::Borrowed>(&protocol_.loan(guest));
+    Vm& vm = *group()[guest];
+    if (loan == nullptr || !loan->has_leave || unanswered_for() > lease() ||
+        borrower_->pulse(guest).silent_for() <= kRegistryWait || vm.execution().has_shown_life() ||
+        !vm.runnable())
+      continue;
+    spdlog::warn("migration={} VM {} shows no life, and is left to {}", id_, vm.name(),
+                 terms().source);
+    vm.execution().kill();
+    tell(Overdue{guest});
+    if (!vm.runnable()) tell(Died{guest});
+  }
+  return ok();
 }
 
 void Destination::call(GuestIndex guest) {

@@ -95,6 +95,7 @@ class Destination final : public Participant, public Reclaimable {
   Instant waiting_since(GuestIndex guest) const;  // For a page or a receipt. Or kNever.
   Instant client_waiting_since(GuestIndex guest) const;
   void watch_pulses();
+  Status end_silent_guests(const wire::Heartbeat& heartbeat);
   void call(GuestIndex guest);
   void hear_answer(GuestIndex guest);
   bool has_answered(GuestIndex guest) const;

@@ -176,6 +176,11 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
   watch_those_without_loan();
+  for (const GuestIndex guest : silent_) {
+    const auto* const lent = std::get_if<source_loan::Lent>(&protocol_.loan(guest));
+    if (lent != nullptr && lent->has_leave && look()(guest) == Holding::kRunnable)
+      heartbeat.add_silent_guests_held(raw(guest));
+  }
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());

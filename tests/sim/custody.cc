@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "migration/protocol/timing.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -129,6 +130,9 @@ void Custody::check_end(const Holding& holding) {
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");
   const Move::Member& member = move.member(life.spec.name);
   if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
+  if (&host == move.destination && member.heard_held && member.held_at &&
+      world_.scheduler.now() - *member.held_at <= kLeaseWait)
+    return world_.chronicle.reach("a silent copy was ended on the source's word");
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
   if (!member.vouched_for_by.contains(move.other_end(host).name()) &&
       !has_moved_on(life, move, world_.oracle.moves())) {
@@ -191,6 +195,12 @@ void Custody::read_words(Move& move, const Etcd::Caller& caller) {
 }
 
 void Custody::sent(const Crossing& crossing) {
+  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held()) {
+    Move& move = world_.oracle.move(crossing.migration);
+    Move::Member& member = move.members.at(guest);
+    const Time now = world_.scheduler.now();
+    if (member.life->whole_on(*move.source, now)) member.held_at = now;
+  }
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
   if (const std::optional<Word> word = word_in(crossing, move))
@@ -198,6 +208,8 @@ void Custody::sent(const Crossing& crossing) {
 }
 
 void Custody::delivered(const Crossing& crossing) {
+  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held())
+    world_.oracle.move(crossing.migration).members.at(guest).heard_held = true;
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
   if (const std::optional<Word> word = word_in(crossing, move)) {

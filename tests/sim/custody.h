@@ -19,6 +19,7 @@ struct World;
 // Once `commit` has won, a host ends a whole copy only on the other host's word that it has that
 // guest alive. A word is given once it is settled who runs the guest, and is true when it is sent.
 // Before that only the destination ends a copy: one that has no leave, or whose `abort` has won.
+// It may also end one that is silent, if the source has said within a lease that it has it alive.
 // And nobody proposes `abort` to the cost of a copy that it could know to be the only one.
 //
 // The one exception is an operator's order.

@@ -1,8 +1,6 @@
 // A guest's process dies on the destination after leave, while etcd is away. No other copy can
 // ever run, so the source runs its own before the round is settled.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/formats.h"
 #include "sim/stage.h"
 
@@ -98,15 +96,59 @@ TEST_F(RunningAhead, AGuestThatIsRefusedDoesNotWaitEither) {
   expect_all_at_home();
 }
 
-// Expected to fail: journal/open.md has it.
 TEST_F(RunningAhead, AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd) {
   ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
   Process& stopped = copy(vms[0], destination).process();
   ++stopped.freezes;
-  const bool answers = world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "answers");
-  expect_all_at_home();
+  EXPECT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
   world.scheduler.thaw(stopped);
+  for (const std::string& vm : vms) EXPECT_TRUE(write(vm, 1));
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, NorOneThatIsStoppedWhileTheListIsOnItsWay) {
+  start(vms, Options::POSTCOPY);
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 2s, 1us));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  world.scheduler.sleep(100ms);
+  cut_etcd(1);
+  EXPECT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 4900ms, 10ms));
+  world.scheduler.thaw(stopped);
+  EXPECT_TRUE(write(vms[0], 1));
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, AStoppedCopyIsKeptIfTheSourceHasDied) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  world.scheduler.sleep(1900ms);
+  source.crash();
+  world.scheduler.sleep(5s);
+  world.scheduler.thaw(stopped);
+  cut_etcd(0);
+  EXPECT_TRUE(live_on(destination, vms, 10s));
+  source.restart();
+}
+
+TEST_F(RunningAhead, AndIfWhatTheSourceSaidIsOld) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  world.scheduler.sleep(1s);
+  held = [](const Crossing& crossing) { return crossing.forward; };
+  world.scheduler.sleep(200ms);
+  ++source.agent().process().freezes;
+  world.scheduler.sleep(1800ms);
+  release();
+  world.scheduler.sleep(100ms);
+  source.crash();
+  world.scheduler.sleep(5s);
+  world.scheduler.thaw(stopped);
+  cut_etcd(0);
+  EXPECT_TRUE(live_on(destination, vms, 10s));
+  source.restart();
 }
 
 }  // namespace

@@ -193,7 +193,9 @@ Write claim_on(const api::Migration& status, const std::string& host) {
 }
 
 // Leaves each VM's own key equal to its entry in `vms`, which is what a transfer will look for.
-Status confirm_owner(Store& store, const std::string& host, std::span<const records::Vm> vms) {
+// Gives what must hold for none of them to have been deleted since.
+Result<Condition> confirm_owner(Store& store, const std::string& host,
+                                std::span<const records::Vm> vms) {
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read_host(store, host));
   for (const records::Vm& vm : vms) {
     const auto known = ownership.vms().find(vm.name());
@@ -204,7 +206,8 @@ Status confirm_owner(Store& store, const std::string& host, std::span<const reco
                    host, vm.name(), vm.ShortDebugString());
     }
   }
-  return ownership.settle(store, vms);
+  RETURN_IF_ERROR(ownership.settle(store, vms));
+  return Condition::not_written_since(KeyRange::only(keys::removals(host)), ownership.revision());
 }
 
 }  // namespace
@@ -220,7 +223,6 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
   if (record.status().source() != source.host || destination == source.host) {
     return invalid("a migration must go from host '{}' to another", source.host);
   }
-  RETURN_IF_ERROR(confirm_owner(*store_, source.host, vms));
 
   const std::string value = record.SerializeAsString();
   Transaction opening{.conditions = {is_current(source), Condition::absent(keys_of(id))},
@@ -242,7 +244,15 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
     opening.conditions.push_back(wanted.empty() ? Condition::absent(key)
                                                 : Condition::equals(key.begin, wanted));
   }
-  ASSIGN_OR_RETURN(const auto after, store_->transact(opening));
+  Snapshot after;
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Condition undeleted, confirm_owner(*store_, source.host, vms));
+    Transaction attempt = opening;
+    attempt.conditions.push_back(undeleted);
+    ASSIGN_OR_RETURN(after, store_->transact(attempt));
+    if (after.has(keys::migration_record(id))) return true;
+    return try_write(*store_, {.conditions = {undeleted}, .ordered = true});
+  }));
   RETURN_IF_ERROR(check_current(source, after));
   if (after.has(keys::migration_record(id), value)) return ok();
   if (outcome_in(after, whole))

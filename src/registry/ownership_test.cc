@@ -354,5 +354,31 @@ TEST_P(OwnershipTest, ListsTheNewestMigrationsOfAHostOrOfAll) {
   EXPECT_THAT(listed({.limit = 1, .all_open = true}), ElementsAre("old", "new"));
 }
 
+TEST_P(OwnershipTest, AMigrationIsNotOpenedForAVmThatIsDeletedJustBefore) {
+  const std::vector<records::Vm> vms = group_on(a_, 2, "late");
+  must(registry_.add_vms(a_, vms));
+  unruly_->before_next_write([&] { must(registry_.tombstone_vms({&vms[0], 1})); });
+  EXPECT_THAT(registry_.open_migration(a_, move_of(vms, "late", b_)),
+              FailsWith(Code::kFailedPrecondition, "late0"));
+
+  unruly_->before_next_write([&] { must(registry_.remove_vms(group_on(a_, 1, "other"))); });
+  must(registry_.open_migration(a_, move_of({vms[1]}, "late", b_)));
+}
+
+TEST_P(OwnershipTest, AVmIsNotDeletedIfItsHostHasOpenedAMigrationSinceItAgreed) {
+  const std::vector<records::Vm> vms = group_on(a_, 1, "late");
+  must(registry_.add_vms(a_, vms));
+  std::vector<std::string> hosts = {"a"};
+  for (int i = 0; i < 200; ++i) hosts.push_back(fmt::format("h{}", i));
+  const auto now = [&] { return must(store_->transact({.ordered = true})).revision; };
+  const Revision agreed = now();
+  unruly_->before_next_write([&] { must(registry_.open_migration(a_, move_of(vms, "late", b_))); });
+  EXPECT_FALSE(must(registry_.tombstone_unless_moving(vms, hosts, agreed)));
+  must(registry_.vm("late0"));
+
+  EXPECT_TRUE(must(registry_.tombstone_unless_moving(vms, hosts, now())));
+  EXPECT_TRUE(must(registry_.tombstone_unless_moving(vms, hosts, agreed)));  // As a second run.
+}
+
 }  // namespace
 }  // namespace caravan

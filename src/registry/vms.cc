@@ -15,6 +15,8 @@
 namespace caravan {
 namespace {
 
+constexpr size_t kMaxConditions = 80;
+
 std::vector<KeyRange> own_keys(std::span<const records::Vm> vms) {
   std::vector<KeyRange> ranges;
   ranges.reserve(vms.size());
@@ -24,25 +26,25 @@ std::vector<KeyRange> own_keys(std::span<const records::Vm> vms) {
 
 // A large group has more keys than a transaction has conditions, so neighbours share one. That can
 // only cause a needless retry, when a stranger between them is written.
-std::vector<Condition> none_written_since(std::vector<std::string> keys, Revision revision) {
-  constexpr size_t kMaxConditions = 80;
-  std::ranges::sort(keys);
-  const size_t stride = (keys.size() + kMaxConditions - 1) / kMaxConditions;
+std::vector<Condition> none_written_since(std::vector<KeyRange> ranges, Revision revision,
+                                          size_t most_conditions) {
+  std::ranges::sort(ranges, {}, &KeyRange::begin);
+  const size_t stride = (ranges.size() + most_conditions - 1) / most_conditions;
   std::vector<Condition> conditions;
-  for (size_t i = 0; i < keys.size(); i += stride) {
-    const std::string& last = keys[std::min(i + stride, keys.size()) - 1];
-    conditions.push_back(Condition::not_written_since(KeyRange::between(keys[i], last), revision));
+  for (size_t i = 0; i < ranges.size(); i += stride) {
+    const KeyRange& last = ranges[std::min(i + stride, ranges.size()) - 1];
+    conditions.push_back(Condition::not_written_since({ranges[i].begin, last.end}, revision));
   }
   return conditions;
 }
 
 Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const records::Vm> vms) {
-  std::vector<std::string> free_keys;
+  std::vector<KeyRange> free_keys;
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     const std::string key = keys::vm(vm.name());
     if (!snapshot.has(key)) {
-      free_keys.push_back(key);
+      free_keys.push_back(KeyRange::only(key));
       parts.push_back({.writes = writes_for(vm)});
       continue;
     }
@@ -53,7 +55,8 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
                    existing.host());
     }
   }
-  Transaction addition{.conditions = none_written_since(std::move(free_keys), snapshot.revision)};
+  Transaction addition{
+      .conditions = none_written_since(std::move(free_keys), snapshot.revision, kMaxConditions)};
   addition.add_parts(std::move(parts));
   return addition;
 }
@@ -154,14 +157,14 @@ Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records
 Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
                          Signatures* signatures) {
   std::set<std::string> hosts;
-  std::vector<std::string> absent_keys;
+  std::vector<KeyRange> absent_keys;
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     hosts.insert(vm.host());
     const std::string key = keys::vm(vm.name());
     const auto current = ownership.vms().find(vm.name());
     if (current == ownership.vms().end()) {
-      absent_keys.push_back(key);
+      absent_keys.push_back(KeyRange::only(key));
     } else if (same_place(current->second, vm)) {
       parts.push_back(
           {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
@@ -176,23 +179,43 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
 
   // Since the read, an addition that was in flight may have landed, or a commit may have given a VM
   // away without touching its key.
-  Transaction removal{.conditions =
-                          none_written_since(std::move(absent_keys), ownership.revision())};
+  Transaction removal{.conditions = none_written_since(std::move(absent_keys), ownership.revision(),
+                                                       kMaxConditions / 2)};
   removal.conditions.push_back(
       Condition::not_written_since(KeyRange::under(keys::moving()), ownership.revision()));
   removal.add_parts(std::move(parts));
   return removal;
 }
 
-Status remove_in_groups(Store& store, std::span<const records::Vm> vms, Signatures* signatures) {
+bool is_in_place(const Ownership& ownership, const records::Vm& vm) {
+  const auto current = ownership.vms().find(vm.name());
+  return current != ownership.vms().end() && same_place(current->second, vm);
+}
+
+// False if the `provisos` have ceased to hold while there was something left to remove.
+Result<bool> remove_in_groups(Store& store, std::span<const records::Vm> vms,
+                              Signatures* signatures, const std::vector<Condition>& provisos = {}) {
   for (const auto group : batches_of(vms, Registry::kMaxGroup)) {
+    bool allowed = true;
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
+      // A write that was not applied may have been the second run of one that was.
+      const bool left =
+          std::ranges::any_of(group, [&](const auto& vm) { return is_in_place(ownership, vm); });
+      if (!left) allowed = true;
+      if (!allowed) return true;
       RETURN_IF_ERROR(ownership.settle(store, group));
-      return try_write(store, plan_removal(ownership, group, signatures));
+      Transaction removal = plan_removal(ownership, group, signatures);
+      if (left) std::ranges::copy(provisos, std::back_inserter(removal.conditions));
+      ASSIGN_OR_RETURN(const bool removed, try_write(store, removal));
+      if (!removed && !provisos.empty()) {
+        ASSIGN_OR_RETURN(allowed, try_write(store, {.conditions = provisos, .ordered = true}));
+      }
+      return removed;
     }));
+    if (!allowed) return false;
   }
-  return ok();
+  return true;
 }
 
 }  // namespace
@@ -204,12 +227,24 @@ Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> v
 }
 
 Status Registry::remove_vms(std::span<const records::Vm> vms) {
-  return remove_in_groups(*store_, vms, /*signatures=*/nullptr);
+  return remove_in_groups(*store_, vms, /*signatures=*/nullptr).status();
 }
 
 Status Registry::tombstone_vms(std::span<const records::Vm> vms) {
   Signatures signatures(security_);
-  return remove_in_groups(*store_, vms, &signatures);
+  return remove_in_groups(*store_, vms, &signatures).status();
+}
+
+// A migration's claims are written as it is opened, and outlast it.
+Result<bool> Registry::tombstone_unless_moving(std::span<const records::Vm> vms,
+                                               const std::vector<std::string>& hosts,
+                                               Revision since) {
+  std::vector<KeyRange> claims;
+  claims.reserve(hosts.size());
+  for (const std::string& host : hosts) claims.push_back(KeyRange::under(keys::claim(host)));
+  Signatures signatures(security_);
+  return remove_in_groups(*store_, vms, &signatures,
+                          none_written_since(std::move(claims), since, kMaxConditions / 2));
 }
 
 Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {

@@ -13,6 +13,7 @@ from harness.gate import Gate
 from harness.intruder import etcdctl
 
 EDITION = "/caravan/hosts/~provisos/edition"
+OPEN = "/caravan/open/"
 
 
 @pytest.fixture
@@ -250,3 +251,20 @@ def test_a_dry_run_does_not_keep_one_of_several_hosts_from_agreeing(cluster, sta
     wait_until(lambda: cluster.vms()["one"]["state"] == "migrating" or not dry_run.running(), "it")
     cluster.cli("vm", "delete", "one", "two")
     assert not cluster.vms()
+
+
+def test_a_deletion_spares_a_vm_that_has_begun_to_move_since_its_host_agreed(cluster, start):
+    cluster.cli("template", "create", "large", "--host", "a", "--size", "16MiB")
+    cluster.cli("vm", "create", "one", "--host", "a", "--template", "large")
+    cluster.cli(*create("two", "b", "role=db"))
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/hosts/a/struck/")
+        deletion = start("vm", "delete", "one", "two", "--etcd", gate.url)
+        gate.wait_until_closed()
+        deletion.freeze()  # So it does not give up on etcd.
+        start("migrate", "one", "--to", "b", "--mode", "precopy", "--bandwidth", "1mbit")
+        wait_until(lambda: etcdctl(cluster, "operator", "get", "--prefix", OPEN).stdout, "a record")
+        gate.open()
+        deletion.thaw()
+        assert ending_of(deletion) == FAILED
+    assert sorted(cluster.vms()) == ["one", "two"]

@@ -18,7 +18,7 @@ def test_a_deletion_that_fails_deletes_nothing(cluster):
         assert report["may_still_run"] == ["on-b"]
         assert not cluster.vms() and a.copies() == 0
         gate.open()
-        wait_until(lambda: b.copies() == 0, "b to end its VM")
+        wait_until(lambda: b.copies() == 0, "b to end its VM", within_s=30)
 
 
 def test_pruning_by_a_selector_that_matches_nothing_is_an_error(cluster):

@@ -107,7 +107,9 @@ Result<Names> clone_set(Machine& machine, const std::string& parent, WorkloadSpe
 
 Status pause(Machine& machine, const std::string& vm, bool paused) {
   return order(machine, (paused ? "pause " : "resume ") + vm, [&](Agent& agent) {
-    RETURN_IF_ERROR(set_paused(agent.host(), only(vm), paused));
+    api::VmOrder order;
+    order.add_names(vm);
+    RETURN_IF_ERROR(PauseOrders().give(agent.host(), order, paused));
     Copy& copy = machine.world().oracle.lives().at(vm).latest_on(machine);
     // One that is frozen inside its gate stops as soon as it thaws.
     const bool executes = copy.may_execute() && copy.process().running();

@@ -1,6 +1,7 @@
-// What `vm pause` says of a guest that does not stop.
+// What `vm pause` says of a guest that does not stop, and how its order is undone.
 
 #include "agent/host/vms.h"
+#include "base/testing.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -13,10 +14,10 @@ TEST_F(Pause, FailsAndPausesNothingIfAProcessIsFrozenInAStep) {
   Copy& frozen = copy(vms[0], source);
   ++frozen.process().freezes;
   ASSERT_TRUE(frozen.control().gate.try_enter());
-  api::Names both;
+  api::VmOrder both;
   both.mutable_names()->Assign(vms.begin(), vms.end());
   const auto pause_both = [&] {
-    return source.call([&](Agent& agent) { return set_paused(agent.host(), both, true); });
+    return source.call([&](Agent& agent) { return PauseOrders().give(agent.host(), both, true); });
   };
 
   EXPECT_THAT(message_of(pause_both()), testing::HasSubstr(vms[0] + " does not stop"));
@@ -26,6 +27,41 @@ TEST_F(Pause, FailsAndPausesNothingIfAProcessIsFrozenInAStep) {
   EXPECT_FALSE(frozen.control().gate.leave_and_ring());
   world.scheduler.thaw(frozen.process());
   EXPECT_TRUE(write(vms[0], 0));
+}
+
+TEST_F(Pause, IsUndoneAsIfItHadNeverBeenOrdered) {
+  const std::string vm = make_guests(1)[0];
+  PauseOrders orders;
+  const auto order = [&](uint64_t id) {
+    api::VmOrder order;
+    order.add_names(vm);
+    order.set_id(id);
+    return order;
+  };
+  const auto give = [&](uint64_t id, bool paused) {
+    must(source.call([&](Agent& agent) { return orders.give(agent.host(), order(id), paused); }));
+  };
+  const auto undo = [&](uint64_t id) {
+    return source.call([&](Agent& agent) { return orders.undo(agent.host(), order(id)); });
+  };
+  const auto paused = [&]() -> bool { return copy(vm, source).metadata().paused; };
+
+  give(1, true);
+  give(2, true);
+  must(undo(1));
+  EXPECT_TRUE(paused());
+  must(undo(2));
+  EXPECT_FALSE(paused());
+
+  give(3, true);
+  give(4, false);
+  must(undo(4));
+  EXPECT_TRUE(paused());
+  give(5, false);
+  give(0, false);
+  must(undo(5));
+  EXPECT_FALSE(paused());
+  EXPECT_THAT(undo(5), FailsWith(Code::kNotFound, vm));
 }
 
 }  // namespace

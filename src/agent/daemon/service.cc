@@ -19,6 +19,12 @@ std::string listed(const google::protobuf::RepeatedPtrField<std::string>& vms) {
   return "VMs " + absl::StrJoin(vms, ",");
 }
 
+api::Names names_in(const api::VmOrder& order) {
+  api::Names names;
+  *names.mutable_names() = order.names();
+  return names;
+}
+
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
@@ -220,22 +226,29 @@ grpc::Status Service::GetWorkload(Context* context, const api::Name* request,
   });
 }
 
-grpc::Status Service::PauseVms(Context* context, const api::Names* request, api::VmList* reply) {
+grpc::Status Service::PauseVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
     RETURN_IF_ERROR(
-        after_dry_runs(*host_, *migrations_, [&] { return set_paused(*host_, *request, true); }));
-    return describe_vms(*host_, *migrations_, *request);
+        after_dry_runs(*host_, *migrations_, [&] { return pauses_.give(*host_, *request, true); }));
+    return describe_vms(*host_, *migrations_, names_in(*request));
   });
   return record(context, {"pause", listed(request->names())}, outcome);
 }
 
-grpc::Status Service::ResumeVms(Context* context, const api::Names* request, api::VmList* reply) {
+grpc::Status Service::ResumeVms(Context* context, const api::VmOrder* request, api::VmList* reply) {
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    RETURN_IF_ERROR(
-        after_dry_runs(*host_, *migrations_, [&] { return set_paused(*host_, *request, false); }));
-    return describe_vms(*host_, *migrations_, *request);
+    RETURN_IF_ERROR(after_dry_runs(*host_, *migrations_,
+                                   [&] { return pauses_.give(*host_, *request, false); }));
+    return describe_vms(*host_, *migrations_, names_in(*request));
   });
   return record(context, {"resume", listed(request->names())}, outcome);
+}
+
+grpc::Status Service::UndoOrder(Context* context, const api::VmOrder* request, api::Empty*) {
+  const grpc::Status outcome = serve(context, [&] {
+    return after_dry_runs(*host_, *migrations_, [&] { return pauses_.undo(*host_, *request); });
+  });
+  return record(context, {"undo", "an order for " + listed(request->names())}, outcome);
 }
 
 grpc::Status Service::CheckDeletion(Context* context, const api::Names* request, api::Empty*) {

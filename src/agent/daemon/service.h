@@ -13,6 +13,7 @@
 #include "agent/host/losses.h"
 #include "agent/host/migrations.h"
 #include "agent/host/templates.h"
+#include "agent/host/vms.h"
 #include "base/cached.h"
 #include "base/mutex.h"
 #include "proto/agent.grpc.pb.h"
@@ -53,8 +54,9 @@ class Service final : public api::Agent::Service {
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
-  grpc::Status PauseVms(Context*, const api::Names*, api::VmList*) override;
-  grpc::Status ResumeVms(Context*, const api::Names*, api::VmList*) override;
+  grpc::Status PauseVms(Context*, const api::VmOrder*, api::VmList*) override;
+  grpc::Status ResumeVms(Context*, const api::VmOrder*, api::VmList*) override;
+  grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
@@ -84,6 +86,7 @@ class Service final : public api::Agent::Service {
   NoticeReader& notices_;
   Uptime& uptime_;
   HookClaims hooks_;
+  PauseOrders pauses_;
   mutable OpenCalls open_calls_{security_};
   Host* host_ = nullptr;
   Templates* templates_ = nullptr;

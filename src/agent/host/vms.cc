@@ -51,6 +51,16 @@ Status stream_pages(Host& host, const GuestMemory& memory,
   return written;
 }
 
+// Each once.
+Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrder& order)
+    REQUIRES(host_lock) {
+  std::vector<std::shared_ptr<Vm>> vms;
+  for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
+    ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+  }
+  return vms;
+}
+
 struct Doomed {
   std::vector<records::Vm> records;
   std::vector<std::shared_ptr<Vm>> vms;
@@ -108,12 +118,10 @@ void wait_for_frames(Host& host) {
       kStopLimit);
 }
 
-Status set_paused(Host& host, const api::Names& names, bool paused) {
+Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
+  constexpr size_t kRemembered = 64;
   const Locked locked(host.lock);
-  std::vector<std::shared_ptr<Vm>> vms;
-  for (const std::string& name : names.names()) {
-    ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
-  }
+  ASSIGN_OR_RETURN(const std::vector<std::shared_ptr<Vm>> vms, find_idle(host, order));
   // None is called paused until all have stopped, so a failure changes nothing.
   std::list<Vm::Stop> stops;
   if (paused) {
@@ -128,7 +136,35 @@ Status set_paused(Host& host, const api::Names& names, bool paused) {
       }
     }
   }
-  for (const auto& vm : vms) vm->set_paused(paused);
+  std::erase_if(given_, [](const auto& each) { return each.first.expired(); });
+  for (const auto& vm : vms) {
+    std::vector<Given>& orders = given_[vm];
+    if (orders.size() == kRemembered) orders.erase(orders.begin());
+    orders.push_back({order.id(), vm->paused()});
+    vm->set_paused(paused);
+  }
+  return ok();
+}
+
+Status PauseOrders::undo(Host& host, const api::VmOrder& order) {
+  const Locked locked(host.lock);
+  ASSIGN_OR_RETURN(const std::vector<std::shared_ptr<Vm>> vms, find_idle(host, order));
+  for (const auto& vm : vms) {
+    if (order.id() == 0 || std::ranges::count(given_[vm], order.id(), &Given::id) == 0)
+      return error(Code::kNotFound, "no such order is remembered for VM {}", vm->name());
+  }
+  for (const auto& vm : vms) {
+    std::vector<Given>& orders = given_[vm];
+    const auto undone = std::ranges::find(orders, order.id(), &Given::id);
+    const bool was_paused = undone->was_paused;
+    if (const auto next = orders.erase(undone); next != orders.end()) {
+      next->was_paused = was_paused;
+    } else {
+      vm->set_paused(was_paused);
+    }
+  }
+  const auto obeys = [](const auto& vm) { return !vm->paused() || vm->inert(); };
+  host.lock.wait_until([&] { return std::ranges::all_of(vms, obeys); }, kStopLimit);
   return ok();
 }
 

@@ -3,15 +3,35 @@
 // An operator's commands on a host's VMs. Unless they say otherwise, call them without the lock.
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "agent/host/host.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
 
-Status set_paused(Host& host, const api::Names& names, bool paused);
+// Pauses and resumes VMs. It remembers each VM's latest orders, so that a command which has failed
+// on another host can take back its own order, and nobody else's.
+class PauseOrders {
+ public:
+  Status give(Host& host, const api::VmOrder& order, bool paused);
+  // All or none. NOT_FOUND if the order is not remembered for one of the VMs.
+  Status undo(Host& host, const api::VmOrder& order);
+
+ private:
+  struct Given {
+    uint64_t id;
+    bool was_paused;  // What the VM would have been without it.
+  };
+
+  // Oldest first.
+  std::map<std::weak_ptr<Vm>, std::vector<Given>, std::owner_less<>> given_ GUARDED_BY(host_lock);
+};
+
 Status check_deletion(Host& host, const api::Names& names);
 Status delete_vms(Host& host, const api::Names& names);
 

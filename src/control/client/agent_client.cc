@@ -31,6 +31,13 @@ api::Names to_request(const AgentClient::Names& names) {
   return request;
 }
 
+api::VmOrder to_order(const AgentClient::Names& names, uint64_t id) {
+  api::VmOrder order;
+  order.mutable_names()->Assign(names.begin(), names.end());
+  order.set_id(id);
+  return order;
+}
+
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
   if (!list.ok()) return list.status();
   return AgentClient::Vms(list->vms().begin(), list->vms().end());
@@ -240,11 +247,21 @@ Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& re
 }
 
 Result<AgentClient::Vms> AgentClient::pause_vms(const Names& names) const {
-  return to_vms(order(&Stub::PauseVms, to_request(names)));
+  return set_paused(names, true, 0);
 }
 
 Result<AgentClient::Vms> AgentClient::resume_vms(const Names& names) const {
-  return to_vms(order(&Stub::ResumeVms, to_request(names)));
+  return set_paused(names, false, 0);
+}
+
+Result<AgentClient::Vms> AgentClient::set_paused(const Names& names, bool paused,
+                                                 uint64_t id) const {
+  const api::VmOrder request = to_order(names, id);
+  return to_vms(paused ? order(&Stub::PauseVms, request) : order(&Stub::ResumeVms, request));
+}
+
+Status AgentClient::undo_order(const Names& names, uint64_t id) const {
+  return order(&Stub::UndoOrder, to_order(names, id)).status();
 }
 
 Status AgentClient::check_deletion(const Names& names) const {

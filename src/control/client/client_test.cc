@@ -29,6 +29,7 @@ struct Script {
   grpc::Status check_of_deletion;
   grpc::Status deletion;
   grpc::Status pause;
+  std::map<uint64_t, api::Vm::State> before_order;
 };
 
 class ScriptedAgent : public api::Agent::Service {
@@ -78,13 +79,15 @@ class ScriptedAgent : public api::Agent::Service {
     if (locked->deletion.ok()) locked->vms.clear();
     return locked->deletion;
   }
-  grpc::Status PauseVms(grpc::ServerContext*, const api::Names*, api::VmList*) override {
+  grpc::Status PauseVms(grpc::ServerContext*, const api::VmOrder* order, api::VmList*) override {
     const auto locked = script();
-    if (locked->pause.ok()) locked->state = api::Vm::PAUSED;
+    if (locked->pause.ok())
+      locked->before_order[order->id()] = std::exchange(locked->state, api::Vm::PAUSED);
     return locked->pause;
   }
-  grpc::Status ResumeVms(grpc::ServerContext*, const api::Names*, api::VmList*) override {
-    script()->state = api::Vm::RUNNING;
+  grpc::Status UndoOrder(grpc::ServerContext*, const api::VmOrder* order, api::Empty*) override {
+    const auto locked = script();
+    locked->state = locked->before_order.at(order->id());
     return {};
   }
   grpc::Status CheckDeletion(grpc::ServerContext*, const api::Names*, api::Empty*) override {

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/random.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/deletion.h"
@@ -271,11 +272,12 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
 
 using Orders = std::vector<std::pair<AgentClient, Names>>;
 
-template <typename Answer>
+template <typename Answer, typename... Arguments>
 std::vector<Answer> order_all(const Orders& orders,
-                              Answer (AgentClient::*call)(const Names&) const) {
-  return map_in_parallel(orders,
-                         [&](const auto& order) { return (order.first.*call)(order.second); });
+                              Answer (AgentClient::*call)(const Names&, Arguments...) const,
+                              Arguments... arguments) {
+  return map_in_parallel(
+      orders, [&](const auto& order) { return (order.first.*call)(order.second, arguments...); });
 }
 
 Result<Orders> find_hosts(const Client& client, const NamesByHost& by_host) {
@@ -294,42 +296,35 @@ Status check_willing(const Orders& orders) {
   return ok();
 }
 
-struct StateChange {
-  api::Vm::State state;
-  const char* done;
-  Result<Vms> (AgentClient::*make)(const Names&) const;
-  Result<Vms> (AgentClient::*undo)(const Names&) const;
-};
-
-// Some of the `answers` are failures. Puts back what the other hosts have changed, and gives an
-// error that names whatever may not be as it was `before`.
-Status take_back(const StateChange& change, const Vms& before, const Orders& orders,
+// Some of the `answers` to the order `id` are failures. Has the other hosts undo it, and gives an
+// error that names whatever it may have changed from how it was `before`.
+Status take_back(uint64_t id, bool paused, const Vms& before, const Orders& orders,
                  const std::vector<Result<Vms>>& answers) {
   Status failure;
   Names doubtful;
   Orders undoings;
   for (size_t i = 0; i < orders.size(); ++i) {
-    Names changed = orders[i].second;
-    std::erase_if(changed, [&](const std::string& name) {
-      return std::ranges::find(before, name, &api::Vm::name)->state() == change.state;
-    });
     failure.Update(answers[i].status());
     // A call that was not answered may still be served, even after one that undoes it.
     if (absl::IsUnavailable(answers[i].status()))
-      doubtful.insert(doubtful.end(), changed.begin(), changed.end());
-    if (answers[i].ok() && !changed.empty()) undoings.emplace_back(orders[i].first, changed);
+      std::ranges::copy(orders[i].second, std::back_inserter(doubtful));
+    if (answers[i].ok()) undoings.push_back(orders[i]);
   }
-  for (size_t i = 0; const Result<Vms>& undone : order_all(undoings, change.undo)) {
+  for (size_t i = 0; const Status& undone : order_all(undoings, &AgentClient::undo_order, id)) {
     const Names& names = undoings[i++].second;
-    if (!undone.ok()) doubtful.insert(doubtful.end(), names.begin(), names.end());
+    if (!undone.ok()) std::ranges::copy(names, std::back_inserter(doubtful));
   }
+  std::erase_if(doubtful, [&](const std::string& name) {
+    return std::ranges::find(before, name, &api::Vm::name)->state() ==
+           (paused ? api::Vm::PAUSED : api::Vm::RUNNING);
+  });
   if (doubtful.empty()) return failure;
   return error(Code::kUnavailable, "{}; {} may have been {} all the same, so see `caravan vm list`",
-               message_of(failure), absl::StrJoin(doubtful, ", "), change.done);
+               message_of(failure), absl::StrJoin(doubtful, ", "), paused ? "paused" : "resumed");
 }
 
 // Nothing is changed until every host has agreed. One may still fail after that.
-Result<Vms> change_state(const Client& client, const Names& names, const StateChange& change) {
+Result<Vms> set_paused(const Client& client, const Names& names, bool paused) {
   ASSIGN_OR_RETURN(const Vms before, show_vms(client, names));
   NamesByHost by_host;
   for (const api::Vm& vm : before) {
@@ -342,18 +337,12 @@ Result<Vms> change_state(const Client& client, const Names& names, const StateCh
     by_host[vm.host()].push_back(vm.name());
   }
   ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
-  Vms found = before;
-  if (orders.size() > 1) {
-    RETURN_IF_ERROR(check_willing(orders));
-    // A dry run hides whether its VMs are paused, and the hosts have waited for its end.
-    if (std::ranges::count(before, api::Vm::MIGRATING, &api::Vm::state) > 0) {
-      ASSIGN_OR_RETURN(found, show_vms(client, names));
-    }
-  }
-  const std::vector<Result<Vms>> answers = order_all(orders, change.make);
+  if (orders.size() > 1) RETURN_IF_ERROR(check_willing(orders));
+  const uint64_t id = fresh_seed() | 1;
+  const std::vector<Result<Vms>> answers = order_all(orders, &AgentClient::set_paused, paused, id);
   Vms after;
   for (const Result<Vms>& answer : answers) {
-    if (!answer.ok()) return take_back(change, found, orders, answers);
+    if (!answer.ok()) return take_back(id, paused, before, orders, answers);
     after.insert(after.end(), answer->begin(), answer->end());
   }
   for (api::Vm& vm : after) {
@@ -416,13 +405,38 @@ Names end_deleted(const Client& client, Orders orders, const std::vector<Sightin
   return lingering;
 }
 
+// The list names the migration, and is all that an agent of an earlier release can be asked for.
+Status check_none_is_moving(const Orders& orders) {
+  for (const Result<Vms>& listed : order_all(orders, &AgentClient::list_vms)) {
+    RETURN_IF_ERROR(listed.status());
+    for (const api::Vm& vm : *listed) RETURN_IF_ERROR(check_not_migrating(vm));
+  }
+  return ok();
+}
+
+// A host's consent reserves nothing, so it holds only until that host opens another migration.
+Status tombstone_with_consent(const Client& client, const Orders& orders,
+                              const std::vector<Sighting>& sightings) {
+  std::set<std::string> asked;
+  for (const Sighting& each : sightings) {
+    if (!is_silent(each)) asked.insert(each.record.host());
+  }
+  return until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Snapshot before, client.store().read({KeyRange::only(keys::unused())}));
+    RETURN_IF_ERROR(check_none_is_moving(orders));
+    RETURN_IF_ERROR(check_willing(orders));
+    Result<bool> written = client.registry().tombstone_unless_moving(
+        records_of(sightings), {asked.begin(), asked.end()}, before.revision);
+    RETURN_IF_ERROR(with_doubt_about_deletion(written.status()));
+    return written;
+  });
+}
+
 // One write decides for all hosts, once those that answer have agreed.
 Result<Names> delete_by_one_write(const Client& client, const Orders& orders,
                                   std::vector<Sighting> sightings, bool force) {
-  RETURN_IF_ERROR(check_willing(orders));
-  const std::vector<records::Vm> vms = records_of(sightings);
-  RETURN_IF_ERROR(with_doubt_about_deletion(client.registry().tombstone_vms(vms)));
-  const Result<Names> moved = still_recorded(client, vms);
+  RETURN_IF_ERROR(tombstone_with_consent(client, orders, sightings));
+  const Result<Names> moved = still_recorded(client, records_of(sightings));
   if (!moved.ok()) return with_doubt_about_deletion(moved.status());
   std::erase_if(sightings, [&](const Sighting& each) {
     return std::ranges::count(*moved, each.record.name()) > 0;
@@ -498,15 +512,11 @@ Result<AgentClient> owner_of(const Client& client, const std::string& vm) {
 }
 
 Result<Vms> pause_vms(const Client& client, const Names& names) {
-  return change_state(
-      client, names,
-      {api::Vm::PAUSED, "paused", &AgentClient::pause_vms, &AgentClient::resume_vms});
+  return set_paused(client, names, true);
 }
 
 Result<Vms> resume_vms(const Client& client, const Names& names) {
-  return change_state(
-      client, names,
-      {api::Vm::RUNNING, "resumed", &AgentClient::resume_vms, &AgentClient::pause_vms});
+  return set_paused(client, names, false);
 }
 
 Result<Names> delete_vms(const Client& client, const Names& names, bool force) {

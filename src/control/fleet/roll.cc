@@ -182,10 +182,14 @@ void end_if_over(Roll& roll, bool may_begin, int64_t now_ms) {
   if (roll.state() == Roll::CANCELLING) {
     roll.set_state(Roll::CANCELLED);
   } else if (may_begin ? count_hosts(roll, RollHost::PENDING) == 0 : !has_work_to_begin(roll)) {
-    const bool refilled = std::ranges::none_of(roll.hosts(), &RollHost::refill_failed);
+    const bool refilled = std::ranges::none_of(roll.hosts(), &RollHost::has_lodgers);
     roll.set_state(refilled && std::ranges::none_of(roll.hosts(), is_stuck) ? Roll::DONE
                                                                             : Roll::INCOMPLETE);
-    if (!refilled) roll.set_reason("a refill has failed");
+    if (!refilled) {
+      roll.set_reason(std::ranges::any_of(roll.hosts(), &RollHost::refill_failed)
+                          ? "a refill has failed"
+                          : "no empty host is ready for a refill");
+    }
   } else if (too_many_failed(roll)) {
     roll.set_state(Roll::HALTED);
     roll.set_reason(fmt::format("failed hosts: {}, and --max-failures is {}", failed,

@@ -87,8 +87,11 @@ Result<api::Roll> roll_in(const Snapshot& snapshot, Name id) {
   return roll;
 }
 
-Condition unchanged(Name id, Revision since) {
-  return Condition::not_written_since(KeyRange::only(head_key(id)), since);
+// A revision alone would miss that a restore of etcd has erased the head, or put back an older one.
+std::vector<Condition> unchanged(Name id, Revision since, const std::string& head) {
+  std::vector conditions = {Condition::not_written_since(KeyRange::only(head_key(id)), since)};
+  if (since != Revision::kNone) conditions.push_back(Condition::equals(head_key(id), head));
+  return conditions;
 }
 
 // A host may have been given another site since the one roll began.
@@ -149,7 +152,7 @@ Result<Rolls> with_hosts(Store& store, Rolls heads) {
 Result<StoredRoll> read_roll(Store& store, const std::string& id) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
   ASSIGN_OR_RETURN(api::Roll roll, roll_in(snapshot, id));
-  return StoredRoll{std::move(roll), snapshot.revision};
+  return StoredRoll{std::move(roll), snapshot.revision, false, snapshot.value_of(head_key(id))};
 }
 
 Result<StoredRoll> read_roll(const Client& client, const std::string& id) {
@@ -159,11 +162,13 @@ Result<StoredRoll> read_roll(const Client& client, const std::string& id) {
     ASSIGN_OR_RETURN(const Snapshot snapshot, store.read(keys_of_roll(id)));
     ASSIGN_OR_RETURN(stored.roll, roll_in(snapshot, id));
     stored.revision = snapshot.revision;
+    stored.head = snapshot.value_of(head_key(id));
     const Security& keyring = client.security();
     ASSIGN_OR_RETURN(stored.vouched,
                      keyring ? is_vouched_for(store, snapshot, stored.roll, *keyring) : true);
     if (stored.vouched) return true;
-    return try_write(store, {.conditions = {unchanged(id, stored.revision)}, .ordered = true});
+    return try_write(store,
+                     {.conditions = unchanged(id, stored.revision, stored.head), .ordered = true});
   }));
   return stored;
 }
@@ -196,7 +201,7 @@ Result<Rolls> read_current_rolls(Store& store) {
 Result<bool> has_changed(Store& store, const StoredRoll& stored) {
   ASSIGN_OR_RETURN(
       const bool same,
-      try_write(store, {.conditions = {unchanged(stored.roll.id(), stored.revision)}}));
+      try_write(store, {.conditions = unchanged(stored.roll.id(), stored.revision, stored.head)}));
   return !same;
 }
 
@@ -225,8 +230,9 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
   api::Roll head = after;
   head.clear_hosts();
   head.clear_runner_alive();
-  Transaction write{.conditions = {unchanged(after.id(), before.revision)},
-                    .writes = {{head_key(after.id()), head.SerializeAsString()}}};
+  const std::string bytes = head.SerializeAsString();
+  Transaction write{.conditions = unchanged(after.id(), before.revision, before.head),
+                    .writes = {{head_key(after.id()), bytes}}};
   if (is_open(after) && (fresh || !is_open(before.roll))) {
     ASSIGN_OR_RETURN(const Snapshot now, store.read({KeyRange::only(kOpened)}));
     RETURN_IF_ERROR(check_sites_are_free(store, after));
@@ -254,7 +260,7 @@ Result<std::optional<StoredRoll>> write_roll(const Client& client, const StoredR
   }
   ASSIGN_OR_RETURN(const Store::Reply reply, store.transact(write));
   if (!reply.applied) return std::nullopt;
-  return StoredRoll{std::move(after), reply.revision, vouched};
+  return StoredRoll{std::move(after), reply.revision, vouched, bytes};
 }
 
 Result<api::Roll> change_roll(const Client& client, const std::string& id,
@@ -282,7 +288,8 @@ Status forget_old_rolls(Store& store, size_t kept) {
     std::vector<Transaction> erasures;
     for (const auto& [key, entry] : snapshot.entries)
       erasures.push_back({.writes = {Write::erase(key)}});
-    Transaction erasure{.conditions = {unchanged(head.id(), snapshot.revision)}};
+    Transaction erasure{.conditions = unchanged(head.id(), snapshot.revision,
+                                                snapshot.value_of(head_key(head.id())))};
     erasure.add_parts(std::move(erasures));
     RETURN_IF_ERROR(store.transact(erasure).status());
   }

@@ -29,6 +29,7 @@ struct StoredRoll {
   api::Roll roll;
   Revision revision = Revision::kNone;
   bool vouched = false;  // It is known to be what an operator last made of it.
+  std::string head;      // The very bytes of its head in etcd.
 };
 
 using Rolls = std::vector<api::Roll>;

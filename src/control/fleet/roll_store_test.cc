@@ -1,5 +1,6 @@
 #include "control/fleet/roll_store.h"
 
+#include "base/ids.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/launch.h"
 #include "control/fleet/roll.h"
@@ -183,6 +184,28 @@ TEST(Hook, AllItsLinesArePassedOnAndTheLastAreKept) {
   EXPECT_EQ(ending.last_lines[7], "5000");
   EXPECT_EQ(ending.last_lines[8], std::string(300, '0'));
   EXPECT_EQ(ending.last_lines[9], "bad??");
+}
+
+TEST_P(RollStore, ARunnerDoesNotWriteBackARollThatHasBeenErased) {
+  must(start_with("r1", "patch"));
+  const StoredRoll stale = must(read_roll(*store_, "r1"));
+  must(store_->transact({.writes = {Write::erase("/caravan/roll/heads/r1")}}));
+  EXPECT_TRUE(must(has_changed(*store_, stale)));
+  EXPECT_FALSE(must(write_roll(client_, stale, stepped(stale.roll))));
+  EXPECT_THAT(ids_of(read_roll_heads(*store_)), testing::IsEmpty());
+  EXPECT_FALSE(cordoned("a"));
+}
+
+TEST_P(RollStore, ARunnerDoesNotWriteOverARollThatARestoreHasPutBack) {
+  must(start_with("r1", "patch"));
+  const Snapshot backup = must(store_->read({KeyRange::under("/caravan/roll/heads/")}));
+  step();
+  StoredRoll stale = must(read_roll(*store_, "r1"));
+  for (const auto& [key, entry] : backup.entries)
+    must(store_->transact({.writes = {{key, entry.value}}}));
+  stale.revision = Revision{raw(stale.revision) + 1000};  // Revisions go back in a restore.
+  EXPECT_TRUE(must(has_changed(*store_, stale)));
+  EXPECT_FALSE(must(write_roll(client_, stale, stepped(stale.roll))));
 }
 
 }  // namespace

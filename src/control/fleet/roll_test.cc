@@ -349,6 +349,25 @@ TEST_F(RollTest, IsNotOverWhileARefillWaitsForTheOperator) {
   EXPECT_EQ(member("a0").reason(), "");
 }
 
+TEST_F(RollTest, IsNotDoneWhileTheHostToRefillIsDown) {
+  for (const char* name : {"a0", "a1"}) fleet_[name] = host_with(name, 200, "a");
+  start();
+  complete("a1");
+  while (is_under_way(member("a0")) && member("a0").step() != RollHost::REFILLING) end("a0");
+  end("a0", failure_);
+  fleet_["a0"].set_state(api::Host::UNREACHABLE);
+  must(resume_roll(roll_));
+  tick();
+  ASSERT_EQ(roll_.state(), Roll::INCOMPLETE);
+
+  fleet_["a0"].set_state(api::Host::READY);
+  must(resume_roll(roll_));
+  tick();
+  EXPECT_EQ(member("a0").step(), RollHost::REFILLING);
+  end("a0");
+  EXPECT_EQ(roll_.state(), Roll::DONE);
+}
+
 TEST_F(RollTest, KeepsItsLimitsAndForgetsNoHostWhateverHappens) {
   options_.set_max_per_site(2);
   options_.set_max_failures(100);

@@ -42,17 +42,48 @@ Result<RuleMap> map_rules(Store& store, const FindVms& find_vms) {
   return map;
 }
 
-// Those on their way are looked for first, so that none can arrive between the two looks.
+// Whether the source may yet run the VM again, whatever etcd says of its owner just now.
+bool may_return(const std::string& vm, const MigrationEntry& entry) {
+  const auto among = [&](const auto& names) { return std::ranges::count(names, vm) > 0; };
+  if (entry.ending && among(entry.ending->resolved_vms())) return false;
+  return !among(entry.account.confirmed) || among(entry.account.at_risk);
+}
+
+// The VMs that the destination of `entry` owns, and that its source may take back.
+Result<std::vector<records::Vm>> vms_that_may_return(Registry& registry,
+                                                     const MigrationEntry& entry) {
+  ASSIGN_OR_RETURN(auto vms, registry.vms_on(entry.record.status().destination()));
+  std::erase_if(vms, [&](const records::Vm& vm) {
+    return std::ranges::count(entry.record.vms(), vm.name(), &records::Vm::name) == 0 ||
+           !may_return(vm.name(), entry);
+  });
+  return vms;
+}
+
+// Each look comes before the one at where its VMs go next, so that none can slip between the two.
 Result<std::vector<records::Vm>> vms_on_or_bound_for(Registry& registry, const std::string& host) {
-  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(host));
-  ASSIGN_OR_RETURN(std::vector<records::Vm> vms, registry.vms_on(host));
-  for (const MigrationEntry& entry : open) {
-    if (entry.record.status().destination() != host) continue;
-    for (const records::Vm& vm : entry.record.vms()) {
+  std::vector<records::Vm> vms;
+  const auto add = [&](const auto& more) {
+    for (const records::Vm& vm : more) {
       if (std::ranges::count(vms, vm.name(), &records::Vm::name) == 0)
         vms.emplace_back(vm).set_host(host);
     }
+  };
+  ASSIGN_OR_RETURN(const auto open, registry.open_migrations_of(host));
+  ASSIGN_OR_RETURN(vms, registry.vms_on(host));
+  bool has_sent = false;
+  for (const MigrationEntry& entry : open) {
+    if (entry.record.status().destination() == host) {
+      add(entry.record.vms());
+    } else {
+      ASSIGN_OR_RETURN(const auto away, vms_that_may_return(registry, entry));
+      add(away);
+      has_sent = true;
+    }
   }
+  if (!has_sent) return vms;
+  ASSIGN_OR_RETURN(const auto returned, registry.vms_on(host));
+  add(returned);
   return vms;
 }
 

@@ -24,7 +24,7 @@ Status put_in_force(Store& store);
 
 // Of the whole fleet, to plan by. Without rules, this and the next cost one small read.
 Result<RuleMap> read_rule_map(const Client& client);
-// Of one host, with the VMs that are on their way to it.
+// Of one host, with the VMs that are on their way to it, and those that it may yet take back.
 Result<RuleMap> read_rule_map(const Client& client, const std::string& host);
 
 // What the rules say of some VMs' coming or going, and the *turns* that keep that true. One command

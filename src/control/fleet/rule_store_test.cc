@@ -98,5 +98,19 @@ TEST_P(RuleStore, OfTwoVmsThatRaceForAHostTheSecondSeesTheFirstOnItsWay) {
   EXPECT_EQ(second.get(), "rule databases keeps vm1 apart from vm0 on b");
 }
 
+TEST_P(RuleStore, AVmCountsAtItsSourceUntilItsDestinationHasTakenItOver) {
+  const auto obstacle = [&] {
+    return must(ask_clearance(client_, {{"vm1", "databases"}}, "a")).obstacle;
+  };
+  const records::Migration move = move_of({vms_[0]}, "m1", b_);
+  must(registry_.open_migration(a_, move));
+  must(registry_.decide(b_, "m1", Outcome::kCommit));
+  EXPECT_EQ(obstacle(), "rule databases keeps vm1 apart from vm0 on a");
+  must(registry_.list_arrivals(b_, move, std::vector<std::string>{"vm0"}));
+  EXPECT_NE(obstacle(), "");
+  must(registry_.give_word(b_, "m1", word_of({"vm0"})));
+  EXPECT_EQ(obstacle(), "");
+}
+
 }  // namespace
 }  // namespace caravan

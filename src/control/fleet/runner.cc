@@ -142,7 +142,15 @@ class Runner {
   Status catch_up() {
     ASSIGN_OR_RETURN(const bool changed, has_changed(client_.store(), stored_));
     if (!changed && stored_.revision != Revision::kNone) return ok();
-    ASSIGN_OR_RETURN(stored_, read_roll(client_, options_.roll.id()));
+    ASSIGN_OR_RETURN(StoredRoll found, read_roll(client_, options_.roll.id()));
+    // What this runner's tasks have done since would be taken for the earlier steps' endings.
+    if (found.vouched && found.roll.writes() < stored_.roll.writes() && in_charge_) {
+      return error(Code::kDataLoss,
+                   "roll {} has gone back to an earlier state, so etcd must have been restored; "
+                   "see docs/etcd.md",
+                   found.roll.id());
+    }
+    stored_ = std::move(found);
     options_.log.count(stored_.roll);
     next_rules_ = {};  // An operator who retries a host may just have deleted its rule.
     return ok();

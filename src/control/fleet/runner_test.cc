@@ -79,5 +79,27 @@ TEST(Runner, RunsNoHookOnAHostThatItDidNotDrain) {
   EXPECT_THAT(host.hook_output(), testing::IsEmpty());
 }
 
+TEST(Runner, StopsIfItsRollGoesBackToAnEarlierState) {
+  const Client client(std::make_shared<MemoryStore>(), nullptr);
+  const EmptyAgent agent(client.registry());
+  api::RollOptions options;
+  options.set_exec("true");
+  options.set_max_parallel(1);
+  api::Roll roll = must(make_roll("r-1", options, must(read_fleet(client, false)), unix_ms()));
+  must(pause_roll(roll, "ada"));
+  roll = must(start_roll(client, roll));
+  const std::string backup = must(read_roll(client, "r-1")).head;
+
+  std::atomic<bool> leaving = false;
+  RollLog log([](const std::string&) {});
+  auto running = std::async(std::launch::async, [&] {
+    return run_roll(client, {roll, options.exec(), leaving, log});
+  });
+  while (must(read_roll(client, "r-1")).head == backup) std::this_thread::sleep_for(10ms);
+  must(client.store().transact({.writes = {{"/caravan/roll/heads/r-1", backup}}}));
+  leaving = running.wait_for(1min) != std::future_status::ready;
+  EXPECT_THAT(running.get(), FailsWith(Code::kDataLoss, "restored"));
+}
+
 }  // namespace
 }  // namespace caravan

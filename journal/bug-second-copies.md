@@ -46,6 +46,8 @@ Hosts would have to pass on whom they have yet to hear from. To refuse that move
 
 ## A host that lied could stop any VM that had moved
 
+This fix has since been undone, because it let VMs run twice ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)).
+
 **How it showed.** A third host wrote a record in its own name and then stayed silent, or said that it ran the VM, or signed the mark of a revival. Each put the VM in quarantine.
 
 **Cause.** A true owner may be any number of moves away, so any host had to be believed.

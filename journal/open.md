@@ -13,6 +13,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **Somebody who can forge a host's record can make its agent exit, or keep it from starting.** Our fix let a replaced machine take its name back, so that part of it was undone
    ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)). The test is `test_nor_does_one_that_comes_with_a_forged_record`.
+1. **A host that lies in its own name can have a VM that was once migrated stopped and put in quarantine.** Nothing is lost. To demand a proof of it let VMs run twice with no liar at all
+   ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)). The tests are `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` and the two that follow it.
 1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
    ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 
@@ -71,7 +73,6 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 ### Certificates and events
 
 - An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
-- A host that has had a VM can have it put in quarantine by lying, and any host can if an earlier release made the VM ([bug-second-copies.md](bug-second-copies.md#a-host-that-lied-could-stop-any-vm-that-had-moved)).
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands. Neither is promised.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither. [The guide](../docs/security.md#revocation) tells the operator to copy it.
 - etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it. That delays commands, and harms no VM.

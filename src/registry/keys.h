@@ -29,7 +29,7 @@
 //   vms/NAME                  records::Vm: the VM's own key
 //   vms-on/HOST/NAME          an index of those, with the same value
 //   vms-on/HOST~/UID          the epoch at which a revival took it from HOST, who did, a signature
-//   vms-on/HOST~/UID/proof    that whoever did has had a copy of it
+//   vms-on/~/UID              the same for any host, since etcd may have forgotten which has it
 //
 //   migrations/ID/record      records::Migration, as it was opened
 //   migrations/ID/group       a digest of which VMs go where, to check a caller's copy against
@@ -109,7 +109,6 @@ inline std::string vm(Name name = "") { return "/caravan/vms/" + name; }
 inline std::string vms_on() { return "/caravan/vms-on/"; }
 inline std::string vm_on(Name host, Name name = "") { return vms_on() + host + "/" + name; }
 inline std::string displaced(Name host, Name uid = "") { return vms_on() + host + "~/" + uid; }
-inline std::string displacers_proof(Name host, Name uid) { return displaced(host, uid) + "/proof"; }
 
 inline std::string migrations() { return "/caravan/migrations/"; }
 inline std::string migration(Name id) { return migrations() + id + "/"; }

@@ -172,22 +172,18 @@ class Registry {
   Status inherit_tombstones(const std::string& host);
   Result<std::set<VmId>> inherited_tombstones(const std::string& host);
   Status clear_tombstones(const std::string& host, std::span<const VmId> ids);
-  // By uid. A revival counts only if its host has shown that it knows the VM's, if there is one.
-  using Secrets = std::map<uint64_t, std::string>;
   // Records VMs that run on `self`, after etcd has lost data. It passes over one that has a
   // tombstone, or whose name stands for another VM on another host, or for itself at a later epoch.
-  Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms,
-                       const Secrets& secrets = {});
+  Status reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms);
   // Those of the VMs that run on `host` which a signed revival has taken away from it, and for the
   // others any record, signed by nobody, that has given them to another host since they came.
   Result<std::vector<records::Vm>> superseded_vms(const std::string& host,
-                                                  std::span<const records::Vm> vms,
-                                                  const Secrets& secrets = {});
+                                                  std::span<const records::Vm> vms);
   // Records a copy that an operator revives, unless the VM's record has left the epoch at which
   // they saw it. That is 0 if there was none. So of two revivals, only one succeeds. It also
   // fails if the VM's owner is alive, and has given its word for it in the copy's `round`.
   Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
-                   const std::string& round = "", const std::string& secret = "");
+                   const std::string& round = "");
   // Replaces the list of the VMs that are recorded on `self`, and of which it has no copy. No copy
   // can come to it later in the same epoch, so that stays true while the host is away.
   Status record_lacking(const Incarnation& self, std::span<const records::Vm> vms);

@@ -89,23 +89,27 @@ std::string taken_from(const std::string& host, uint64_t epoch) {
   return fmt::format("from {} at {}", host, epoch);
 }
 
-Write mark_displaced(const records::Vm& vm, const std::string& reviver, Signatures& signatures) {
-  return {keys::displaced(vm.host(), std::to_string(vm.uid())),
-          fmt::format("{} {} {}", vm.epoch(), reviver,
-                      signatures.revival(taken_from(vm.host(), vm.epoch()), vm))};
+// In place of a host's name. A copy may run on a host that a restored etcd does not connect with
+// it.
+const std::string kAnyHost;
+
+// It tells `host` to stop a copy of `vm` whose epoch is at most `epoch`.
+Write mark_displaced(const std::string& host, uint64_t epoch, const records::Vm& vm,
+                     const std::string& reviver, Signatures& signatures) {
+  return {keys::displaced(host, std::to_string(vm.uid())),
+          fmt::format("{} {} {}", epoch, reviver, signatures.revival(taken_from(host, epoch), vm))};
 }
 
-bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, const Registry::Secrets& secrets,
-                  Signatures& signatures) {
-  const std::string uid = std::to_string(vm.uid());
-  const std::vector<std::string> mark =
-      absl::StrSplit(snapshot.value_of(keys::displaced(vm.host(), uid)), absl::MaxSplits(' ', 2));
-  uint64_t epoch = 0;
-  if (mark.size() != 3 || !absl::SimpleAtoi(mark[0], &epoch) || epoch < vm.epoch()) return false;
-  const auto secret = secrets.find(vm.uid());
-  return (secret == secrets.end() || snapshot.has(keys::displacers_proof(vm.host(), uid),
-                                                  Signatures::proof(mark[1], secret->second))) &&
-         signatures.is_revival_by(mark[1], taken_from(vm.host(), epoch), vm, mark[2]);
+bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
+  const auto is_marked_for = [&](const std::string& host) {
+    const std::vector<std::string> mark =
+        absl::StrSplit(snapshot.value_of(keys::displaced(host, std::to_string(vm.uid()))),
+                       absl::MaxSplits(' ', 2));
+    uint64_t epoch = 0;
+    return mark.size() == 3 && absl::SimpleAtoi(mark[0], &epoch) && epoch >= vm.epoch() &&
+           signatures.is_revival_by(mark[1], taken_from(host, epoch), vm, mark[2]);
+  };
+  return is_marked_for(vm.host()) || is_marked_for(kAnyHost);
 }
 
 // Fails if `owner` has said that it runs the VM and may still be doing so. Otherwise it gives the
@@ -128,11 +132,11 @@ Result<Condition> check_unclaimed(Store& store, const records::Vm& owned, const 
 }
 
 Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records::Vm> vms,
-                               const Registry::Secrets& secrets, Signatures& signatures) {
+                               Signatures& signatures) {
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid())))) continue;
-    if (is_displaced(snapshot, vm, secrets, signatures)) continue;
+    if (is_displaced(snapshot, vm, signatures)) continue;
     const std::string key = keys::vm(vm.name());
     const Snapshot::Entry* const entry = snapshot.find(key);
     const Result<records::Vm> recorded = decode<records::Vm>(snapshot, key);
@@ -353,8 +357,7 @@ Status Registry::clear_tombstones(const std::string& host, std::span<const VmId>
   return ok();
 }
 
-Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms,
-                               const Secrets& secrets) {
+Status Registry::reinstate_vms(const Incarnation& self, std::span<const records::Vm> vms) {
   Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     RETURN_IF_ERROR(check_group(self.host, group));
@@ -362,21 +365,22 @@ Status Registry::reinstate_vms(const Incarnation& self, std::span<const records:
     ranges.push_back(KeyRange::under(keys::bequest(self.host)));
     ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
     ranges.push_back(KeyRange::under(keys::displaced(self.host)));
+    ranges.push_back(KeyRange::under(keys::displaced(kAnyHost)));
     RETURN_IF_ERROR(add_as(*store_, self, ranges, [&](const Snapshot& snapshot) {
-      return plan_reinstatement(snapshot, group, secrets, signatures);
+      return plan_reinstatement(snapshot, group, signatures);
     }));
   }
   return ok();
 }
 
 Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& host,
-                                                          std::span<const records::Vm> vms,
-                                                          const Secrets& secrets) {
+                                                          std::span<const records::Vm> vms) {
   std::vector<records::Vm> superseded;
   Signatures signatures(security_);
   for (const auto group : batches_of(vms, kMaxGroup)) {
     ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
     ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::displaced(host)),
+                                                         KeyRange::under(keys::displaced(kAnyHost)),
                                                          KeyRange::under(keys::bequest(host))}));
     for (const records::Vm& vm : group) {
       const auto known = ownership.vms().find(vm.name());
@@ -388,7 +392,7 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
       }
       const bool elsewhere = known != ownership.vms().end() && known->second.uid() == vm.uid() &&
                              known->second.host() != host && known->second.epoch() >= vm.epoch();
-      if (is_displaced(marks, vm, secrets, signatures)) {
+      if (is_displaced(marks, vm, signatures)) {
         superseded.push_back(vm);
       } else if (elsewhere && !is_a_guess(marks, vm, known->second, signatures)) {
         superseded.push_back(known->second);
@@ -399,7 +403,7 @@ Result<std::vector<records::Vm>> Registry::superseded_vms(const std::string& hos
 }
 
 Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
-                           const std::string& round, const std::string& secret) {
+                           const std::string& round) {
   const KeyRange key = KeyRange::only(keys::vm(vm.name()));
   ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, {key}));
   RETURN_IF_ERROR(ownership.settle(*store_, {&vm, 1}));
@@ -420,18 +424,16 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
       revival.conditions = {Condition::equals(key.begin, now.value_of(key.begin))};
     revival.conditions.push_back(is_current(self));
     revival.reads = {{key}};
+    // The VM's own key will not tell another host anything once the VM has been deleted.
+    Signatures signatures(security_);
+    revival.writes.push_back(mark_displaced(kAnyHost, vm.epoch() - 1, vm, self.host, signatures));
     if (recorded && recorded->host() != self.host) {
-      Signatures signatures(security_);
       ASSIGN_OR_RETURN(const Condition silent,
                        check_unclaimed(*store_, *recorded, round, signatures));
       revival.conditions.push_back(silent);
-      // The VM's own key will not tell that host anything once the VM has been deleted.
-      revival.writes.push_back(mark_displaced(*recorded, self.host, signatures));
-      if (!secret.empty()) {
-        revival.writes.push_back(
-            {keys::displacers_proof(recorded->host(), std::to_string(vm.uid())),
-             Signatures::proof(self.host, secret)});
-      }
+      // An agent of an earlier release reads only the marks that are for its own host.
+      revival.writes.push_back(
+          mark_displaced(recorded->host(), recorded->epoch(), vm, self.host, signatures));
     }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();

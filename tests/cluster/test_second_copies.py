@@ -2,9 +2,10 @@
 
 import pytest
 import test_forged_endings
-from harness import apply_herd, wait_until
+from harness import FAILED, GuestClient, apply_herd, wait_until
+from harness.daemon import PATIENCE_S, process_state
 from harness.intruder import data_address, etcdctl, put
-from test_amnesia import back_up
+from test_amnesia import back_up, create, restore, start_agents
 
 DRAIN = ("drain", "a", "--to", "b")
 
@@ -35,8 +36,14 @@ def give_up_on_b(cluster, id):
     wait_until(quarantined, "the quarantine")
 
 
-def wait_for_quarantine(host, vm):
-    wait_until(lambda: host.show().get("vms_set_aside") == [vm], f"{host.name} to stop its copy")
+def wait_for_quarantine(host, vm, within_s=PATIENCE_S):
+    what = f"{host.name} to stop its copy"
+    wait_until(lambda: host.show().get("vms_set_aside") == [vm], what, within_s)
+
+
+def erase_under(cluster, *prefixes):
+    for prefix in prefixes:
+        etcdctl(cluster, "operator", "del", "--prefix", f"/caravan/{prefix}")
 
 
 @pytest.mark.parametrize("deleted", [False, True], ids=["kept", "deleted"])
@@ -56,15 +63,79 @@ def test_a_host_that_was_passed_over_by_a_revival_stops_its_copy(cluster, hosts,
     cluster.assert_no_leaks()
 
 
-def test_a_second_copy_stops_when_the_host_on_its_record_says_that_it_runs_the_vm(
-    cluster, hosts, vm
-):
+def test_and_though_the_revival_is_that_of_an_earlier_release(cluster, hosts, vm):
+    """That leaves one signed mark, and no proof that it knows the VM's secret."""
+    _, b = hosts
+    uid = test_forged_endings.uid_of(cluster, vm)
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    erase_under(cluster, "vms-on/~/", f"vms-on/b~/{uid}/")
+    cluster.cli("vm", "delete", vm)
+    b.thaw()
+    wait_for_quarantine(b, vm)
+
+
+def commit_unseen_by_a(cluster, hosts):
+    a, b = hosts
+    id = drain_until(cluster, "confirmed")
+    a.kill_agent()
+    b.thaw()
+    wait_until(lambda: f"migration={id} state=committed" in b.log(), "b to run its copy")
+
+
+def test_and_though_etcd_has_forgotten_that_the_host_had_the_vm(cluster, hosts, vm):
+    a, b = hosts
+    commit_unseen_by_a(cluster, hosts)
+    restore(cluster)
+    a.start()
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    cluster.cli("vm", "delete", vm)
+    b.start()
+    wait_for_quarantine(b, vm)
+    assert not cluster.vms()
+
+
+def test_a_copy_is_not_revived_while_another_host_has_a_later_one(cluster, hosts, vm):
+    a, b = hosts
+    c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    commit_unseen_by_a(cluster, hosts)
+    on_b = GuestClient(cluster.vms()[vm]["address"])
+    assert on_b("SET", 0, "later")
+    (c.directory / "proposing").touch()
+    cluster.begin("drain", "b", "--to", "c")
+    wait_until(lambda: process_state(c.pid) == "T", "c to be about to commit")
+    restore(cluster)
+    start_agents(cluster)
+    assert a.show()["vms_set_aside"] == b.show()["vms_set_aside"] == [vm]
+
+    refusal = cluster.cli.error("vm", "revive", vm, "--host", "a", "--force", expect=FAILED)
+    assert "host b has a later copy" in refusal
+    cluster.cli("vm", "revive", vm, "--host", "b")
+    assert on_b("GETRANGE", 0, 0, 4) == b"later"
+
+
+def test_nobody_is_told_to_discard_a_copy_for_a_namesake(cluster, hosts, vm):
+    a, b = hosts
+    drain_until(cluster, "confirmed")
+    a.kill_agent()
+    b.kill()
+    restore(cluster)
+    start_agents(cluster)
+    create(cluster, vm, "b")
+    refusal = cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
+    assert "another VM" in refusal and "discard" not in refusal
+
+
+@pytest.mark.parametrize("reachable", [True, False], ids=["asked", "out-of-reach"])
+def test_a_second_copy_stops_when_its_record_names_a_host_that_lives(cluster, hosts, vm, reachable):
     _, b = hosts
     give_up_on_b(cluster, drain_until(cluster, "confirmed"))
     cluster.cli("vm", "revive", vm, "--host", "a", "--force")
-    etcdctl(cluster, "operator", "del", "--prefix", "/caravan/vms-on/b~/")
+    erase_under(cluster, "vms-on/b~/", "vms-on/~/")
     cluster.add_host("c")
     cluster.cli("drain", "a", "--to", "c")
+    if not reachable:
+        hide(cluster, "c")
     b.thaw()
     wait_for_quarantine(b, vm)
     assert cluster.placement() == {("c", "running")}
@@ -106,7 +177,7 @@ def test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too(clust
     revive_unseen_by_b(cluster, vm)
     hide(cluster, "a")
     b.thaw()
-    wait_for_quarantine(b, vm)
+    wait_for_quarantine(b, vm, within_s=8)
     assert (a.show()["vms"], a.show()["vms_set_aside"]) == (1, [])
 
 

@@ -34,6 +34,18 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   return description;
 }
 
+api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
+  const Metadata& metadata = vm.metadata();
+  api::VmList::Copy copy;
+  copy.set_uid(raw(metadata.id));
+  copy.set_arrived(metadata.standing == Standing::kArriving ||
+                   metadata.standing == Standing::kInDoubt);
+  copy.set_epoch(raw(metadata.epoch) - (copy.arrived() ? 1 : 0));
+  copy.set_migration(metadata.migration.str());
+  copy.set_alive(vm.alive());
+  return copy;
+}
+
 }  // namespace
 
 api::Host describe_host(const Host& host) {
@@ -104,6 +116,8 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
   if (names.names().empty()) {
     for (const auto& [name, vm] : host.hypervisor.vms()) add(name);
   }
+  if (names.names_size() == 1 && list.vms_size() == 1)
+    *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));
   return list;
 }
 

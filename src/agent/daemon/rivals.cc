@@ -41,29 +41,28 @@ bool last_moved_between(const Vm& vm, const std::string& one, const std::string&
   return last_moved(vm, one, other) || last_moved(vm, other, one);
 }
 
-// The epoch in which `peer` says that it runs the VM, if it may be believed. Of a VM that has no
-// secret, any host is believed that has been `asked`.
+// The epoch in which `peer` says that it runs the VM, if it may be believed. A host that has been
+// `asked` always is, since a true copy may have lost its secret on the way.
 std::optional<uint64_t> claimed_epoch(const Host& host, const std::string& peer,
                                       const records::Migration& claim, const Vm& vm, bool asked) {
   const auto theirs = std::ranges::find(claim.vms(), raw(vm.metadata().id), &records::Vm::uid);
   if (theirs == claim.vms().end()) return std::nullopt;
   const int index = static_cast<int>(theirs - claim.vms().begin());
   const std::string secret = vm.provenance().secret.str();
-  const bool proven = secret.empty() ? asked
-                                     : index < claim.proofs_size() &&
-                                           claim.proofs(index) == Signatures::proof(peer, secret);
-  if (!proven && !last_moved_between(vm, host.name(), peer)) return std::nullopt;
+  const bool proven = !secret.empty() && index < claim.proofs_size() &&
+                      claim.proofs(index) == Signatures::proof(peer, secret);
+  if (!asked && !proven && !last_moved_between(vm, host.name(), peer)) return std::nullopt;
   return theirs->epoch();
 }
 
 // Returns whether that has settled it. A copy that is busy may yet run.
-bool give_way(Host& host, const std::string& peer, const records::Migration& claim) {
+bool give_way(Host& host, const std::string& peer, const records::Migration& claim, bool asked) {
   const Locked locked(host.lock);
   bool settled = true;
   for (const records::Vm& theirs : claim.vms()) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(theirs.name());
     if (!vm || is_quarantined(*vm) || !may_have_rival(*vm)) continue;
-    if (claimed_epoch(host, peer, claim, *vm, /*asked=*/false) > raw(vm->metadata().epoch))
+    if (claimed_epoch(host, peer, claim, *vm, asked) > raw(vm->metadata().epoch))
       settled &= put_aside(*vm, peer + " runs it too, and got it later");
   }
   return settled;
@@ -123,15 +122,15 @@ Result<bool> compare(Host& host, Peers& peers, const std::string& peer, const Tl
   for (const auto some : batches_of<std::string>(names, Registry::kMaxGroup)) {
     ASSIGN_OR_RETURN(const records::Migration theirs,
                      exchange_claims(host, peers, peer, some, tls));
-    settled &= give_way(host, peer, theirs) && !theirs.status().in_doubt();
+    settled &= give_way(host, peer, theirs, /*asked=*/true) && !theirs.status().in_doubt();
   }
   if (settled && !any_of_peer) peers.forget(peer);
   return settled;
 }
 
 // etcd gives `recorded` to `owner`. A host that cannot be asked is taken to run a VM if the VM's
-// last migration was to it, or if it shows signs of life and would be believed without a proof. The
-// reconciler brings up the others again.
+// last migration was to it, or if it shows signs of life. The reconciler brings up the others
+// again.
 void challenge(Host& host, const Peers& peers, const std::string& owner,
                const std::vector<records::Vm>& recorded, const TlsContext& tls) {
   std::vector<std::string> names;
@@ -144,10 +143,9 @@ void challenge(Host& host, const Peers& peers, const std::string& owner,
     if (!vm || !runs_as_own(*vm) || raw(vm->metadata().id) != record.uid()) continue;
     const uint64_t epoch = raw(vm->metadata().epoch);
     if (record.epoch() < epoch) continue;
-    const bool credible = vm->provenance().secret.empty() || last_moved(*vm, owner, host.name());
     if (theirs.ok() && claimed_epoch(host, owner, *theirs, *vm, /*asked=*/true) >= epoch) {
       put_aside(*vm, owner + " runs it too, and etcd gives it to that host");
-    } else if (!theirs.ok() && ((alive && credible) || last_moved(*vm, host.name(), owner))) {
+    } else if (!theirs.ok() && (alive || last_moved(*vm, host.name(), owner))) {
       put_aside(*vm, owner + " does not answer, and etcd gives it to that host");
     } else {
       spdlog::warn("VM {} runs on: etcd gives it to {}, which has not shown that it runs it",
@@ -248,7 +246,7 @@ Reconciler::Challenge challenger(Host& host, const Peers& peers, const TlsContex
 
 Status answer_comparison(Host& host, Caller& caller) {
   ASSIGN_OR_RETURN(const records::Migration theirs, hear(*caller.stream));
-  const bool settled = give_way(host, caller.hello.source(), theirs);
+  const bool settled = give_way(host, caller.hello.source(), theirs, /*asked=*/false);
   std::vector<std::string> names;
   for (const records::Vm& vm : theirs.vms()) names.push_back(vm.name());
   records::Migration ours = claim_to(host, names);

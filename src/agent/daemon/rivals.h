@@ -5,9 +5,10 @@
 // directly which of its VMs they run, and the copy with the earlier epoch is put in quarantine.
 //
 // One dials the other as for a template, at the address that peers.h has, but its Hello names a
-// migration. Each then sends one records::Migration, whose `vms` are those that it runs. A claim
-// counts if it proves that its host knows the VM's secret (hypervisor/metadata.h), or comes from
-// the other end of the VM's last migration.
+// migration. Each then sends one records::Migration, whose `vms` are those that it runs. The answer
+// of the host that is called always counts. The caller's claim counts if it proves that its host
+// knows the VM's secret (hypervisor/metadata.h), or comes from the other end of the VM's last
+// migration.
 
 #include "agent/daemon/peers.h"
 #include "agent/host/migrations.h"

@@ -66,12 +66,10 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   // apart.
   record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 2);
   const std::string round = vm->metadata().migration.str();
-  const std::string secret = vm->provenance().secret.str();
   Status recorded;
   host.lock.unlocked([&] {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    recorded =
-        host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round, secret);
+    recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round);
   });
   vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
   RETURN_IF_ERROR(recorded);

@@ -161,13 +161,11 @@ Status Reconciler::reinstate_forgotten() {
   std::vector<std::shared_ptr<Vm>> held;
   std::vector<records::Vm> forgotten;
   std::vector<records::Vm> moving;  // These are not recorded again until they are at rest.
-  Registry::Secrets secrets;
   for (const records::Vm& record : missing) {
     const std::shared_ptr<Vm> vm = host_.hypervisor.find(record.name());
     if (!vm || !is_compared(*vm) || raw(vm->metadata().id) != record.uid() ||
         raw(vm->metadata().epoch) != record.epoch())
       continue;
-    if (!vm->provenance().secret.empty()) secrets[record.uid()] = vm->provenance().secret.str();
     (vm->idle() ? forgotten : moving).push_back(record);
     if (!vm->idle()) continue;
     vm->activity = Activity::kReinstating;
@@ -176,9 +174,9 @@ Status Reconciler::reinstate_forgotten() {
   Status status;
   std::vector<records::Vm> doubtful;
   host_.lock.unlocked([&] {
-    status = quarantine_superseded(forgotten, secrets, doubtful);
-    if (status.ok()) status = quarantine_superseded(moving, secrets, doubtful);
-    if (status.ok()) status = reinstate(forgotten, secrets);
+    status = quarantine_superseded(forgotten, doubtful);
+    if (status.ok()) status = quarantine_superseded(moving, doubtful);
+    if (status.ok()) status = reinstate(forgotten);
   });
   for (const auto& vm : held) {
     if (vm->activity == Activity::kReinstating) vm->activity = Activity::kNone;
@@ -201,10 +199,9 @@ Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> r
 // Takes them out of `records`. Whoever can write to etcd may have forged
 // what this goes by, and the copy may have writes that the other lacks, so it is never freed.
 Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records,
-                                         const Registry::Secrets& secrets,
                                          std::vector<records::Vm>& doubtful) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> superseded,
-                   host_.registry.superseded_vms(host_.name(), records, secrets));
+                   host_.registry.superseded_vms(host_.name(), records));
   const Locked locked(host_.lock);
   for (const records::Vm& record : superseded) {
     std::erase_if(records, [&](const records::Vm& each) { return each.uid() == record.uid(); });
@@ -226,9 +223,8 @@ Status Reconciler::quarantine_superseded(std::vector<records::Vm>& records,
   return ok();
 }
 
-Status Reconciler::reinstate(const std::vector<records::Vm>& records,
-                             const Registry::Secrets& secrets) {
-  RETURN_IF_ERROR(host_.registry.reinstate_vms(host_.self, records, secrets));
+Status Reconciler::reinstate(const std::vector<records::Vm>& records) {
+  RETURN_IF_ERROR(host_.registry.reinstate_vms(host_.self, records));
   ASSIGN_OR_RETURN(const std::vector<records::Vm> refused, unlisted(records));
   for (const records::Vm& vm : records) {
     if (std::ranges::count(refused, vm.uid(), &records::Vm::uid) == 0) {

@@ -50,9 +50,9 @@ class Reconciler {
   Status reinstate_forgotten();
   // Those of `records` that the registry does not have, or has with an earlier epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
-  Status quarantine_superseded(std::vector<records::Vm>& records, const Registry::Secrets& secrets,
+  Status quarantine_superseded(std::vector<records::Vm>& records,
                                std::vector<records::Vm>& doubtful);
-  Status reinstate(const std::vector<records::Vm>& records, const Registry::Secrets& secrets);
+  Status reinstate(const std::vector<records::Vm>& records);
   bool is_migrating() const;
 
   Host& host_;

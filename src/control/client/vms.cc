@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "control/client/copies.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/deletion.h"
@@ -551,24 +552,24 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   const Result<records::Vm> record = client.registry().vm(name);
   if (!absl::IsNotFound(record.status())) RETURN_IF_ERROR(record.status());
   ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
+  ASSIGN_OR_RETURN(const api::VmList chosen, agent.find_copy(name));
   NamesByHost others;
   for (const HostEntry& each : hosts) others[each.record.name()] = {name};
   others.erase(host);
-  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, &AgentClient::list_vms));
-  for (const auto& [other, vms] : answers) {
-    if (!vms.ok() && !force) {
+  const auto find_copy = [&](const AgentClient& other, const Names&) {
+    return other.find_copy(name);
+  };
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, find_copy));
+  for (const auto& [other, found] : answers) {
+    if (!found.ok() && !force) {
       return error(
           Code::kUnavailable,
           "host {} does not answer, and may be running {}: start its agent, or use --force if "
           "it is gone for good",
           other, name);
     }
-    // An agent says UNKNOWN only of a copy that it has quarantined, or is still creating.
-    if (vms.ok() && !vms->empty() && vms->front().state() != api::Vm::UNKNOWN) {
-      return error(Code::kFailedPrecondition,
-                   "host {} has VM {}; free the copy on {} with `caravan vm discard`", other, name,
-                   host);
-    }
+    if (found.ok()) RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
   }
 
   api::ReviveVmRequest request;
@@ -578,7 +579,6 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     ASSIGN_OR_RETURN(const Names accounted, asked_or_deleted(client, hosts));
     request.mutable_accounted_hosts()->Assign(accounted.begin(), accounted.end());
   }
-  ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
   return agent.revive_vm(request);
 }
 

@@ -1,0 +1,67 @@
+#include "control/client/copies.h"
+
+#include <utility>
+
+namespace caravan {
+namespace {
+
+using Copy = api::VmList::Copy;
+
+// Within an epoch, the VM itself has run on since any copy was made from it.
+std::pair<uint64_t, bool> progress_of(const Copy& copy) { return {copy.epoch(), !copy.arrived()}; }
+
+// The two ends of a commit have the same writes.
+bool are_twins(const Copy& one, const Copy& other) {
+  return one.epoch() == other.epoch() && one.arrived() != other.arrived() &&
+         one.migration() == other.migration();
+}
+
+}  // namespace
+
+Status check_revivable_beside(const api::VmList& other, const api::VmList& chosen, bool force) {
+  // An agent says UNKNOWN only of a copy that it has quarantined, or is still creating. If the
+  // chosen one is not such, its own agent refuses.
+  if (other.vms().empty() || chosen.vms().empty() || chosen.vms(0).state() != api::Vm::UNKNOWN)
+    return ok();
+  const std::string& name = chosen.vms(0).name();
+  const std::string& here = chosen.vms(0).host();
+  const std::string& there = other.vms(0).host();
+  const bool known = other.has_copy() && chosen.has_copy();
+  const bool namesake = known && other.copy().uid() != chosen.copy().uid();
+
+  if (other.vms(0).state() != api::Vm::UNKNOWN) {
+    if (namesake) {
+      return error(Code::kFailedPrecondition,
+                   "the name '{}' now stands for another VM, on host {}; the copy on {} can be "
+                   "revived only once that VM has been deleted",
+                   name, there, here);
+    }
+    if (!known || other.copy().epoch() < chosen.copy().epoch()) {
+      return error(Code::kFailedPrecondition,
+                   "host {0} has VM {1}, which may lack what the copy on {2} holds; see `caravan "
+                   "vm show {1}`",
+                   there, name, here);
+    }
+    return error(Code::kFailedPrecondition,
+                 "host {} has VM {}; free the copy on {} with `caravan vm discard`", there, name,
+                 here);
+  }
+
+  if (known) {
+    if (namesake || !other.copy().alive() || are_twins(other.copy(), chosen.copy())) return ok();
+    if (progress_of(other.copy()) < progress_of(chosen.copy())) return ok();
+    if (progress_of(other.copy()) > progress_of(chosen.copy())) {
+      return error(Code::kFailedPrecondition,
+                   "host {0} has a later copy of {1} in quarantine; run that one with `caravan vm "
+                   "revive {1} --host {0}`",
+                   there, name);
+    }
+  }
+  if (force) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {} also has a copy of {} in quarantine, and nothing shows which is the later; "
+               "use --force to run the one on {} all the same",
+               there, name, here);
+}
+
+}  // namespace caravan

@@ -244,7 +244,7 @@ Status Registry::open_migration(const Incarnation& source, const records::Migrat
     opening.conditions.push_back(wanted.empty() ? Condition::absent(key)
                                                 : Condition::equals(key.begin, wanted));
   }
-  Snapshot after;
+  Store::Reply after;
   RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Condition undeleted, confirm_owner(*store_, source.host, vms));
     Transaction attempt = opening;

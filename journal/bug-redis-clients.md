@@ -13,4 +13,6 @@
 
 **The tests.** `Commands.NothingOfATransactionIsExecuted`, `Commands.QuotesAreNotStored`, `Commands.ClusterClientsFindItReady` and `Process.ProbesAClientThatIsSilent` fail without it. The last shows only that the probes are on.
 
+`redis-benchmark --cluster` still does not start, since it wants more than one node. It works without that flag.
+
 **What it cost.** An idle client that is cut off for over 90 s may have to connect again. A value that begins with a quote cannot be sent inline. A VM still speaks only RESP2, as the interface says, so node-redis 6 needs `RESP: 2`.

@@ -232,3 +232,27 @@ def test_a_source_shows_what_a_dead_destination_left_unsettled(cluster, point, f
     wait_until(lambda: metrics(address)[name] == 0, f"{name} to be 0")
     assert cluster.outcome(id)["state"] == "aborted"
     assert cluster.placement() == {("a", "running")}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_copies_count_as_kept_until_an_operator_has_dealt_with_them(cluster, restarts):
+    address = free_address()
+    a = cluster.add_host("a", flags=("--http", address))
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    herd = apply_herd(cluster)
+    trap = b.directory / "confirmed"
+    trap.touch()
+    id = cluster.begin("drain", "a", "--to", "b")
+    wait_until(lambda: not trap.exists(), "b to list its arrivals")
+    b.kill()
+    if restarts:
+        a.kill_agent()
+        a.start()
+    wait_until(lambda: metrics(address)["kept_copies"] == len(herd), "the copies to be counted")
+
+    b.start()
+    wait_until(lambda: len(cluster.migration(id)["quarantined_vms"]) == len(herd), "the quarantine")
+    assert metrics(address)["kept_copies"] == len(herd)
+    for name in herd:
+        cluster.cli("vm", "revive", name, "--host", "a")
+    assert metrics(address)["kept_copies"] == 0

@@ -101,16 +101,12 @@ void add_migrations(Scrape& scrape, const std::string& host, const Migrations::H
   add_direction(scrape, "destination", history.inbound);
   add_guests_costs(scrape, history.outbound);
   uint64_t in_doubt = 0;
-  uint64_t kept = 0;
   for (const api::Migration& status : history.latest) {
     if (status.in_doubt()) ++in_doubt;
-    kept += std::ranges::count(status.guests(), api::Migration::Guest::KEPT,
-                               &api::Migration::Guest::phase);
     if (status.source() == host && !is_final(status)) add_progress(scrape, status);
   }
   scrape.gauge("migrations_in_doubt", "Migrations that wait for etcd to say how they end.",
                in_doubt);
-  scrape.gauge("kept_copies", "Stopped copies of VMs whose arrival is not confirmed.", kept);
 }
 
 void add_certificates(Scrape& scrape, const Readings& readings) {
@@ -136,6 +132,8 @@ std::string to_metrics(const Readings& readings) {
   add_memory(scrape, readings.host, readings.census);
   add_vms(scrape, readings.host, readings.vms);
   add_migrations(scrape, readings.host.name(), readings.migrations);
+  scrape.gauge("kept_copies", "Stopped copies of VMs that are not known to run elsewhere.",
+               readings.kept_copies);
   return scrape.text();
 }
 

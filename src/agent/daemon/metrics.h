@@ -14,6 +14,7 @@ struct Readings {
   api::Census census;
   Migrations::History migrations;
   std::vector<Certificate> certificates;
+  uint64_t kept_copies = 0;
   bool cordoned = false;
   bool registry_answers = false;
 };

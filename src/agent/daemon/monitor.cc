@@ -1,10 +1,32 @@
 #include "agent/daemon/monitor.h"
 
+#include <set>
+
 #include "agent/daemon/describe.h"
 #include "agent/daemon/metrics.h"
+#include "agent/host/quarantine.h"
 #include "agent/web/scrape.h"
 
 namespace caravan {
+namespace {
+
+// Only the agent that began a migration tells each guest's phase, and only until the end.
+uint64_t count_kept_copies(const Host& host, const Migrations::History& history) {
+  const Locked locked(host.lock);
+  std::set<std::string> kept;
+  for (const auto& vm : host.hypervisor.select(is_quarantined)) kept.insert(vm->name());
+  for (const api::Migration& status : history.latest) {
+    if (status.source() != host.name()) continue;
+    for (int i = 0; i < status.guests_size(); ++i) {
+      if (status.guests(i).phase() == api::Migration::Guest::KEPT) kept.insert(status.vms(i));
+    }
+    if (status.state() != api::Migration::UNCONFIRMED || !status.guests().empty()) continue;
+    for (const auto& vm : copies_left_by(host, status.id())) kept.insert(vm->name());
+  }
+  return kept.size();
+}
+
+}  // namespace
 
 void Monitor::add_routes(HttpServer& server) {
   // Prometheus and probes call a host by whatever name they have for it.
@@ -47,12 +69,14 @@ Result<HttpReply> Monitor::readiness() const {
 
 Result<HttpReply> Monitor::metrics() const {
   RETURN_IF_ERROR(check_open());
+  const Migrations::History history = migrations_->history();
   return HttpReply{to_metrics({.host = describe_host(*host_),
                                .vms = describe_vms(*host_, *migrations_),
                                .census = census_->get(),
-                               .migrations = migrations_->history(),
+                               .migrations = history,
                                .certificates = host_->security ? host_->security->certificates()
                                                                : std::vector<Certificate>(),
+                               .kept_copies = count_kept_copies(*host_, history),
                                .cordoned = notices_.cordoned(),
                                .registry_answers = registry_answers_}),
                    Scrape::kContentType};

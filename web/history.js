@@ -3,15 +3,17 @@
 import { h } from "./dom.js";
 import { narrow } from "./filter.js";
 import { bytes, duration, time } from "./format.js";
-import { isRunning } from "./migration.js";
+import { isRunning, warnings } from "./migration.js";
 import { card, heading, hostLink, migrationHref, pill, table } from "./parts.js";
 
 export const load = (get) => get("overview");
 
 const STATES = ["under_way", "committed", "aborted", "refused"];
 
+const reasonOf = (status) => [status.reason, ...warnings(status)].filter(Boolean).join(" ");
+
 const about = (status) => ({
-  texts: [status.id, status.source, status.destination, status.started_by, status.reason],
+  texts: [status.id, status.source, status.destination, status.started_by, reasonOf(status)],
   state: isRunning(status) ? "under_way" : status.state,
   unixMs: status.started_unix_ms,
 });
@@ -39,6 +41,6 @@ export const migrationTable = (migrations) =>
       status.wire_bytes === undefined ? "–" : bytes(status.wire_bytes),
       status.seconds > 0 ? duration(status.seconds) : "–",
       [time(status.started_unix_ms), h("p.quiet", `by ${status.started_by}`)],
-      h("p.reason", status.reason),
+      h("p.reason", reasonOf(status)),
     ]),
   );

@@ -14,8 +14,10 @@ export function draw({ host, vms, census }) {
 
   const warn = (amount, text) => amount > 0 && h("p.notice.bad", text);
   const waiting = host.vms_waiting_for_memory;
+  const quarantined = host.vms_set_aside;
   return [
     top,
+    warn(quarantined.length, `This host has copies in quarantine: ${quarantined.join(", ")}.`),
     warn(waiting, `The host is full: ${count(waiting, "VM")} cannot write.`),
     warn(host.vms_in_doubt, `${count(host.vms_in_doubt, "VM")} in doubt until etcd answers.`),
     warn(census.frames_leaked, `${count(census.frames_leaked, "frame")} leaked.`),

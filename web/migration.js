@@ -16,6 +16,21 @@ const samplesById = new Map();
 export const isRunning = (status) => UNFINISHED.includes(status.state);
 export const shownState = (status) => (status.in_doubt ? "in_doubt" : status.state);
 
+// What the state alone does not say of a migration's VMs.
+export function warnings(status) {
+  const { source, destination } = status;
+  const unheard = (vms) => `${destination} was not heard to run ${vms}.`;
+  return Object.entries({
+    quarantined_vms: (vms) =>
+      `${unheard(vms)} Their copies are in quarantine on ${source}, and may be the only ones.`,
+    resolved_vms: (vms) => `${unheard(vms)} Their copies have since been revived or discarded.`,
+    missing_vms: (vms) => `${destination} has said that it does not have ${vms}.`,
+    suspect_vms: (vms) => `${vms} may be running on damaged memory.`,
+  })
+    .filter(([field]) => status[field]?.length > 0)
+    .map(([field, tell]) => tell(status[field].join(", ")));
+}
+
 // The agents keep no history, so the chart is of what this page has seen.
 export function record(status) {
   const { id, state, seconds, rate_bytes_per_s: sent, dirty_bytes_per_s: dirtied } = status;
@@ -45,6 +60,7 @@ export function draw({ status, ends }) {
   const top = [
     heading(route, shownState(status), about),
     status.reason && h(`p.notice.${shownState(status)}`, status.reason),
+    warnings(status).map((text) => h("p.notice.bad", text)),
   ];
   // The destination's account, and etcd's first record, have no figures.
   if (status.unknown_figures.length > 0)
@@ -130,10 +146,13 @@ const account = (status) =>
     ),
   );
 
-// Only a live source tells each guest's phase. Afterwards, a guest has either moved or stayed.
+// Only a live source tells each guest's phase. Afterwards, the lists of VMs tell its fate.
 function guests(status) {
   const moved = new Set(status.committed_vms);
   const otherwise = (name) => {
+    if (status.quarantined_vms.includes(name)) return "quarantined";
+    if (status.resolved_vms.includes(name)) return "revived_or_discarded";
+    if (status.missing_vms.includes(name)) return "missing";
     if (moved.has(name)) return "moved";
     if (status.state === "unconfirmed") return "unconfirmed";
     return isRunning(status) ? "waiting" : "stayed";

@@ -4,7 +4,8 @@ import json
 import socket
 
 import pytest
-from harness import BAD_INPUT, REFUSED, SCENARIOS, apply_herd, fetch, wait_until
+from harness import BAD_INPUT, REFUSED, SCENARIOS, apply_herd, fetch, free_address, metrics
+from harness import wait_until
 from harness.certificates import age
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -86,6 +87,43 @@ def test_a_drain_is_shown_live_and_then_with_its_reason(cluster, web, browser):
     browser.wait_for(".card", "No migration matches")
     Select(browser.find("#state")).select_by_visible_text("any outcome")
     assert browser.texts("tbody .pill") == ["refused"]
+
+
+def test_vms_in_quarantine_are_nowhere_said_to_have_moved(cluster, web, browser):
+    address = free_address()
+    cluster.add_host("a", flags=("--http", address))
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    herd = apply_herd(cluster)
+    trap = b.directory / "confirmed"
+    trap.touch()
+    id = cluster.begin("drain", "a", "--to", "b")
+    wait_until(lambda: not trap.exists(), "b to list its arrivals")
+    b.kill()
+    b.start()
+    cluster.wait_for_migration(id, lambda status: status["state"] == "committed")
+    assert metrics(address)['migrated_vms_total{role="source"}'] == 0
+
+    def endings():
+        events = cluster.cli("events", "--migration", id)
+        return [event for event in events if event["action"] == "migration-committed"]
+
+    (ending,) = wait_until(endings, "the event of the end")
+    assert ending["what"].startswith("0 of 8 VMs moved") and "in quarantine on a" in ending["error"]
+    browser.open(web.address, f"migrations/{id}")
+    browser.wait_for(".notice.bad", "in quarantine on a")
+    assert browser.texts(".guest.quarantined") == herd
+    browser.open(web.address)
+    browser.wait_for(".reason", "in quarantine on a")
+    browser.open(web.address, "hosts/a")
+    browser.wait_for(".notice.bad", "copies in quarantine")
+
+    for name in herd:
+        cluster.cli("vm", "revive", name, "--host", "a")
+    wait_until(lambda: len(cluster.migration(id)["resolved_vms"]) == len(herd), "the source to see")
+    browser.open(web.address, f"migrations/{id}")
+    browser.wait_for(".legend", "8 revived or discarded")
+    assert metrics(address)['migrated_vms_total{role="source"}'] == 0
+    assert endings() == [ending]
 
 
 def test_hosts_are_grouped_by_site(cluster, web, browser):

@@ -288,7 +288,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
     while (true) host.platform.sleep(templates.repair_files());
   });
   std::thread([&] {
-    keep_house(host, templates, migrations, guest_ports, options.history);
+    keep_house(host, templates, migrations, guest_ports, events, options.history);
   }).detach();
   Cached<api::Census> census = census_of(host);
   uptime.note_running();

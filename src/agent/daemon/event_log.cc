@@ -1,5 +1,8 @@
 #include "agent/daemon/event_log.h"
 
+#include <absl/strings/str_join.h>
+
+#include "agent/host/arrived.h"
 #include "base/json/json.h"
 #include "base/units.h"
 #include "registry/account.h"
@@ -11,6 +14,24 @@ constexpr size_t kMostKept = 1000;
 constexpr Duration kFlushPatience = 200ms;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kSweepInterval = 1h;
+
+// A commit has no reason, but it has not succeeded if the destination does not run its VMs.
+std::string trouble_of(const api::Migration& status) {
+  std::vector<std::string> parts;
+  if (!status.reason().empty()) parts.push_back(status.reason());
+  const auto tell = [&](const auto& vms, const std::string& fate) {
+    if (vms.empty()) return;
+    parts.push_back(fmt::format("{} was not heard to run {}, whose copies {}", status.destination(),
+                                absl::StrJoin(vms, ", "), fate));
+  };
+  tell(status.quarantined_vms(), "are in quarantine on " + status.source());
+  tell(status.resolved_vms(), "in quarantine have been revived or discarded");
+  if (!status.missing_vms().empty()) {
+    parts.push_back(fmt::format("{} has said that it does not have {}", status.destination(),
+                                absl::StrJoin(status.missing_vms(), ", ")));
+  }
+  return absl::StrJoin(parts, "; ");
+}
 
 }  // namespace
 
@@ -37,17 +58,28 @@ void EventLog::note(Deed deed, const std::string& who) {
 void EventLog::note_ending(const api::Migration& status) {
   const bool is_source = status.source() == host_;
   if (!is_source && status.state() == api::Migration::COMMITTED) return;
-  std::string what =
-      is_source ? fmt::format("{} of {} VMs moved from {} to {}", status.committed_vms_size(),
-                              status.vms_size(), status.source(), status.destination())
-                : fmt::format("{} VMs from {}", status.vms_size(), status.source());
+  const int moved = with_only_arrived(status).committed_vms_size();
+  if (is_source && !is_news(status, moved)) return;
+  std::string what = is_source
+                         ? fmt::format("{} of {} VMs moved from {} to {}", moved, status.vms_size(),
+                                       status.source(), status.destination())
+                         : fmt::format("{} VMs from {}", status.vms_size(), status.source());
   if (is_source && has_figures(status))
     what += ", in " + format_duration(from_seconds(status.seconds()));
   note({.action = (is_source ? "migration-" : "arrival-") + enum_name(status.state()),
         .what = what,
         .migration = status.id(),
         .hosts = {is_source ? status.destination() : status.source()},
-        .error = status.reason()});
+        .error = trouble_of(status)});
+}
+
+bool EventLog::is_news(const api::Migration& status, int moved) {
+  const MutexLock lock(mutex_);
+  if (status.quarantined_vms().empty() && !moved_as_told_.contains(status.id())) return true;
+  const auto [told, first] = moved_as_told_.try_emplace(status.id(), moved);
+  if (!first && moved <= told->second) return false;
+  told->second = moved;
+  return true;
 }
 
 void EventLog::flush() {

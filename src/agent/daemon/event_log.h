@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <string>
 #include <thread>
 #include <vector>
@@ -20,6 +21,8 @@ class EventLog {
 
   // This host comes first among the deed's. With no `who`, the agent did it by itself.
   void note(Deed deed, const std::string& who = "");
+  // An end that leaves copies in quarantine may be given again, and is noted if more VMs have
+  // moved.
   void note_ending(const api::Migration& status);
   // Waits a moment for etcd to have them all, for somebody who may be about to look.
   void flush();
@@ -27,6 +30,7 @@ class EventLog {
   std::vector<api::Event> latest() const;
 
  private:
+  bool is_news(const api::Migration& status, int moved);
   void deliver();
 
   Store& store_;
@@ -34,6 +38,7 @@ class EventLog {
   mutable Mutex mutex_;
   std::condition_variable changed_;
   std::deque<api::Event> events_ GUARDED_BY(mutex_);
+  std::map<std::string, int> moved_as_told_ GUARDED_BY(mutex_);  // Only of those with a quarantine.
   uint64_t noted_ GUARDED_BY(mutex_) = 0;
   uint64_t delivered_ GUARDED_BY(mutex_) = 0;
   bool ending_ GUARDED_BY(mutex_) = false;

@@ -56,6 +56,14 @@ class RosterKeeper {
   Instant published_at_{};
 };
 
+// Such a migration has ended, but is attended to for as long as its copies wait.
+void note_quarantines(const Host& host, const Migrations& migrations, EventLog& events) {
+  for (const api::Migration& status : migrations.history().latest) {
+    if (status.source() == host.name() && is_final(status) && !status.quarantined_vms().empty())
+      events.note_ending(status);
+  }
+}
+
 void expire_migrations(Host& host, const Migrations& migrations, Duration history) {
   const Status swept = host.registry.expire_migrations(
       host.self, unix_ms() - history / 1ms,
@@ -66,7 +74,7 @@ void expire_migrations(Host& host, const Migrations& migrations, Duration histor
 }  // namespace
 
 void keep_house(Host& host, const Templates& templates, const Migrations& migrations,
-                GuestPorts& ports, Duration history) {
+                GuestPorts& ports, EventLog& events, Duration history) {
   ::pthread_setname_np(::pthread_self(), "housekeeping");
   const Duration sweep_interval = std::min<Duration>(history / 4, 1h);
   std::optional<api::Host> published;
@@ -83,6 +91,7 @@ void keep_house(Host& host, const Templates& templates, const Migrations& migrat
       published_at = Clock::now();
     }
     roster.update(host, migrations);
+    note_quarantines(host, migrations, events);
     ports.tend().IgnoreError();  // A VM that finds no port reserved asks again, and says why not.
     if (Clock::now() >= next_sweep) {
       expire_migrations(host, migrations, history);

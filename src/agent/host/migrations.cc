@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/host/arrived.h"
+
 namespace caravan {
 namespace {
 
@@ -147,7 +149,7 @@ void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<v
 }
 
 void Migrations::History::add(const api::Migration& status, const std::string& host) {
-  (status.source() == host ? outbound : inbound).add(status);
+  (status.source() == host ? outbound : inbound).add(with_only_arrived(status));
   latest.push_back(status);
 }
 

@@ -27,6 +27,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A report is untrue
 
+1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
+   That lasts until a host records the end, which it then calls `aborted` ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 
 ## Seen before, and not since
 

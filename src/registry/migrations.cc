@@ -42,6 +42,11 @@ std::optional<std::vector<std::string>> kept_in(const Snapshot& snapshot, const 
       absl::StrSplit(snapshot.value_of(keys::kept(id)), '\n', absl::SkipEmpty()));
 }
 
+bool is_refusal_of(const Account& account, const api::Migration& end) {
+  return end.state() == api::Migration::REFUSED && account.state == api::Migration::ABORTED &&
+         account.confirmed.empty() && account.left_out.empty() && account.at_risk.empty();
+}
+
 // NOT_FOUND also when an abort is all that is known of it. If it is open, `snapshot` must have the
 // keys of its rounds too.
 Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string& id) {
@@ -60,6 +65,9 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
     entry.account = account_of(whole, rounds);
     const Result<api::Migration> ending = decode<api::Migration>(snapshot, keys::ending(id));
     if (ending.ok() && is_final(*ending)) entry.ending = *ending;
+    // A refusal is decided as an abort, and only its source can tell the two apart.
+    if (entry.ending && is_refusal_of(entry.account, *entry.ending))
+      entry.account.state = api::Migration::REFUSED;
     entry.kept = kept_in(snapshot, id);
   }
   // Only the agent that drove it to its end has timed it.
@@ -354,8 +362,9 @@ Status Registry::keep_reported_end(const api::Migration& status) {
   const std::string& id = status.id();
   const Result<MigrationEntry> entry = migration(id);
   if (!entry.ok()) return absl::IsNotFound(entry.status()) ? ok() : entry.status();
-  if (!entry->open || entry->ending || entry->account.state || !entry->account.at_risk.empty())
-    return ok();
+  const Account& account = entry->account;
+  const bool known = account.state && !is_refusal_of(account, status);
+  if (!entry->open || entry->ending || known || !account.at_risk.empty()) return ok();
   api::Migration lasting = status;
   lasting.clear_guests();
   return try_write(

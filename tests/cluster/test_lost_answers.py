@@ -3,7 +3,8 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import FAILED, UNSETTLED, wait_until
+import pytest
+from harness import FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
 
@@ -61,3 +62,26 @@ def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):
         gate.open()
         wait_until(lambda: not cluster.vms(), "the record to be taken back")
         assert cluster.cli(*CREATION)["state"] == "running"
+
+
+@pytest.mark.parametrize("held_up", ["outcome", "final"])
+@pytest.mark.parametrize("closer", ["source", "destination"])
+def test_a_refusal_stands_though_its_source_could_not_record_it(cluster, closer, held_up):
+    with Gate(cluster) as gate:
+        a = add_gated_host(cluster, gate)
+        b = cluster.add_host("b", memory="1MiB")
+        cluster.cli("template", "create", "large", "--host", "a", "--size", "4MiB")
+        cluster.cli("vm", "create", "x", "--host", "a", "--template", "large")
+        if closer == "source":
+            b.kill_agent()
+        gate.close_at(rb"/caravan/migrations/m-\w+/" + held_up.encode())
+        refusal = cluster.cli("drain", "a", "--to", "b", expect=REFUSED)
+        a.kill_agent()
+        if closer == "source":
+            a.command[a.command.index(gate.url)] = cluster.etcd.url
+            a.start()
+
+        key = f"/caravan/migrations/{refusal['id']}/final"
+        wait_until(lambda: etcdctl(cluster, "operator", "get", key).stdout, "the record to close")
+        (status,) = cluster.cli("migration", "list")
+        assert (status["state"], status["reason"]) == ("refused", refusal["reason"])

@@ -1,5 +1,7 @@
 // An abort that only its source knows of, and the command that passes it on.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -16,8 +18,14 @@ class ReportedAbort : public Stage {
     ++etcd_cuts(source);
     ASSERT_TRUE(cancel(*move).ok());
     ASSERT_TRUE(world.await([&] { return report().state() == Migration::ABORTED; }, 10s));
-    // As a command does with each end that it hears from a source.
-    ASSERT_TRUE(Registry(world.etcd.connect("")).keep_reported_end(report()).ok());
+  }
+
+  // As a command does with each end that it hears from a source.
+  void pass_on() { ASSERT_TRUE(Registry(world.etcd.connect("")).keep_reported_end(report()).ok()); }
+
+  bool await_closing() {
+    const auto closed = [&] { return !world.etcd.truth().migration(move->id).value().open; };
+    return world.await(closed, 1min, 10ms);
   }
 
   // What a list shows if the source does not answer.
@@ -30,12 +38,25 @@ class ReportedAbort : public Stage {
 
 TEST_F(ReportedAbort, IsListedThoughTheSourceIsKilledJustAfterwards) {
   ASSERT_NO_FATAL_FAILURE(cancel_without_etcd());
+  pass_on();
   source.kill_agent();
   EXPECT_EQ(listed(), Migration::ABORTED);
 
   release();
-  const auto closed = [&] { return !world.etcd.truth().migration(move->id).value().open; };
-  EXPECT_TRUE(world.await(closed, 1min, 10ms));
+  EXPECT_TRUE(await_closing());
+  EXPECT_EQ(listed(), Migration::ABORTED);
+  --etcd_cuts(source);
+  source.restart();
+}
+
+// A known defect: see journal/open.md. A viewer cannot pass the end on.
+TEST_F(ReportedAbort, IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd) {
+  ASSERT_NO_FATAL_FAILURE(cancel_without_etcd());
+  source.kill_agent();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed(), Migration::ABORTED), "listed()");
+
+  release();
+  EXPECT_TRUE(await_closing());
   EXPECT_EQ(listed(), Migration::ABORTED);
   --etcd_cuts(source);
   source.restart();

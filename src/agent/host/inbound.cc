@@ -228,11 +228,13 @@ void Inbound::close(const std::string& id, const std::string& reason) {
   *last.mutable_quarantined_vms() = entry->record.status().quarantined_vms();
   *last.mutable_resolved_vms() = entry->record.status().resolved_vms();
   entry->account.apply_to(last);
-  if (last.state() == api::Migration::REFUSED) last.set_state(api::Migration::ABORTED);
+  const bool refused = last.state() == api::Migration::REFUSED;
+  if (refused && entry->ending) last.set_reason(entry->ending->reason());
   if (id == id_) {
     if (!status()) spdlog::info("migration={} state={} {}", id_, enum_name(last.state()), reason);
     const MutexLock lock(mutex_);
     status_ = last;
+    if (refused) status_->set_state(api::Migration::ABORTED);  // As this end counts it.
   }
   if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) return;
   driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })

@@ -259,6 +259,7 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
     if (account.state && !at_end(commit))
       status.set_reason(settlement_->rules().state().facts.trouble->reason);
     if (entry.ok() && entry->ending) {
+      if (account.state == api::Migration::REFUSED) status.set_reason(entry->ending->reason());
       // It has ended before. Only the destination's word makes good a VM that was in quarantine.
       for (const std::string& vm : entry->ending->committed_vms()) {
         const auto among = [&](const auto& names) { return std::ranges::count(names, vm) > 0; };

@@ -78,7 +78,7 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   };
   while (source.ok() && source->sample_migration(recorded.id(), take).ok() && lags) continue;
   if (!live) return recorded;
-  if (!is_final(recorded)) client.registry().keep_reported_end(*live).IgnoreError();
+  if (live->state() != recorded.state()) client.registry().keep_reported_end(*live).IgnoreError();
   if (is_final(*live) || !is_final(recorded)) return *live;
   recorded.set_in_doubt(live->in_doubt());
   recorded.set_reason(

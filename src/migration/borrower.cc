@@ -411,7 +411,10 @@ void Borrower::note_departure(GuestIndex guest, Instant turn_away_at) {
   state.waits.end_unanswered();
 }
 
+// A dead process holds no client. Its wait is left open, and so ends when the source runs the
+// guest.
 void Borrower::note_sent_home(GuestIndex guest) {
+  if (!guests_[guest].alive) return;
   guests_[guest].waits.send_home(std::min(destination_.now(), guests_[guest].turn_away_at));
 }
 

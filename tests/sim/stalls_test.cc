@@ -62,6 +62,25 @@ TEST_F(Stall, DoesNotGrowWhileTheSourceIsInDoubtOfAGuestThatRuns) {
   finish();
 }
 
+TEST_F(Stall, LeavesOutTheTimeForWhichAGuestRanAhead) {
+  Names group = make_guests(1, 0.5);
+  group.push_back(vms[0]);
+  held = every(Kind::kLeave);
+  start(group, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  world.kill(copy(vms[0], destination));
+  world.scheduler.sleep(100ms);
+  for (const std::string& vm : group) ASSERT_TRUE(write(vm, 1));
+  world.scheduler.sleep(10s);
+  cut_etcd(0);
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  ASSERT_TRUE(move->ending->has_stall_ms());
+  EXPECT_LT(move->ending->stall_ms().max(), 500);
+}
+
 TEST_F(Stall, IsTheWholeDoubtOnceThatHasEndedInAnAbort) {
   options.set_resume_within_ms(0);
   held = every(Kind::kLeave);

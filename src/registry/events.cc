@@ -143,11 +143,27 @@ Result<std::vector<api::Event>> EventReader::next() {
   if (cursor_.empty()) {
     ASSIGN_OR_RETURN(events, latest());
   } else {
-    ASSIGN_OR_RETURN(const Snapshot news, store_.glance({from(cursor_ + '\0')}));
-    events = take(news);
+    ASSIGN_OR_RETURN(const Snapshot news, store_.glance({from(cursor_)}));
+    const bool gone = cursor_ != keys::events() && !news.has(cursor_);
+    ASSIGN_OR_RETURN(events, gone ? find_place_again() : take(news));
   }
   // An agent that was cut off from etcd records its events late.
   std::ranges::stable_sort(events, {}, &api::Event::time_unix_ms);
+  return events;
+}
+
+// etcd may have been restored, and then new events have lower keys. So this goes by the time.
+Result<std::vector<api::Event>> EventReader::find_place_again() {
+  constexpr Duration kClockSkew = 1min;
+  EventFilter lately = filter_;
+  lately.limit = 0;
+  const int64_t last_read_ms = std::clamp<int64_t>(recorded_unix_ms(cursor_), 0, unix_ms());
+  lately.since_unix_ms = std::max(filter_.since_unix_ms, last_read_ms - kClockSkew / 1ms);
+  EventReader anew(store_, std::move(lately));
+  anew.recent_ids_ = recent_ids_;
+  ASSIGN_OR_RETURN(std::vector<api::Event> events, anew.latest());
+  cursor_ = std::move(anew.cursor_);
+  recent_ids_ = std::move(anew.recent_ids_);
   return events;
 }
 
@@ -186,7 +202,7 @@ std::vector<api::Event> EventReader::take(const Snapshot& snapshot) {
   std::vector<api::Event> events;
   for (const auto& [key, entry] : snapshot.entries) {
     if (is_forged(key, snapshot)) break;
-    cursor_ = key;
+    if (std::exchange(cursor_, key) == key) continue;
     Result<api::Event> event = event_in(snapshot, key);
     if (!event.ok() || !matches(*event, filter_) ||
         std::ranges::count(recent_ids_, event->id()) > 0)

@@ -4,7 +4,7 @@
 //
 // An event's key begins with etcd's revision just before it was written, and is written only if no
 // key comes after it. So keys appear in order whatever the hosts' clocks say, and a follower needs
-// to remember only the last one that it has read.
+// to remember only the last one that it has read. If that one has gone, it finds its place by time.
 
 #include <deque>
 #include <span>
@@ -57,6 +57,7 @@ class EventReader {
 
  private:
   Result<std::vector<api::Event>> latest();
+  Result<std::vector<api::Event>> find_place_again();
   // Those that are wanted and have not been given yet. Moves the cursor past them all.
   std::vector<api::Event> take(const Snapshot& snapshot);
 

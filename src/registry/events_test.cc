@@ -1,5 +1,6 @@
 #include "registry/events.h"
 
+#include <memory>
 #include <thread>
 
 #include "registry/keys.h"
@@ -61,6 +62,26 @@ TEST_F(Events, AFollowerGetsALateOneAndNoneTwice) {
   add("late", "a", 1h);
   EXPECT_THAT(read(reader), ElementsAre("late"));
   EXPECT_THAT(latest(), ElementsAre("late", "1", "2"));
+}
+
+// Its keys then begin with revisions that the follower has passed.
+TEST_F(Events, AFollowerGoesOnAfterEtcdIsRestored) {
+  const api::Event old = add("old", "a", 1h);
+  const api::Event kept = add("kept");
+  for (int i = 0; i < 100; ++i) put("/other");
+  add("lost");
+  EventReader reader(store_, {.limit = 2});
+  EXPECT_THAT(read(reader), ElementsAre("kept", "lost"));
+
+  std::destroy_at(&store_);
+  std::construct_at(&store_);
+  for (const api::Event& event : {old, kept}) must(record_events(store_, {&event, 1}));
+  add("1");
+  for (int i = 0; i < 200; ++i) put("/other");
+  for (const char* what : {"2", "3"}) add(what);
+  EXPECT_THAT(read(reader), ElementsAre("1", "2", "3"));
+  add("4");
+  EXPECT_THAT(read(reader), ElementsAre("4"));
 }
 
 TEST_F(Events, AStrayKeyStopsNobody) {

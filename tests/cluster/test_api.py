@@ -5,8 +5,8 @@ import subprocess
 
 import grpc
 import pytest
-from harness import ROOT
-from harness.intruder import API_CALLS, api_channel
+from harness import ROOT, wait_until
+from harness.intruder import API_CALLS, api_channel, encoded
 
 
 def run_example(cluster, destination):
@@ -43,6 +43,29 @@ def test_reflection_is_for_operators_only(cluster):
     with pytest.raises(grpc.RpcError) as refusal:
         reflect(cluster, "host-a", b"caravan.api.Agent")
     assert refusal.value.code() == grpc.StatusCode.PERMISSION_DENIED
+
+
+def test_a_wrong_request_is_refused_with_its_reason_and_recorded_by_name(cluster):
+    cluster.add_host("a")
+    for name, size in {"t": "1MiB", "tiny": "4KiB"}.items():
+        cluster.cli("template", "create", name, "--host", "a", "--size", size)
+    wrong = {
+        'template_name: "t" guests { name: "x" boot: "zz" }': "zz",
+        'template_name: "tiny" guests { name: "x" }': "a VM needs at least",
+    }
+    with api_channel(cluster, "a", "operator") as channel:
+        for text, reason in wrong.items():
+            request = encoded("api.CreateVmsRequest", text)
+            with pytest.raises(grpc.RpcError) as refusal:
+                channel.unary_unary("/caravan.api.Agent/CreateVms")(request, timeout=30)
+            assert refusal.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+            assert reason in refusal.value.details()
+        header = encoded("api.TemplatePiece", 'header { name: "short" pages: 1 }')
+        with pytest.raises(grpc.RpcError):
+            channel.stream_unary("/caravan.api.Agent/CreateTemplate")(iter([header]), timeout=30)
+    wait_until(
+        lambda: "template short" in [event["what"] for event in cluster.cli("events")], "the event"
+    )
 
 
 def test_every_call_is_documented():

@@ -9,6 +9,8 @@
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
 #include "hypervisor/recount.h"
+#include "hypervisor/simulated/scenario/layout.h"
+#include "hypervisor/simulated/scenario/workload_spec.h"
 #include "security/api_server.h"
 #include "security/grpc_security.h"
 
@@ -28,6 +30,20 @@ api::Names names_in(const api::VmOrder& order) {
 std::string summary(const api::StartMigrationRequest& request, const api::Migration& started) {
   return fmt::format("{} VMs to {}{}", started.vms_size(), request.destination(),
                      request.options().dry_run() ? ", as a dry run" : "");
+}
+
+// A guest that cannot boot only exits, and its caller would not hear why.
+Status check_bootable(const api::CreateVmsRequest& request, const Templates& templates) {
+  for (const auto& guest : request.guests())
+    RETURN_IF_ERROR(parse_boot_string(guest.boot()).status());
+  const api::TemplateList list = templates.list();
+  for (const api::Template& each : list.templates()) {
+    if (each.name() == request.template_name() && each.pages() < kMinGuestPages) {
+      return invalid("a VM needs at least {} pages, and template {} has {}", kMinGuestPages,
+                     each.name(), each.pages());
+    }
+  }
+  return ok();
 }
 
 // A dry run has its VMs for a second or so, and must make no command fail. `call` fails without
@@ -165,10 +181,15 @@ grpc::Status Service::ExpectRestart(Context* context, const api::RestartExpectat
 grpc::Status Service::CreateTemplate(Context* context,
                                      grpc::ServerReader<api::TemplatePiece>* reader,
                                      api::Template* reply) {
+  std::string name;
   const grpc::Status outcome = serve(context, reply, [&] {
-    return templates_->create([&](api::TemplatePiece& piece) { return reader->Read(&piece); });
+    return templates_->create([&](api::TemplatePiece& piece) {
+      if (!reader->Read(&piece)) return false;
+      if (name.empty()) name = piece.header().name();
+      return true;
+    });
   });
-  return record(context, {"create-template", "template " + reply->name()}, outcome);
+  return record(context, {"create-template", "template " + name}, outcome);
 }
 
 grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRequest* request,
@@ -198,7 +219,10 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
   api::Names names;
   for (const auto& guest : request->guests()) names.add_names(guest.name());
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
-    const auto create = [&] { return create_vms(*host_, *request); };
+    const auto create = [&]() -> Status {
+      RETURN_IF_ERROR(check_bootable(*request, *templates_));
+      return create_vms(*host_, *request);
+    };
     const auto called_off = [&] { return context->IsCancelled(); };
     RETURN_IF_ERROR(request->has_clone_of()
                         ? after_dry_runs(*host_, *migrations_, create)

@@ -174,7 +174,9 @@ class Network:
     def _filter_connections(self, caller, ports, verdict):
         ports = ", ".join(ports)
         self._filter(f"ip saddr {self.ip[caller]} tcp sport {{ {ports} }}", verdict)
-        self._filter(f"ip daddr {self.ip[caller]} tcp dport {{ {ports} }}", verdict)
+        # The reset that the first rule makes for the caller would be caught by the second.
+        back = f"ip daddr {self.ip[caller]} tcp dport {{ {ports} }}"
+        self._filter(back if verdict == "drop" else f"{back} tcp flags & rst == 0", verdict)
 
     def _filter(self, packets, verdict):
         rules = ["table ip cuts {"]

@@ -8,8 +8,8 @@
 
 **Tests.** `ClientTest.AnAbortThatWasShownIsListedThoughOnlyItsSourceKnewOfIt` and `ClientTest.ARefusalThatWasWatchedIsListedThoughOnlyItsSourceKnewOfIt`. `ReportedAbort.IsListedThoughTheSourceIsKilledJustAfterwards` now makes the command's write too.
 
-**Cost.** A command whose migration is aborted or refused reads etcd once more, and may write. If etcd is away, it ends a few seconds later.
+**Cost.** A command whose migration is aborted or refused reads etcd once more, and may write. If etcd is away, it ends 0.75 s later.
 
-**Still open.** If neither the source nor the one who asked it can write to etcd, as with a viewer, and the source then dies, nobody who is asked later need know of the end. The list then gives the last status that etcd has, and its reason says that the source does not answer.
+**Still open.** If neither the source nor the one who asked it can write to etcd, as with a viewer or an etcd that needs over 0.75 s, and the source then dies, nobody who is asked later need know of the end. The list then gives the last status that etcd has, and its reason says that the source does not answer.
 That breaks the promise that a final status stays final. The source could keep the promise only by withholding the end until etcd has it, and a cancel without etcd would then never be seen to end.
 `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd` shows it, and is expected to fail.

@@ -62,5 +62,19 @@ TEST_F(ReportedAbort, IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd) {
   source.restart();
 }
 
+TEST_F(ReportedAbort, DoesNotWaitForACordonThatEtcdHasFailedAlready) {
+  make_guests(1);
+  held = bulk_frames;
+  options.set_mode(Options::PRECOPY);
+  move = migrate(source, destination, {}, options, /*drain=*/true).value();
+  AWAIT(count(Kind::kOffer) > 0);
+  ++etcd_cuts(source);
+  AWAIT(count(Kind::kReady) > 0);
+  world.await([] { return false; }, 1300ms);  // One attempt has failed, and the next has begun.
+  ASSERT_TRUE(cancel(*move).ok());
+  EXPECT_TRUE(world.await([&] { return report().state() == Migration::ABORTED; }, 500ms));
+  --etcd_cuts(source);
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kPublishInterval = 100ms;
 constexpr Duration kPollInterval = 100ms;
+// Enough for the next attempt at a cordon, if etcd has just come back.
+constexpr Duration kCordonWait = 300ms;
 
 // A small group is over before a second stream could help it.
 size_t bulk_streams_for(const records::Migration& record) {
@@ -309,7 +311,7 @@ void Outbound::attend() {
     locked.unlock();
     const Status cordoned = host_.registry.cordon(host_.name(), record_.status().started_by());
     locked.lock();
-    // The news of an abort waits for one attempt at most.
+    cordon_failed_ = !cordoned.ok();
     cordon_settled_ = cordoned.ok() || source_->finished();
   }
   publish();
@@ -336,14 +338,22 @@ Status Outbound::close_rounds(uint32_t last) {
   return ok();
 }
 
+// An operator who sees a drain end must find its host cordoned. But the news of an abort does not
+// wait for an etcd that has failed an attempt at that already.
+bool Outbound::awaits_cordon(api::Migration::State end) {
+  if (cordon_settled_) return false;
+  if (!cordon_failed_ || end != api::Migration::ABORTED) return true;
+  if (!aborted_at_) aborted_at_ = host_.lock.now();
+  return host_.lock.now() - *aborted_at_ < kCordonWait;
+}
+
 void Outbound::publish() {
   api::Migration::State state = source_->phase();
   if (state == api::Migration::REFUSED) {
     if (!refusal_) return;
     state = *refusal_;
   }
-  // An operator who sees a drain end must find its host cordoned.
-  if (is_final(state) && !cordon_settled_) return;
+  if (is_final(state) && awaits_cordon(state)) return;
   // Heartbeats still cross until the link is closed, but the last word must not change.
   if (source_->finished() && std::exchange(published_end_, true)) return;
   const MutexLock lock(mutex_);

@@ -61,6 +61,7 @@ class Outbound {
   void check_refusal();
   Status close_rounds(uint32_t last);
 
+  bool awaits_cordon(api::Migration::State end) REQUIRES(host_lock);
   void publish() REQUIRES(host_lock);
   void pass_fault_point() REQUIRES(host_lock);
 
@@ -74,6 +75,8 @@ class Outbound {
   std::optional<Source> source_ GUARDED_BY(host_lock);
   std::optional<Settlement<protocol::SourceProtocol>> settlement_;  // Once there is no source.
   bool cordon_settled_ GUARDED_BY(host_lock) = true;
+  bool cordon_failed_ GUARDED_BY(host_lock) = false;
+  std::optional<Instant> aborted_at_ GUARDED_BY(host_lock);  // Noted only while the cordon fails.
   std::optional<api::Migration::State> last_fault_point_ GUARDED_BY(host_lock);
   Instant published_at_ GUARDED_BY(host_lock){};
   bool published_end_ GUARDED_BY(host_lock) = false;

@@ -2,8 +2,10 @@
 
 #include <absl/strings/str_join.h>
 
+#include <future>
 #include <thread>
 
+#include "base/threads.h"
 #include "base/units.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
@@ -17,6 +19,8 @@ constexpr Duration kPatience = 30s;
 // A source that knows the outcome may still have a lease to wait out, or memory to free.
 constexpr Duration kCatchUp = 15s;
 constexpr Duration kCatchUpInDoubt = 3s;
+// Enough to get past a member of etcd that is frozen.
+constexpr Duration kKeepingWait = 750ms;
 
 std::string silence_of(const api::Migration& status) {
   return fmt::format("the source, {}, does not answer", status.source());
@@ -62,6 +66,19 @@ api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   return status;
 }
 
+// A source without etcd may die before it has recorded its end. But etcd may be away for us too,
+// and the operator must hear of the end all the same, so a slow write goes on in the background.
+void keep_reported_end(const Client& client, const api::Migration& status) {
+  if (!is_final(status)) return;
+  const auto tried = std::make_shared<std::promise<void>>();
+  const std::future<void> done = tried->get_future();
+  start_thread([held = std::optional(client), status, tried]() mutable {
+    std::exchange(held, std::nullopt)->registry().keep_reported_end(status).IgnoreError();
+    tried->set_value();
+  });
+  done.wait_for(kKeepingWait);
+}
+
 // The source knows best, but an end that the registry shows may have been reported while the source
 // was silent, and must not be taken back. So a source that lags behind gets a moment to catch up.
 api::Migration current_status(const Client& client, const MigrationEntry& entry) {
@@ -78,7 +95,7 @@ api::Migration current_status(const Client& client, const MigrationEntry& entry)
   };
   while (source.ok() && source->sample_migration(recorded.id(), take).ok() && lags) continue;
   if (!live) return recorded;
-  if (live->state() != recorded.state()) client.registry().keep_reported_end(*live).IgnoreError();
+  if (live->state() != recorded.state()) keep_reported_end(client, *live);
   if (is_final(*live) || !is_final(recorded)) return *live;
   recorded.set_in_doubt(live->in_doubt());
   recorded.set_reason(
@@ -126,8 +143,7 @@ Result<api::Migration> watch_migration(
   for (report(status); watching;) {
     if (source.ok() && source->sample_migration(id, report).ok()) {
       last_sign = Clock::now();
-      // A source without etcd may die before it has recorded this.
-      client.registry().keep_reported_end(status).IgnoreError();
+      keep_reported_end(client, status);
       continue;
     }
     status.set_reason(silence_of(status));

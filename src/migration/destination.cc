@@ -537,7 +537,10 @@ void Destination::carry_out(SendHome home) {
 void Destination::carry_out(RollBack roll_back) {
   Vm& vm = *group()[roll_back.guest];
   vm.metadata().migration = id_;  // Its round may have been aborted.
-  const Instant turn_away_at = patient_until(protocol_.state().facts.lease_end + kLapseGrace);
+  // By then a source that is cut off is running the guest, and to hold its clients only stalls
+  // them.
+  const Instant turn_away_at =
+      patient_until(protocol_.state().facts.lease_end + kLapseGrace) - kLeaseSlack / 2;
   vm.execution().set_lease(Instant{}, turn_away_at);
   borrower_->note_departure(roll_back.guest, turn_away_at);
   if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);

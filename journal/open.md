@@ -18,6 +18,13 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
    ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 
+### A VM is silent for too long, or a group is parted
+
+1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
+   The test is `Trickle.NorOnALinkThatIsSlowFromTheStart`.
+1. **The end of a loan breaks requests while the hosts hear each other late,** that is, once queues make a round trip longer than a lease ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
+   The test is `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`.
+
 ### An agent or a host is burdened
 
 1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper

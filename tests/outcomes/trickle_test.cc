@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -9,7 +10,7 @@ namespace caravan::sim {
 namespace {
 
 // Any change shuffles the timing, so it tries several.
-TEST(Trickle, KeepsNoClientWaitingForOverASecond) {
+double worst_wait_ms(double there_mbit) {
   Drain drain{
       .scenario =
           load_scenario(CARAVAN_SOURCE_DIR "/scenarios/lumenfield.toml", {1.0 / 2048}).value(),
@@ -18,12 +19,21 @@ TEST(Trickle, KeepsNoClientWaitingForOverASecond) {
   drain.options.set_mode(api::MigrationOptions::POSTCOPY);
   double worst_ms = 0;
   for (const double back_mbit : {0.3, 0.4, 0.5, 0.6, 0.8}) {
-    drain.weather = {{30, 30}, 1ms, {{500ms, {30, back_mbit}}, {9s, {30, 30}}}};
+    drain.weather = {
+        {there_mbit, there_mbit}, 1ms, {{500ms, {there_mbit, back_mbit}}, {9s, {30, 30}}}};
     const Figures figures = measure(drain).value();
-    ASSERT_EQ(figures.state, api::Migration::COMMITTED);
+    EXPECT_EQ(figures.state, api::Migration::COMMITTED);
     worst_ms = std::max(worst_ms, figures.worst_stall_ms);
   }
-  EXPECT_LT(worst_ms, 1000);
+  return worst_ms;
+}
+
+TEST(Trickle, KeepsNoClientWaitingForOverASecond) { EXPECT_LT(worst_wait_ms(30), 1000); }
+
+// A known defect: see journal/open.md.
+TEST(Trickle, NorOnALinkThatIsSlowFromTheStart) {
+  const double worst_ms = std::max(worst_wait_ms(4), worst_wait_ms(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_ms, 1000), "worst_ms");
 }
 
 // Its 173 guests write over three times what the link carries, and the round trip is 492 ms.

@@ -1,5 +1,7 @@
 // A loan that ends while the link works breaks no request. Each is answered, or sent home.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -110,6 +112,21 @@ TEST_F(HeldReply, LosesItsConnectionIfNoReceiptComes) {
   EXPECT_FALSE(writer.write(1, 5s));
   EXPECT_EQ(writer.redirects(), 0);
   EXPECT_LT(world.scheduler.now() - asked_at, 1s);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+// A known defect: see journal/open.md. Every message arrives, but behind a queue on each way.
+TEST_F(HeldReply, KeepsItsConnectionWhileTheHostsHearEachOtherLate) {
+  Wire& there = world.network.wire(source.name(), destination.name());
+  Wire& back = world.network.wire(destination.name(), source.name());
+  const Duration usual = there.latency;
+  for (Duration delay = usual; delay < 450ms; delay += 10ms) {
+    there.latency = back.latency = delay;
+    world.scheduler.sleep(2ms);
+  }
+  const bool answered = writer.write(1, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+  there.latency = back.latency = usual;
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 

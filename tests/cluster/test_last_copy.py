@@ -1,10 +1,16 @@
 """A copy of a template counts only if its host has just said that its file is sound."""
 
+import os
 import shutil
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from harness import FAILED, MIB, PAGE, wait_until, write_scenario
+from harness.daemon import PATIENCE_S
 from harness.gate import Gate
 from harness.intruder import etcdctl, record_at
 from test_templates import assert_gives_image, file_of, flip_bit, generate, host, image  # noqa
@@ -57,6 +63,42 @@ def test_an_earlier_agents_record_does_not_count(cluster, host):
 def test_pruning_keeps_the_copy_whose_file_is_sound(cluster, host, other):
     spoil_file(host)
     assert [each["host"] for each in cluster.cli("template", "prune")["last_copies"]] == ["b"]
+
+
+def test_pruning_by_force_keeps_what_a_vm_in_the_making_maps(cluster):
+    host = cluster.add_host("a", memory="1GiB")
+    generate(cluster, "web", "a", "128MiB")
+    flags = ("--host", "a", "--template", "web", "--private-fraction", 0.9)
+    with ThreadPoolExecutor() as pool:
+        creation = pool.submit(cluster.cli, "vm", "create", "vm", *flags)
+        with stopped_as_it_starts(host):
+            cluster.cli.run("template", "prune", "--force", expect=None)
+        creation.result()
+    assert file_of(host).exists()
+
+
+@contextmanager
+def stopped_as_it_starts(host):
+    """Stops the process of the host's first VM, which keeps that VM in the making."""
+    agent = host.show()["pid"]
+    deadline = time.monotonic() + PATIENCE_S
+    while not (guests := guests_of(agent)):
+        assert time.monotonic() < deadline
+    os.kill(guests[0], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(guests[0], signal.SIGCONT)
+
+
+def guests_of(agent):
+    found = []
+    for children in Path(f"/proc/{agent}/task").glob("*/children"):
+        with suppress(OSError):
+            for pid in children.read_text().split():
+                if Path(f"/proc/{pid}/comm").read_text().strip() == "caravan-guest":
+                    found.append(int(pid))
+    return found
 
 
 def test_a_host_is_not_deleted_on_the_strength_of_a_damaged_copy(cluster, host, other):

@@ -202,8 +202,11 @@ grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRe
 
 grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
                                      api::Empty*) {
-  const grpc::Status outcome =
-      serve(context, [&] { return templates_->remove(request->name(), request->force()); });
+  const grpc::Status outcome = serve(context, [&] {
+    return request->only_if_unused()
+               ? templates_->remove_if_unused(request->name(), request->force())
+               : templates_->remove(request->name(), request->force());
+  });
   return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
 
@@ -224,9 +227,12 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
       return create_vms(*host_, *request);
     };
     const auto called_off = [&] { return context->IsCancelled(); };
-    RETURN_IF_ERROR(request->has_clone_of()
-                        ? after_dry_runs(*host_, *migrations_, create)
-                        : exchange_->with_template(request->template_name(), called_off, create));
+    const std::string& origin = request->template_name();
+    const auto fetch_and_create = [&] {
+      return exchange_->with_template(origin, called_off, create);
+    };
+    RETURN_IF_ERROR(request->has_clone_of() ? after_dry_runs(*host_, *migrations_, create)
+                                            : templates_->while_in_use(origin, fetch_and_create));
     return describe_vms(*host_, *migrations_, names);
   });
   return record(context, {"create", listed(names.names())}, outcome);

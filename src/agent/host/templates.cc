@@ -161,6 +161,27 @@ Status Templates::remove(const std::string& name, bool force) {
   return remove_claimed(name, force);
 }
 
+Status Templates::remove_if_unused(const std::string& name, bool force) {
+  const Locked locked(host_.lock);
+  const NameClaim claim(host_.lock, claimed_, name);
+  const NameClaim no_new_users(host_.lock, pruning_, name);
+  if (in_use_.contains(name) || is_mapped(name)) {
+    return error(Code::kFailedPrecondition, "host {} keeps template {}, which has come into use",
+                 host_.name(), name);
+  }
+  return remove_claimed(name, force);
+}
+
+Status Templates::while_in_use(const std::string& name, const std::function<Status()>& work) {
+  const Locked locked(host_.lock);
+  host_.lock.wait_until([&]() REQUIRES(host_lock) { return !pruning_.contains(name); },
+                        Duration::max());
+  const auto use = in_use_.insert(name);
+  Status done = unlocked(host_, work);
+  in_use_.erase(use);
+  return done;
+}
+
 void Templates::undo_import(const std::string& name) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
@@ -464,6 +485,20 @@ std::optional<TemplateIdentity> Templates::copy_named(const std::string& name) c
   const auto file = files_.find(name);
   if (file == files_.end() || !file->second.usable()) return std::nullopt;
   return identity_of(file->second.label);
+}
+
+// The hold is one reference to each frame. It yields, so call it with the claim on the name.
+bool Templates::is_mapped(const std::string& name) const {
+  const TemplateIndex::Entry* const entry = held(name);
+  if (entry == nullptr) return false;
+  const std::span<const FrameId> frames = entry->frames.slots();
+  for (size_t page = 0; page < frames.size(); host_.lock.yield()) {
+    const FramesLocked locked(host_.store());
+    for (const size_t end = std::min(page + kSliceEntries, frames.size()); page < end; ++page) {
+      if (frames[page] != kZeroFrame && host_.store().references(frames[page]) > 1) return true;
+    }
+  }
+  return false;
 }
 
 bool Templates::on_disk(const TemplateIdentity& identity) const {

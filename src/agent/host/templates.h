@@ -39,6 +39,10 @@ class Templates {
   api::TemplateList list() const;
   // FAILED_PRECONDITION for the fleet's last copy, unless `force`.
   Status remove(const std::string& name, bool force);
+  // The same, but it also fails while something maps the template, or `while_in_use` runs for it.
+  Status remove_if_unused(const std::string& name, bool force);
+  // For work that will map the template. It waits until no `remove_if_unused` of it is under way.
+  Status while_in_use(const std::string& name, const std::function<Status()>& work);
   // Takes back a fetch, unless somebody else has given the host that template too, or it is the
   // last.
   void undo_import(const std::string& name);
@@ -108,6 +112,7 @@ class Templates {
   const TemplateIndex::Entry* held(const std::string& name) const REQUIRES(host_lock);
   // What the host has under that name, in memory or else in a usable file.
   std::optional<TemplateIdentity> copy_named(const std::string& name) const REQUIRES(host_lock);
+  bool is_mapped(const std::string& name) const REQUIRES(host_lock);
   bool on_disk(const TemplateIdentity& identity) const REQUIRES(host_lock);
   api::Template describe(const TemplateIdentity& identity) const REQUIRES(host_lock);
 
@@ -118,7 +123,9 @@ class Templates {
   // These are sets of names.
   std::set<std::string> provisional_ GUARDED_BY(host_lock);  // Being made, and may yet be undone.
   std::set<std::string> only_fetched_
-      GUARDED_BY(host_lock);                               // One fetch made it, and nothing else.
+      GUARDED_BY(host_lock);  // One fetch made it, and nothing else.
+  std::multiset<std::string> in_use_ GUARDED_BY(host_lock);
+  std::set<std::string> pruning_ GUARDED_BY(host_lock);    // Found unused, and on their way out.
   std::set<std::string> unsettled_ GUARDED_BY(host_lock);  // The registry may not agree.
   std::set<std::string> claimed_
       GUARDED_BY(host_lock);  // Only a name's claimant changes its file, record or hold.

@@ -239,8 +239,10 @@ Result<std::vector<api::Template>> AgentClient::check_templates(const Names& nam
   return std::vector(checked.templates().begin(), checked.templates().end());
 }
 
-Status AgentClient::delete_template(const std::string& name, bool force) const {
+Status AgentClient::delete_template(const std::string& name, bool force,
+                                    bool only_if_unused) const {
   api::DeleteTemplateRequest request;
+  request.set_only_if_unused(only_if_unused);
   request.set_name(name);
   request.set_force(force);
   return order(&Stub::DeleteTemplate, request).status();

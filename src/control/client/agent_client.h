@@ -61,7 +61,7 @@ class AgentClient {
   Result<std::vector<api::Template>> check_templates(const Names& names = {},
                                                      const std::stop_token& stop = {}) const;
   // The fleet's last copy needs `force`.
-  Status delete_template(const std::string& name, bool force) const;
+  Status delete_template(const std::string& name, bool force, bool only_if_unused = false) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
   Result<Vms> pause_vms(const Names& names) const;
   Result<Vms> resume_vms(const Names& names) const;

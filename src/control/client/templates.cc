@@ -84,13 +84,15 @@ Result<Names> dispensable_among(const Client& client, Names names) {
   return names;
 }
 
-// The agents guard the last copy themselves, should the fleet have changed since it was surveyed.
+// The agents themselves guard the last copy, and one that is in use. The fleet may have changed
+// since it was surveyed, and a survey leaves out the VMs that are being made.
 void delete_copies(const Client& client, const Templates& copies, const PruneOrder& order,
                    const Names& dispensable, Pruning& pruning) {
   const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
     if (order.dry_run) return ok();
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
-    return agent.delete_template(copy.name(), dispensable.contains(copy.name()));
+    return agent.delete_template(copy.name(), dispensable.contains(copy.name()),
+                                 /*only_if_unused=*/true);
   });
   for (size_t i = 0; i < copies.size(); ++i) {
     if (outcomes[i].ok()) {

@@ -9,6 +9,7 @@ import pytest
 from harness import FAILED, GuestClient, Writers, apply_herd, free_address, wait_until
 from harness.daemon import process_state
 from harness.etcd_guide import commands_under
+from harness.intruder import etcdctl
 
 pytestmark = pytest.mark.sanitize
 
@@ -259,3 +260,37 @@ def test_etcd_overrules_a_state_folder_from_an_earlier_life(cluster, tmp_path):
     a.start()
     assert processes(cluster) == before
     assert GuestClient(stray["address"])("PING")
+
+
+def restore_a_replaced_template(cluster, tmp_path):
+    """etcd is left with the older bytes on both hosts, and only `a` has the newer. It starts."""
+    a, b = cluster.add_hosts("a", "b")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    cluster.cli("template", "copy", "web", "--to", "b")
+    backup = back_up(cluster, tmp_path / "backup")
+    for name in "ab":
+        cluster.cli("template", "delete", "web", "--host", name, "--force")
+    cluster.cli(*generate, 2)
+    newer = held_templates(cluster)
+    restore(cluster, backup)
+    a.start()
+    assert not held_templates(cluster)
+    return a, b, newer
+
+
+def test_a_template_gets_its_name_back_from_a_holder_that_has_no_copy(cluster, tmp_path):
+    a, b, newer = restore_a_replaced_template(cluster, tmp_path)
+    a.kill_agent()
+    a.start()
+    b.start()
+    assert wait_until(lambda: held_templates(cluster), "the template") == newer
+    cluster.cli("vm", "create", "vm", "--host", "b", "--template", "web")
+
+
+def test_a_host_is_not_deleted_with_the_only_file_of_a_refused_template(cluster, tmp_path):
+    a, _, _ = restore_a_replaced_template(cluster, tmp_path)
+    figures = ("get", "--print-value-only", "/caravan/hosts/a/figures")
+    wait_until(lambda: b"other bytes" in etcdctl(cluster, "operator", *figures).stdout, "figures")
+    a.kill_agent(signal.SIGTERM)
+    assert "last copy" in cluster.cli.error("host", "delete", "a", expect=FAILED)

@@ -284,15 +284,15 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   });
   catch_up([&] { return templates.restore(); });  // Last, because no guest waits for it.
 
-  host.platform.spawn("templates", [&] {
-    while (true) host.platform.sleep(templates.repair_files());
-  });
   std::thread([&] {
     keep_house(host, templates, migrations, guest_ports, events, options.history);
   }).detach();
   Cached<api::Census> census = census_of(host);
   uptime.note_running();
   ports.open(host, templates, migrations, census);
+  host.platform.spawn("templates", [&] {
+    while (true) host.platform.sleep(templates.repair_files());
+  });
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
                format_frames(host.store().capacity()));

@@ -14,6 +14,8 @@ namespace {
 
 // Ends the name of a file that is kept but never loaded. No template's name can end so.
 constexpr const char* kRefused = "~refused";
+// An empty file with this ending says that no holder of the other bytes has been heard from yet.
+constexpr const char* kDisputed = "~disputed";
 
 template <typename Work>
 auto unlocked(Host& host, Work work) {
@@ -214,6 +216,7 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
     return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
                  host_.name(), name, message_of(removed));
   }
+  if (file != name) close_dispute(name).IgnoreError();  // `repair_files` tries again.
   only_fetched_.erase(name);
   if (const auto slot = host_.store().templates().held_as(name)) release_template(host_, *slot);
   return ok();
@@ -289,6 +292,7 @@ Status Templates::set_aside(const std::string& name) {
     if (!sound && !write_from_memory(*entry).ok()) return name_taken(name);
     release_template(host_, *host_.store().templates().held_as(name));
   }
+  open_dispute(name);
   refuse(name);
   return ok();
 }
@@ -311,7 +315,7 @@ Status Templates::restore() {
     if (const TemplateIndex::Entry* const entry = held(name)) {
       RETURN_IF_ERROR(record_held(entry->identity, name_recorded));
     } else if (copy_named(name)) {
-      RETURN_IF_ERROR(load(name));
+      RETURN_IF_ERROR(load(name, name_recorded));
     }
     if (name_recorded && !copy_named(name)) {
       RETURN_IF_ERROR(unrecord(host_, name));
@@ -325,6 +329,7 @@ void Templates::read_labels() {
   const auto listed = unlocked(host_, [&] { return folder_.list(); });
   if (!listed.ok()) return warn(host_, "files", message_of(listed.status()));
   for (const std::string& file : *listed) {
+    if (file.ends_with(kDisputed)) disputed_.emplace(absl::StripSuffix(file, kDisputed));
     const std::string name(absl::StripSuffix(file, kRefused));
     if (files_.contains(file) || !check_name("template", name).ok()) continue;
     const auto label = unlocked(host_, [&] { return read_template_label(folder_, file); });
@@ -361,7 +366,7 @@ Status Templates::record_held(const TemplateIdentity& identity, bool name_record
 }
 
 // A file that etcd has no record of is loaded too, since etcd may have lost its data.
-Status Templates::load(const std::string& name) {
+Status Templates::load(const std::string& name, bool name_recorded) {
   const api::TemplateFile label = files_.at(name).label;
   const TemplateIdentity identity = identity_of(label);
   Pins frames(host_.store());
@@ -373,6 +378,8 @@ Status Templates::load(const std::string& name) {
   }
   const Status recorded = record(host_, identity);
   if (recorded.code() == Code::kAlreadyExists) {
+    // Against this host's own record there is nobody to ask.
+    if (!name_recorded) open_dispute(name);
     refuse(name);
     return ok();
   }
@@ -399,7 +406,7 @@ Status Templates::read_in(const api::TemplateFile& label, TemplateImage& image, 
 }
 
 // Either the folder or etcd is out of date. The file may be the only copy of its bytes, so it is
-// kept; and it is renamed, so that it does not take the name back once that is free.
+// kept; and it is renamed, so that only `settle_dispute` can give it the name back.
 void Templates::refuse(const std::string& name) {
   std::string file = name;
   if (!name.ends_with(kRefused) &&
@@ -409,6 +416,52 @@ void Templates::refuse(const std::string& name) {
   }
   note_problem(file, File::State::kRefused,
                fmt::format("its name was given to other bytes, so the file {} is not used", file));
+}
+
+void Templates::open_dispute(const std::string& name) {
+  disputed_.insert(name);
+  const Status noted = unlocked(host_, [&] { return folder_.write(name + kDisputed, 0, {}); });
+  if (!noted.ok()) warn(host_, name, message_of(noted));
+}
+
+// A restored etcd may give the name to bytes that no host has any more. So a file is refused for
+// good only once a host has said that it has those, and gets the name back if that comes free
+// first.
+Status Templates::settle_dispute(const std::string& name) {
+  const NameClaim claim(host_.lock, claimed_, name);
+  const auto refused = files_.find(name + kRefused);
+  if (refused == files_.end() || refused->second.state != File::State::kRefused ||
+      files_.contains(name) || held(name) != nullptr)
+    return close_dispute(name);
+  Status recorded = record(host_, identity_of(refused->second.label));
+  if (recorded.ok()) return restore_refused(name);
+  if (!absl::IsAlreadyExists(recorded)) return recorded;
+
+  ASSIGN_OR_RETURN(
+      const bool upheld, unlocked(host_, [&]() -> Result<bool> {
+        ASSIGN_OR_RETURN(const records::Template other, host_.registry.find_template(name));
+        ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, host_.registry.holders_of(name));
+        return std::ranges::any_of(holders, [&](const HostEntry& holder) {
+          return holder.record.name() != host_.name() && vouches_(holder.record.name(), other);
+        });
+      }));
+  return upheld ? close_dispute(name) : ok();
+}
+
+Status Templates::close_dispute(const std::string& name) {
+  if (!disputed_.contains(name)) return ok();
+  RETURN_IF_ERROR(unlocked(host_, [&] { return folder_.remove(name + kDisputed); }));
+  disputed_.erase(name);
+  return ok();
+}
+
+Status Templates::restore_refused(const std::string& name) {
+  unsettled_.insert(name);  // It has been recorded, and what follows may fail.
+  RETURN_IF_ERROR(unlocked(host_, [&] { return folder_.rename(name + kRefused, name); }));
+  files_[name] = {files_.extract(name + kRefused).mapped().label};
+  warn(host_, name, "it has its name back, since no host has turned out to hold the other bytes");
+  close_dispute(name).IgnoreError();
+  return load(name, /*name_recorded=*/true);
 }
 
 void Templates::note_problem(const std::string& file, File::State state,
@@ -444,6 +497,7 @@ Duration Templates::repair_files() {
       pause = kAfterFailure;
     }
   }
+  for (const std::string& name : std::set(disputed_)) settle_dispute(name).IgnoreError();
   for (const std::string& name : std::set(unsettled_)) settle_record(name).IgnoreError();
   return pause;
 }

@@ -23,7 +23,7 @@ class Templates {
   Templates(Host& host, Folder& folder) : host_(host), folder_(folder) {}
 
   // How to ask another host about its copy. Without that, every copy is taken for the last. Call it
-  // before any command.
+  // before any command, and before `repair_files`.
   void ask_holders_with(Registry::Vouches vouches) { vouches_ = std::move(vouches); }
 
   // `read` gives the request's next piece, or false at its end.
@@ -60,8 +60,8 @@ class Templates {
   // agree. It fails only if the registry does, and may then be called again.
   Status restore();
   // Checks the files that have not been read yet, and writes again those of held templates that are
-  // missing or wrong. It also settles writes to the registry that failed. It returns how long to
-  // wait before the next call.
+  // missing or wrong. It also settles writes to the registry that failed, and disputes over names.
+  // It returns how long to wait before the next call.
   Duration repair_files();
 
  private:
@@ -99,10 +99,14 @@ class Templates {
 
   void read_labels() REQUIRES(host_lock);
   Status record_held(const TemplateIdentity& identity, bool name_recorded) REQUIRES(host_lock);
-  Status load(const std::string& name) REQUIRES(host_lock);
+  Status load(const std::string& name, bool name_recorded) REQUIRES(host_lock);
   Status read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames)
       REQUIRES(host_lock);
   void refuse(const std::string& name) REQUIRES(host_lock);
+  void open_dispute(const std::string& name) REQUIRES(host_lock);
+  Status settle_dispute(const std::string& name) REQUIRES(host_lock);
+  Status close_dispute(const std::string& name) REQUIRES(host_lock);
+  Status restore_refused(const std::string& name) REQUIRES(host_lock);
   void note_problem(const std::string& file, File::State state, const std::string& problem)
       REQUIRES(host_lock);
 
@@ -126,6 +130,7 @@ class Templates {
       GUARDED_BY(host_lock);  // One fetch made it, and nothing else.
   std::multiset<std::string> in_use_ GUARDED_BY(host_lock);
   std::set<std::string> pruning_ GUARDED_BY(host_lock);    // Found unused, and on their way out.
+  std::set<std::string> disputed_ GUARDED_BY(host_lock);   // Refused on etcd's word alone.
   std::set<std::string> unsettled_ GUARDED_BY(host_lock);  // The registry may not agree.
   std::set<std::string> claimed_
       GUARDED_BY(host_lock);  // Only a name's claimant changes its file, record or hold.

@@ -93,6 +93,11 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
   return ok();
 }
 
+// etcd has no record of such a file, which may be the only copy of its bytes.
+bool is_refused(const api::Template& file) {
+  return file.problem().starts_with("its name was given to other bytes");
+}
+
 Result<Estate> estate_of(const Client& client, const std::string& name) {
   Registry& registry = client.registry();
   Estate estate;
@@ -112,6 +117,11 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
   for (const std::string& held : estate.templates) {
     ASSIGN_OR_RETURN(const bool kept, is_kept(client, held, name));
     if (!kept) estate.losses.templates.push_back(held);
+  }
+  for (const api::Template& file : host.figures.templates()) {
+    if (!is_refused(file)) continue;
+    ASSIGN_OR_RETURN(const bool kept, is_kept(client, file.name(), name, file.digest()));
+    if (!kept) estate.losses.templates.push_back(file.name());
   }
   return estate;
 }

@@ -159,10 +159,12 @@ bool has_sound_copy(const Client& client, const std::string& host, const std::st
   });
 }
 
-Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except) {
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except,
+                     const std::string& digest) {
   ASSIGN_OR_RETURN(const std::vector<HostEntry> holders, client.registry().holders_of(name));
   return std::ranges::any_of(holders, [&](const HostEntry& holder) {
-    return holder.record.name() != except && has_sound_copy(client, holder.record.name(), name);
+    return holder.record.name() != except &&
+           has_sound_copy(client, holder.record.name(), name, digest);
   });
 }
 

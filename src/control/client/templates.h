@@ -23,7 +23,8 @@ Result<std::vector<api::Template>> copy_template(const Client& client, const std
 bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,
                     const std::string& digest = "");
 // Whether any host but `except` has one.
-Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "");
+Result<bool> is_kept(const Client& client, const std::string& name, const std::string& except = "",
+                     const std::string& digest = "");
 // The templates that the fleet would lose if that host rebooted. Without etcd, all that it has only
 // in memory.
 Result<std::vector<std::string>> lost_in_a_reboot(const Client& client, const AgentClient& agent);

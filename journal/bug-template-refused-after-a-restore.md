@@ -1,0 +1,14 @@
+# After a restore, the only copy of a template was set aside
+
+**How it showed.** An independent tester of the operator's tools replaced a template under its name, and restored an older snapshot of etcd. If the host with the new bytes was restarted first, it renamed its file to `NAME~refused` for good.
+`host delete` then gave that file up without `--force`.
+
+**Cause.** The agent believed another host's record in etcd, which was as old as its own, and never looked again. `host delete` counted only the templates that etcd records.
+
+**Fix.** A refusal on the strength of another host's record is a dispute, which an empty file `NAME~disputed` remembers. The agent asks the recorded holders every two seconds.
+If one has the other bytes, the refusal is final. If the name comes free first, the file gets it back. `host delete` counts the refused files in the host's published figures.
+
+**Tests.** `test_a_template_gets_its_name_back_from_a_holder_that_has_no_copy` and `test_a_host_is_not_deleted_with_the_only_file_of_a_refused_template`.
+
+**Cost.** The state folder has a new kind of file, which earlier releases ignore. An old file can get its name back if the newer template is deleted before any of its holders has answered, as it would if its host came back after that deletion.
+A host that has rebooted, and whose own record differs from its file, cannot tell which of them is old. That file stays refused until an operator renames it.

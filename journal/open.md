@@ -15,8 +15,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)). The test is `test_nor_does_one_that_comes_with_a_forged_record`.
 1. **A host that lies in its own name can have a VM that was once migrated stopped and put in quarantine.** Nothing is lost. To demand a proof of it let VMs run twice with no liar at all
    ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)). The tests are `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` and the two that follow it.
-1. **A VM that was deleted with `--force` comes back**, if the deleting operator is revoked while etcd is down, or after their certificate has expired, and before the VM's host returns
-   ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md)). The test is `test_it_stays_deleted_if_the_revocation_could_not_reach_etcd`.
 
 ### A VM is silent for too long, or a group is parted
 

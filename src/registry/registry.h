@@ -161,10 +161,17 @@ class Registry {
   Result<std::vector<records::Vm>> deleted_on(
       const std::string& host, std::span<const records::Vm> vms,
       const std::function<bool(const records::Vm&)>& unsigned_too = nullptr);
-  // For those of `vms` whose tombstones would count but for the expiry of a certificate, when that
-  // was, by uid.
-  Result<std::map<uint64_t, int64_t>> lapsed_tombstones(const std::string& host,
-                                                        std::span<const records::Vm> vms);
+  // By uid: when a host last found no tombstone for each of its copies, in unix_ms.
+  using Looks = std::map<uint64_t, int64_t>;
+  // Those of `vms` that have no record, and a tombstone for any epoch whose term had not ended at
+  // the last look. That is too little to end a copy, and too much to run it.
+  Result<std::vector<records::Vm>> perhaps_deleted_on(const std::string& host,
+                                                      std::span<const records::Vm> vms,
+                                                      const Looks& looks);
+  // Puts the host's own signature on the bequests of `vms` whose terms have ended since the last
+  // look.
+  Status renew_bequests(const std::string& host, std::span<const records::Vm> vms,
+                        const Looks& looks);
   // Signs anew the valid tombstones of these operators, before they are revoked. Gives their VMs.
   Result<std::vector<records::Vm>> countersign_tombstones(const std::set<std::string>& operators);
   // A machine that takes over a name cannot tell whether the tombstones that it finds have been

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "base/ids.h"
 #include "base/number.h"
@@ -86,6 +87,12 @@ std::optional<Certificate> Signatures::signer_of_tombstone(std::string_view valu
   return *signer;
 }
 
+int64_t Signatures::term_of_tombstone(std::string_view value, const records::Vm& vm) {
+  if (next_line(value) != vm.name()) return 0;
+  const uint64_t epoch = parse_number<uint64_t>(next_line(value)).value_or(vm.epoch());
+  return term_of(vm.host(), text_of_tombstone(vm, epoch), value);
+}
+
 void Signatures::read_tombstone(std::string_view value, records::Vm& vm) {
   vm.set_name(std::string(next_line(value)));
   vm.set_epoch(parse_number<uint64_t>(next_line(value)).value_or(0));
@@ -146,6 +153,10 @@ bool Signatures::is_bequest(std::string_view signature, const records::Vm& vm) {
   return signed_by(vm.host(), Operators::kToo, text_of_bequest(vm), signature);
 }
 
+int64_t Signatures::term_of_bequest(std::string_view signature, const records::Vm& vm) {
+  return term_of(vm.host(), text_of_bequest(vm), signature);
+}
+
 std::string Signatures::retraction(const records::Migration& move, uint32_t attempt) {
   return sign(text_of_retraction(move, attempt));
 }
@@ -158,6 +169,20 @@ bool Signatures::is_retraction(std::string_view signature, const records::Migrat
 
 std::string Signatures::digest(const records::Migration& move) {
   return sha256(text_of_move(move));
+}
+
+// A host whose key is revoked cannot look until it has another, so the old key gets no such grace.
+int64_t Signatures::term_of(const std::string& host, const std::string& text,
+                            std::string_view signature) {
+  if (!notary_) return std::numeric_limits<int64_t>::max();
+  const Result<Certificate> signer = notary_->any_signer_of(text, signature);
+  if (!signer.ok()) return 0;
+  const std::optional<int64_t> revoked = notary_->revoked_by_unix_ms(*signer);
+  if (signer->holder.role == Principal::Role::kOperator)
+    return std::min(signer->expires_unix_ms, revoked.value_or(signer->expires_unix_ms));
+  return signer->holder == Principal{Principal::Role::kHost, host} && !revoked
+             ? signer->expires_unix_ms
+             : 0;
 }
 
 bool Signatures::signed_by(const std::string& host, Operators operators, const std::string& text,

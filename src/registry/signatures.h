@@ -14,7 +14,10 @@
 // agent of that host, who has signed that they took it later.
 //
 // None of them ever ceases to be true, so it does no harm to replay one. A forger can choose what a
-// host reads, so a host signs only what it knows from its own guests.
+// host reads, so a host signs only what it knows from its own guests, or would obey as it stands.
+//
+// A signature's *term* ends when its certificate expires or is revoked. After that it ends no copy.
+// But a host that has not looked since must allow that the order was given in good time.
 
 #include <optional>
 #include <string>
@@ -38,6 +41,8 @@ class Signatures {
   bool is_tombstone(std::string_view value, const records::Vm& vm);
   // The certificate under which it was signed, if that is all it takes but may have expired.
   std::optional<Certificate> signer_of_tombstone(std::string_view value, const records::Vm& vm);
+  // When its term ends, whatever epoch it is for. It is 0 for a forgery.
+  int64_t term_of_tombstone(std::string_view value, const records::Vm& vm);
   // Gives `vm` the name and the epoch that a tombstone's value says.
   static void read_tombstone(std::string_view value, records::Vm& vm);
 
@@ -70,6 +75,7 @@ class Signatures {
   // That the deletion of its host has recorded the VM on another. It ends nothing.
   std::string bequest(const records::Vm& vm);
   bool is_bequest(std::string_view signature, const records::Vm& vm);
+  int64_t term_of_bequest(std::string_view signature, const records::Vm& vm);
 
   // Of all that a signature covers of a move.
   static std::string digest(const records::Migration& move);
@@ -80,6 +86,7 @@ class Signatures {
   std::string sign(const std::string& text) { return notary_ ? notary_->sign(text) : ""; }
   bool signed_by(const std::string& host, Operators operators, const std::string& text,
                  std::string_view signature);
+  int64_t term_of(const std::string& host, const std::string& text, std::string_view signature);
 
   std::optional<Notary> notary_;
 };

@@ -280,18 +280,40 @@ Result<std::vector<records::Vm>> Registry::deleted_on(
   return deleted;
 }
 
-Result<std::map<uint64_t, int64_t>> Registry::lapsed_tombstones(const std::string& host,
-                                                                std::span<const records::Vm> vms) {
-  std::map<uint64_t, int64_t> lapsed;
-  if (vms.empty() || !security_) return lapsed;
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host))}));
+Result<std::vector<records::Vm>> Registry::perhaps_deleted_on(const std::string& host,
+                                                              std::span<const records::Vm> vms,
+                                                              const Looks& looks) {
+  std::vector<records::Vm> deleted;
+  Signatures signatures(security_);
+  for (const auto group : batches_of(vms, kMaxGroup)) {
+    ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::tombstone(host))}));
+    ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(group)));
+    for (const records::Vm& vm : group) {
+      const auto known = ownership.vms().find(vm.name());
+      if (known != ownership.vms().end() && known->second.uid() == vm.uid()) continue;
+      const std::string tombstone = marks.value_of(keys::tombstone(host, std::to_string(vm.uid())));
+      if (signatures.term_of_tombstone(tombstone, vm) > looks.at(vm.uid())) deleted.push_back(vm);
+    }
+  }
+  return deleted;
+}
+
+Status Registry::renew_bequests(const std::string& host, std::span<const records::Vm> vms,
+                                const Looks& looks) {
+  if (vms.empty() || !security_) return ok();
+  ASSIGN_OR_RETURN(const Snapshot marks, store_->read({KeyRange::under(keys::bequest(host))}));
   Signatures signatures(security_);
   for (const records::Vm& vm : vms) {
-    const std::optional<Certificate> signer = signatures.signer_of_tombstone(
-        snapshot.value_of(keys::tombstone(host, std::to_string(vm.uid()))), vm);
-    if (signer && signer->expired()) lapsed[vm.uid()] = signer->expires_unix_ms;
+    const std::string key = bequest_of(vm);
+    const std::string value = marks.value_of(key);
+    if (value.empty() || signatures.is_bequest(value, vm) ||
+        signatures.term_of_bequest(value, vm) <= looks.at(vm.uid()))
+      continue;
+    RETURN_IF_ERROR(try_write(*store_, {.conditions = {Condition::equals(key, value)},
+                                        .writes = {{key, signatures.bequest(vm)}}})
+                        .status());
   }
-  return lapsed;
+  return ok();
 }
 
 Result<std::vector<records::Vm>> Registry::countersign_tombstones(

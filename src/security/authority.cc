@@ -57,9 +57,10 @@ Result<Revocations> read_revocations(const fs::path& directory, const X509& auth
 // Whoever writes the list, or signs a certificate on the strength of it, holds the folder's lock
 // from before it reads the list.
 Result<Revocations> write_revocations(const fs::path& directory,
-                                      const std::set<std::string>& entries) {
+                                      const std::set<std::string>& entries,
+                                      const Revocations::Dates& earlier) {
   ASSIGN_OR_RETURN(const Identity authority, read_authority(directory));
-  const Revocations list = Revocations::sign(entries, authority);
+  const Revocations list = Revocations::sign(entries, authority, earlier);
   RETURN_IF_ERROR(replace_file(revocations_file(directory), list.pem, 0644));
   return list;
 }
@@ -268,7 +269,7 @@ Status revoke_certificates(const fs::path& directory, const std::set<Principal>&
     for (const std::string& serial : serials.at(holder))
       entries.insert({serial, lineage_of(holder, generation_of(serial))});
   }
-  return write_revocations(directory, entries).status();
+  return write_revocations(directory, entries, before.dates).status();
 }
 
 Result<std::map<Principal, bool>> holders_in(const fs::path& directory) {
@@ -293,9 +294,9 @@ Result<Revocations> merge_revocations(const fs::path& directory, std::string_vie
   const Revocations theirs = Revocations::parse(other_pem, *authority).value_or(Revocations());
   if (ours.includes(theirs)) return ours;
   if (!theirs.includes(ours)) {
-    std::set<std::string> entries = ours.entries();
-    entries.merge(theirs.entries());
-    return write_revocations(directory, entries);
+    Revocations both = ours;
+    both.add(theirs);
+    return write_revocations(directory, both.entries(), both.dates);
   }
   RETURN_IF_ERROR(replace_file(revocations_file(directory), theirs.pem, 0644));
   return theirs;

@@ -175,8 +175,7 @@ bool Keyring::offer_revocations(std::string_view pem) {
     if (!offered.ok() || revocations_.includes(*offered)) continue;
     std::erase_if(lists_, [&](const Revocations& list) { return offered->includes(list); });
     lists_.push_back(*offered);
-    revocations_.serials.insert(offered->serials.begin(), offered->serials.end());
-    revocations_.lineages.insert(offered->lineages.begin(), offered->lineages.end());
+    revocations_.add(*offered);
     revocations_.pem.clear();
     for (const Revocations& list : lists_) revocations_.pem += list.pem;
     news = true;

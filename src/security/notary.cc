@@ -73,6 +73,12 @@ Result<Principal> Notary::signer_of(std::string_view text, std::string_view sign
 }
 
 Result<Certificate> Notary::past_signer_of(std::string_view text, std::string_view signature) {
+  ASSIGN_OR_RETURN(Certificate signer, any_signer_of(text, signature));
+  RETURN_IF_ERROR(keyring_.check_unrevoked(signer));
+  return signer;
+}
+
+Result<Certificate> Notary::any_signer_of(std::string_view text, std::string_view signature) {
   if (signature.size() < kLengthBytes) return forged();
   const size_t size = size_t{bytes_of(signature)[0]} << 8 | bytes_of(signature)[1];
   signature.remove_prefix(kLengthBytes);
@@ -97,7 +103,6 @@ Result<Notary::Signer> Notary::examine(std::string_view certificate_der) const {
   if (!certificate || !signed_by(authority.get(), certificate.get())) return forged();
   const Result<Certificate> says = Certificate::parse(to_pem(*certificate));
   if (!says.ok()) return forged();
-  RETURN_IF_ERROR(keyring_.check_unrevoked(*says));
   return Signer{*says, std::move(certificate)};
 }
 

@@ -28,6 +28,11 @@ class Notary {
   Result<Principal> signer_of(std::string_view text, std::string_view signature);
   // The same, but it may have expired.
   Result<Certificate> past_signer_of(std::string_view text, std::string_view signature);
+  // The same, but it may have been revoked too.
+  Result<Certificate> any_signer_of(std::string_view text, std::string_view signature);
+  std::optional<int64_t> revoked_by_unix_ms(const Certificate& certificate) const {
+    return keyring_.revocations().revoked_by_unix_ms(certificate);
+  }
 
  private:
   struct Signer {

@@ -3,8 +3,10 @@
 #include <openssl/err.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace caravan {
 
@@ -20,11 +22,15 @@ Result<Revocations> Revocations::parse(std::string_view pem, const X509& authori
     const X509_REVOKED* const entry = sk_X509_REVOKED_value(entries, i);
     const std::string serial = to_hex(*X509_REVOKED_get0_serialNumber(entry));
     (is_lineage(serial) ? revocations.lineages : revocations.serials).insert(serial);
+    std::tm date{};
+    if (ASN1_TIME_to_tm(X509_REVOKED_get0_revocationDate(entry), &date) == 1)
+      revocations.dates[serial] = ::timegm(&date);
   }
   return revocations;
 }
 
-Revocations Revocations::sign(const std::set<std::string>& entries, const Identity& authority) {
+Revocations Revocations::sign(const std::set<std::string>& entries, const Identity& authority,
+                              const Dates& earlier) {
   const OpenSsl<X509_CRL> list(X509_CRL_new());
   const OpenSsl<ASN1_STRING> now(X509_gmtime_adj(nullptr, 0));
   X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
@@ -36,12 +42,30 @@ Revocations Revocations::sign(const std::set<std::string>& entries, const Identi
     (is_lineage(serial) ? made.lineages : made.serials).insert(serial);
     X509_REVOKED* const entry = X509_REVOKED_new();  // The list takes it over.
     X509_REVOKED_set_serialNumber(entry, from_hex(serial).get());
-    X509_REVOKED_set_revocationDate(entry, now.get());
+    made.dates[serial] = earlier.contains(serial) ? earlier.at(serial) : unix_ms() / 1000;
+    const OpenSsl<ASN1_STRING> date(ASN1_TIME_set(nullptr, made.dates[serial]));
+    X509_REVOKED_set_revocationDate(entry, date.get());
     CHECK(X509_CRL_add0_revoked(list.get(), entry) == 1);
   }
   CHECK(X509_CRL_sign(list.get(), authority.key.get(), EVP_sha256()) > 0);
   made.pem = to_pem(*list);
   return made;
+}
+
+void Revocations::add(const Revocations& other) {
+  serials.insert(other.serials.begin(), other.serials.end());
+  lineages.insert(other.lineages.begin(), other.lineages.end());
+  for (const auto& [entry, date] : other.dates) {
+    int64_t& known = dates.emplace(entry, date).first->second;
+    known = std::min(known, date);
+  }
+}
+
+std::optional<int64_t> Revocations::revoked_by_unix_ms(const Certificate& certificate) const {
+  if (!covers(certificate)) return std::nullopt;
+  const auto date =
+      dates.find(lineages.contains(certificate.lineage) ? certificate.lineage : certificate.serial);
+  return date == dates.end() ? 0 : (date->second + 1) * 1000;
 }
 
 std::set<std::string> Revocations::entries() const {

@@ -294,3 +294,16 @@ def test_a_host_is_not_deleted_with_the_only_file_of_a_refused_template(cluster,
     wait_until(lambda: b"other bytes" in etcdctl(cluster, "operator", *figures).stdout, "figures")
     a.kill_agent(signal.SIGTERM)
     assert "last copy" in cluster.cli.error("host", "delete", "a", expect=FAILED)
+
+
+def test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot(cluster, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    create(cluster, "vm", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    for host in "ba":
+        cluster.cli("migrate", "vm", "--to", host)
+    restore(cluster, backup)
+    cluster.cli("vm", "delete", "vm", "--force")
+    a.start()
+    assert not cluster.vms()
+    assert a.show()["vms_set_aside"] == ["vm"]

@@ -30,11 +30,6 @@ def test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked(
     assert host.copies() == 0
 
 
-class ItIsBack(AssertionError):
-    """A defect of journal/open.md."""
-
-
-@pytest.mark.xfail(strict=True, raises=ItIsBack, reason="nobody vouches for its tombstone")
 def test_it_stays_deleted_if_the_revocation_could_not_reach_etcd(cluster, host):
     ada = issue(cluster)["certs"]
     host.kill_agent()
@@ -43,8 +38,33 @@ def test_it_stays_deleted_if_the_revocation_could_not_reach_etcd(cluster, host):
     cluster.cli.run(*revoke, "--etcd", "http://127.0.0.1:1", expect=FAILED)
     cluster.cli(*revoke)
     host.start()
-    if host.copies():
-        raise ItIsBack
+    assert not cluster.vms()
+    assert host.show()["vms_set_aside"] == ["vm"]
+
+
+def test_it_does_not_run_again_if_its_operator_expires_and_is_then_revoked(cluster, host):
+    host.kill_agent()
+    issued = issue(cluster, "--valid-for", "2s")
+    plant(cluster, *tombstone_by(cluster, issued["certs"]))
+    erase_record(cluster)
+    outlive(issued)
+    cluster.cli("certs", "revoke", "--operator", "ada")
+    host.start()
+    assert host.show()["vms_set_aside"] == ["vm"]
+
+
+def test_a_certificate_that_was_revoked_before_stops_no_vm(cluster, host):
+    ada = issue(cluster)["certs"]
+    cluster.cli("certs", "issue", cluster.certs, "--operator", "bob")
+    cluster.cli("certs", "revoke", "--operator", "ada")
+    time.sleep(1)  # The list gives dates to the second.
+    restart(host)
+    host.kill_agent()
+    cluster.cli("certs", "revoke", "--operator", "bob")  # It signs the whole list anew.
+    plant(cluster, *tombstone_by(cluster, ada))
+    erase_record(cluster)
+    host.start()
+    assert not host.show()["vms_set_aside"]
 
 
 def tombstone_by(cluster, ada):

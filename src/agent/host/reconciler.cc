@@ -57,6 +57,10 @@ bool put_aside(Vm& vm, const std::string& why) {
 void Reconciler::attend() {
   const Instant now = host_.lock.now();
   if (now - std::exchange(last_call_, now) > 2 * Registry::kAliveInterval) next_look_ = now;
+  // Until the next look, a revoked operator's tombstone could pass for an earlier one. The list
+  // gives dates to the second.
+  const size_t revoked = host_.security ? host_.security->revocations().dates.size() : 0;
+  if (std::exchange(revoked_, revoked) != revoked) next_look_ = std::min(next_look_, now + 1s);
   if (alerted_.exchange(false) || is_migrating()) watchful_until_ = now + kLookInterval;
   if (now >= next_look_) {
     if (!reconcile().ok()) next_look_ = now;
@@ -87,15 +91,19 @@ Status Reconciler::end_deleted() {
   const int64_t began_unix_ms = unix_ms();
   ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
   std::ranges::sort(tombstones);
+  std::vector<records::Vm> all;
   std::vector<records::Vm> named;
+  Registry::Looks looks;
   std::set<uint64_t> of_old;
   Locked locked(host_.lock);
   const std::vector<std::shared_ptr<Vm>> vms =
       host_.hypervisor.select([](const Vm&) { return true; });
   for (const auto& vm : vms) {
+    all.push_back(host_.record_of(*vm));
+    looks[all.back().uid()] = vm->provenance().undeleted_at_unix_ms;
     if (!std::ranges::binary_search(tombstones, vm->metadata().id)) continue;
     inherited_.erase(vm->metadata().id);
-    named.push_back(host_.record_of(*vm));
+    named.push_back(all.back());
     if (!vm->metadata().needs_signed_tombstone) of_old.insert(named.back().uid());
   }
   locked.unlock();
@@ -103,16 +111,19 @@ Status Reconciler::end_deleted() {
                    host_.registry.deleted_on(host_.name(), named, [&](const records::Vm& vm) {
                      return of_old.contains(vm.uid());
                    }));
-  ASSIGN_OR_RETURN(const auto lapsed, host_.registry.lapsed_tombstones(host_.name(), named));
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> doubtful,
+                   host_.registry.perhaps_deleted_on(host_.name(), named, looks));
+  RETURN_IF_ERROR(host_.registry.renew_bequests(host_.name(), all, looks));
 
   locked.lock();
   for (const auto& vm : vms) {
     const VmId id = vm->metadata().id;
     if (host_.hypervisor.find(vm->name()) != vm) continue;
     const bool signed_now = std::ranges::count(deleted, raw(id), &records::Vm::uid) > 0;
-    // Its signer may have been entitled then, or may have written it since. So the copy is kept.
-    const bool signed_once =
-        lapsed.contains(raw(id)) && lapsed.at(raw(id)) > vm->provenance().undeleted_at_unix_ms;
+    // The order may be a true one, or a forgery or a replay. So the copy is kept, and does not run.
+    const bool signed_once = std::ranges::any_of(doubtful, [&](const records::Vm& each) {
+      return each.uid() == raw(id) && each.epoch() == raw(vm->metadata().epoch);
+    });
     if (!signed_now && !signed_once) {
       vm->metadata().needs_signed_tombstone = true;
       vm->provenance().undeleted_at_unix_ms = began_unix_ms;
@@ -120,8 +131,7 @@ Status Reconciler::end_deleted() {
         spdlog::warn("VM {} is not ended, because nobody entitled to has signed its tombstone",
                      vm->name());
     } else if (!signed_now && (vm->idle() || is_quarantined(*vm))) {
-      if (vm->idle())
-        put_aside(*vm, "it has been deleted under a certificate that has expired since");
+      if (vm->idle()) put_aside(*vm, "it has been deleted, by an order that is out of date");
     } else if (vm->idle() || is_quarantined(*vm)) {
       spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
       host_.hypervisor.destroy(*vm);

@@ -60,6 +60,7 @@ class Reconciler {
   Instant last_call_{};
   Instant next_look_{};
   Instant watchful_until_{};
+  size_t revoked_ = 0;  // Entries in the list of revocations.
   std::atomic<bool> alerted_ = false;
   std::map<VmId, Instant> spent_since_;  // Tombstones that there is nothing more to do about.
   std::set<VmId> inherited_;

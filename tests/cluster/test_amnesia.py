@@ -307,3 +307,34 @@ def test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot(cl
     a.start()
     assert not cluster.vms()
     assert a.show()["vms_set_aside"] == ["vm"]
+
+
+def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_path):
+    a = cluster.hosts["a"]
+    cluster.cli("migrate", *herd, "--to", "b")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("migrate", *herd, "--to", "a")
+    cluster.begin_slow_drain("--mode", "postcopy")
+    restore(cluster, backup)
+    forget_migrations(cluster)
+    start_agents(cluster)
+    assert herd[0] in a.show()["vms_set_aside"]
+    wait_until(lambda: cluster.placement() == {("b", "unknown")}, "a to publish its figures")
+    cluster.cli("vm", "discard", herd[0], "--host", "a")
+    assert cluster.vms()[herd[0]]["state"] == "lost"
+
+
+class ItIsUntrue(AssertionError):
+    """A defect of journal/open.md."""
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="etcd has forgotten the move")
+def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    create(cluster, "vm", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("migrate", "vm", "--to", "b")
+    restore(cluster, backup)
+    a.start()
+    if cluster.vms()["vm"]["state"] == "lost":
+        raise ItIsUntrue

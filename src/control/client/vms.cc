@@ -176,6 +176,35 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
   }
 }
 
+// Nor is it lost while a host has a copy in quarantine, from a migration that etcd has forgotten.
+// What the hosts have published may be out of date, so those that it names are asked.
+Status allow_for_quarantine(const Client& client, std::map<std::string, Sighting>& sightings) {
+  const auto is_lost = [&](const std::string& name) {
+    const auto found = sightings.find(name);
+    return found != sightings.end() && found->second.vm.state() == api::Vm::LOST;
+  };
+  if (std::ranges::none_of(sightings, [&](const auto& each) { return is_lost(each.first); }))
+    return ok();
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  NamesByHost keepers;
+  for (const HostEntry& host : hosts) {
+    for (const std::string& name : host.figures.vms_set_aside()) {
+      if (is_lost(name) && sightings.at(name).record.host() != host.record.name())
+        keepers[host.record.name()].push_back(name);
+    }
+  }
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, keepers, &AgentClient::list_vms));
+  for (const auto& [host, copies] : answers) {
+    for (const std::string& name : keepers.at(host)) {
+      if (copies.ok() && std::ranges::count(*copies, name, &api::Vm::name) == 0) continue;
+      api::Vm& vm = sightings.at(name).vm;
+      vm.set_state(api::Vm::UNKNOWN);
+      vm.set_note(fmt::format("its host does not have it, but {} has a copy in quarantine", host));
+    }
+  }
+  return ok();
+}
+
 // A VM that its owner denies may have moved, or been deleted, since its record was read, and an
 // owner that was silent may only be busy. So each of those is looked up once more, and left out if
 // it is gone. It is called lost only if its record was the same before and after the denial.
@@ -203,6 +232,7 @@ Result<std::vector<Sighting>> look_for(const Client& client,
     }
     settled.emplace(name, sighting);
   }
+  RETURN_IF_ERROR(allow_for_quarantine(client, settled));
   if (!doubtful.empty()) {
     ASSIGN_OR_RETURN(sightings, look_for(client, doubtful, /*first_look=*/false));
     for (const Sighting& sighting : sightings) settled.emplace(sighting.record.name(), sighting);

@@ -94,3 +94,11 @@ def test_a_member_that_lost_its_disk_is_replaced(cluster, herd):
         assert cluster.cli("drain", "b", "--to", "a")["state"] == "committed"
     writers.assert_nothing_lost()
     cluster.assert_no_leaks()
+
+
+def test_another_operator_admits_a_host_once_the_first_has_been_revoked(cluster):
+    ada = cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")["certs"]
+    cluster.etcd.admit()
+    cluster.cli("certs", "revoke", cluster.certs, "--operator", "operator", "--certs", ada)
+    cluster.cli("certs", "issue", cluster.certs, "--host", "new")
+    assert cluster.cli("etcd", "secure", cluster.certs, "--certs", ada)["new_hosts"] == ["new"]

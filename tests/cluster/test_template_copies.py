@@ -139,6 +139,9 @@ def test_a_command_that_fails_leaves_no_copy(cluster, image):
     assert "no host is named" in cluster.cli.error(*copy("b", "nowhere"))
     assert cluster.inventory() == before
     assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
+    assert holders(cluster) == ["a"]
+    cluster.cli(*copy("b"))
+    assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
     assert holders(cluster) == ["a", "b"]
 
 

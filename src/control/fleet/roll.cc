@@ -29,14 +29,17 @@ void finish(RollHost& host, RollHost::Step step, const std::string& reason, int6
   host.set_reason(reason);
   host.set_ended_unix_ms(now_ms);
   host.clear_hook_output();
+  if (step == RollHost::DONE) host.clear_half_serviced();
 }
 
-// The host is untouched, and goes back into service until its next attempt.
+// The host goes back into service until its next attempt, unless an earlier turn has touched it.
+void release(RollHost& host) { host.set_cordoned(host.half_serviced()); }
+
 void fail_attempt(const api::RollOptions& options, RollHost& host, const std::string& reason,
                   int64_t now_ms) {
   const uint32_t earlier = host.failed_attempts();
   host.set_failed_attempts(earlier + 1);
-  host.set_cordoned(false);
+  release(host);
   if (earlier >= options.retries()) return finish(host, RollHost::FAILED, reason, now_ms);
   host.set_step(RollHost::PENDING);
   host.set_reason(reason);
@@ -46,7 +49,7 @@ void fail_attempt(const api::RollOptions& options, RollHost& host, const std::st
 void end_drain(const Roll& roll, RollHost& host, const Status& result, int64_t now_ms) {
   if (roll.state() == Roll::CANCELLING || (result.ok() && too_many_failed(roll))) {
     host.set_step(RollHost::PENDING);
-    host.set_cordoned(false);
+    release(host);
   } else if (!result.ok()) {
     fail_attempt(roll.options(), host, message_of(result), now_ms);
   } else if (roll.options().exec().empty()) {
@@ -301,7 +304,7 @@ void put_off(Roll& roll, const std::string& host) {
   RollHost& member = *find_host(roll, host);
   if (!is_moving(member)) return;
   member.set_step(member.step() == RollHost::REFILLING ? RollHost::DONE : RollHost::PENDING);
-  member.set_cordoned(false);
+  release(member);
 }
 
 void note_earlier_hook(Roll& roll, const std::string& host, uint32_t turn) {
@@ -374,6 +377,7 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
   }
   for (RollHost* host : chosen) {
     finish(*host, RollHost::PENDING, "", 0);
+    host->set_half_serviced(host->cordoned());
     host->set_turn(host->turn() + 1);
     host->clear_failed_attempts();
     host->clear_retry_unix_ms();

@@ -150,6 +150,29 @@ TEST_F(RollTest, HaltsWhenTooManyFailAndRunsNoFurtherHook) {
   EXPECT_THAT(under_way(), ElementsAre("a1", "a2"));
 }
 
+TEST_F(RollTest, AHostWhoseHookHasFailedStaysCordonedThoughItsRetryNeverGetsToTheHook) {
+  add_site("a", 0, 1);
+  options_.set_retries(0);
+  const auto retry = [&] {
+    ASSERT_EQ(member("a0").step(), RollHost::FAILED);
+    EXPECT_TRUE(member("a0").cordoned());
+    must(retry_hosts(roll_, {"a0"}));
+    must(resume_roll(roll_));
+    tick();
+  };
+  start();
+  end("a0");
+  end("a0", failure_);
+  fleet_.at("a0").set_state(api::Host::UNREACHABLE);
+  retry();
+  fleet_.at("a0").set_state(api::Host::CORDONED);
+  retry();
+  end("a0", failure_);  // Its drain.
+  retry();
+  complete("a0");
+  EXPECT_FALSE(member("a0").cordoned());
+}
+
 TEST_F(RollTest, LeavesAHookThatNobodySawEndToTheOperator) {
   add_site("a", 0, 3);
   set_limits(3, 3);

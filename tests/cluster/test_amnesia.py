@@ -41,7 +41,9 @@ def restore(cluster, backup=None):
 
 
 def forget_migrations(cluster):
-    script = commands_under("After etcd has lost data")
+    guide = commands_under("Cleaning the snapshot").splitlines()
+    (deletion,) = (line for line in guide if " del " in line)
+    script = 'ask() { etcdctl "$@"; }\n' + deletion
     environment = os.environ | {"ETCDCTL_API": "3", "ETCDCTL_ENDPOINTS": cluster.etcd.url}
     subprocess.run(["sh", "-ec", script], env=environment, check=True)
 

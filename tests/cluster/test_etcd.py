@@ -5,7 +5,7 @@ import json
 import pytest
 from harness import FAILED, REFUSED, Daemon, GuestClient, Writers
 from harness import apply_herd, free_address, wait_until
-from harness.etcd_guide import DocumentedEtcd
+from harness.etcd_guide import DocumentedEtcd, commands_under
 from harness.intruder import etcdctl
 
 DRAIN = ("drain", "a", "--to", "b")
@@ -102,3 +102,30 @@ def test_another_operator_admits_a_host_once_the_first_has_been_revoked(cluster)
     cluster.cli("certs", "revoke", cluster.certs, "--operator", "operator", "--certs", ada)
     cluster.cli("certs", "issue", cluster.certs, "--host", "new")
     assert cluster.cli("etcd", "secure", cluster.certs, "--certs", ada)["new_hosts"] == ["new"]
+
+
+def test_a_snapshot_is_restored_without_its_migrations(cluster, herd, tmp_path):
+    etcd, file = cluster.etcd, {"SNAPSHOT": str(tmp_path / "snapshot")}
+    cluster.cli("migrate", herd[0], "--to", "b")
+    etcd.follow("Taking a snapshot", **etcd.settings["one"], **file)
+    cluster.cli("migrate", herd[1], "--to", "b")
+    before = {name: (vm["host"], vm["pid"]) for name, vm in cluster.vms().items()}
+    for host in cluster.hosts.values():
+        host.kill_agent()
+    for name in ("one", "two"):
+        etcd.lose_disk(name)
+    etcd.members["three"].kill()
+
+    etcd.follow("Cleaning the snapshot", LOCAL=free_address(), LOCAL_PEER=free_address(), **file)
+    for name, settings in etcd.settings.items():
+        script = "chown() { :; }\n" + commands_under("Restoring each member")
+        restored = etcd.run(script, **settings, **file)
+        assert restored.returncode == 0, restored.stderr
+        etcd.start_member(name, "existing")
+    etcd.wait_until_healthy()
+    assert etcdctl(cluster, "operator", "get", "--prefix", "/caravan/vms/").stdout
+    assert not etcdctl(cluster, "operator", "get", "--prefix", "/caravan/migrations/").stdout
+    etcd.admit()
+    for host in cluster.hosts.values():
+        host.start()
+    assert {name: (vm["host"], vm["pid"]) for name, vm in cluster.vms().items()} == before

@@ -11,4 +11,9 @@ If one has the other bytes, the refusal is final. If the name comes free first, 
 **Tests.** `test_a_template_gets_its_name_back_from_a_holder_that_has_no_copy` and `test_a_host_is_not_deleted_with_the_only_file_of_a_refused_template`.
 
 **Cost.** The state folder has a new kind of file, which earlier releases ignore. An old file can get its name back if the newer template is deleted before any of its holders has answered, as it would if its host came back after that deletion.
-A host that has rebooted, and whose own record differs from its file, cannot tell which of them is old. That file stays refused until an operator renames it.
+
+## Still open
+
+A host that has no VM, or has rebooted, has its templates only on disk when its agent starts. If the only record of the name is then its own, and differs from its file, it cannot tell an old etcd from an old folder.
+The file stays refused until an operator renames it, and is not deleted without `--force`. A file that noted etcd's revision would tell the two apart, which we had no time to try.
+The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.

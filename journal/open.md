@@ -34,6 +34,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted` ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
+1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#still-open)).
+   The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.
 1. **After a restore of etcd, a VM that has moved since the snapshot is `lost` until its new host has rejoined**, and a deletion in that time does not hold ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#still-open)).
    The test is `test_a_vm_is_not_lost_before_its_host_has_rejoined`.
 

@@ -340,3 +340,17 @@ def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path):
     a.start()
     if cluster.vms()["vm"]["state"] == "lost":
         raise ItIsUntrue
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
+def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    restore(cluster, backup)
+    a.start()
+    if not held_templates(cluster):
+        raise ItIsUntrue

@@ -378,9 +378,11 @@ Status Templates::load(const std::string& name, bool name_recorded) {
   }
   const Status recorded = record(host_, identity);
   if (recorded.code() == Code::kAlreadyExists) {
-    // Against this host's own record there is nobody to ask.
-    if (!name_recorded) open_dispute(name);
     refuse(name);
+    if (name_recorded) RETURN_IF_ERROR(unrecord(host_, name));
+    // If this host's own record was the only one, there is nobody to ask.
+    if (!name_recorded || unlocked(host_, [&] { return host_.registry.find_template(name); }).ok())
+      open_dispute(name);
     return ok();
   }
   RETURN_IF_ERROR(recorded);

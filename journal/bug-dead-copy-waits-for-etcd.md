@@ -15,8 +15,8 @@ One more note, `runs_ahead`, tells a new agent to let it go on, and says that it
 **The tests.** `RunningAhead.*`. The exploration and the seeds check that a lent copy runs only if the destination has none.
 
 **The cost.** One byte of a guest's metadata, which was padding, and a field in each of two messages. With a peer of an earlier version the VM waits as before.
-Until the round is settled, `vm list` may give the VM to the destination, and its clients find it at its old address. If the VM is on the list, and the destination fails before its refusal is in etcd,
-the VM is stopped and put in quarantine when the migration ends. `vm revive` runs it again with nothing lost.
+Until the round is settled, `vm list` may give the VM to the destination, and its clients find it at its old address.
+This fix left two holes, which have been mended: such a VM could be [put in quarantine](bug-ahead-and-quarantined.md), and [a new link did not name it](bug-dead-not-named-on-a-new-link.md).
 
 ## A copy that ran ahead and died stayed in quarantine
 

@@ -11,4 +11,4 @@ It marks that `Abort` as `repeated`. The source takes it as it would have on the
 **The tests.** `LastWord.*`. In the exploration a destination that has aborted now answers a dial in this way.
 
 **The cost.** One field of `Abort`, which an earlier version neither sets nor reads. An agent keeps the last words of 64 migrations whose records it has closed.
-If it has restarted or forgotten, a source without etcd still waits, since nobody who knows the outcome is left to ask.
+If it has restarted or forgotten, it has no last word, but [says what it finds in etcd](bug-dead-not-named-on-a-new-link.md).

@@ -19,7 +19,7 @@ for that apply unchanged. The source takes the group back whole. If the link is 
 - A source that has no copy left to take back treats a withdrawn list as standing. Without that, the exploration found it waiting for ever for a dead destination.
 
 An earlier attempt had the destination refuse the whole round in its word. That raced with a cancel, and could leave a healthy VM in quarantine on both hosts.
-A withdrawal gives nothing away, so after such a cancel the destination lists again and runs the VM.
+A withdrawal gives nothing away, so the destination still runs the VM after such a cancel. The cancel now [seals the list](bug-committed-became-aborted.md).
 
 **The tests.** `Withdrawal.*` in the simulator, and `WithdrawalTest` for the registry. The exploration now forbids a parting by any single death before the takeover,
 and lets a guest be silent as the list comes. `test_a_guest_that_dies_while_it_is_being_listed_runs_at_home` demanded the parting, and now demands the whole group at home.

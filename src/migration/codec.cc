@@ -83,6 +83,7 @@ void put(const protocol::Abort& abort, wire::Header& out) {
   out.mutable_abort()->set_reason(abort.reason);
   if (abort.won) out.mutable_abort()->set_won(*abort.won);
   out.mutable_abort()->set_repeated(abort.repeated);
+  add(abort.dead, *out.mutable_abort()->mutable_dead());
 }
 
 }  // namespace
@@ -126,10 +127,12 @@ Result<std::optional<protocol::Event>> decode(const wire::Header& in, size_t gue
       ASSIGN_OR_RETURN(protocol::Guests refused, check(in.word().refused(), guests));
       return protocol::Word{in.word().round(), std::move(alive), std::move(refused)};
     }
-    case wire::Header::kAbort:
+    case wire::Header::kAbort: {
+      ASSIGN_OR_RETURN(protocol::Guests dead, check(in.abort().dead(), guests));
       return protocol::Abort{tidy_text(in.abort().reason()),
                              in.abort().has_won() ? std::optional(in.abort().won()) : std::nullopt,
-                             in.abort().repeated()};
+                             in.abort().repeated(), std::move(dead)};
+    }
     default:
       return std::nullopt;
   }

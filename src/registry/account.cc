@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/ids.h"
 
@@ -30,7 +31,7 @@ void add_commit(Account& account, const Decision& commit, bool heard) {
   for (const records::Vm& vm : commit.record.vms()) {
     const std::string& name = vm.name();
     const bool unlisted = commit.arrivals && !among(commit.arrivals->vms(), name);
-    if (unlisted || among(destinations.refused(), name)) {
+    if (unlisted || among(destinations.refused(), name) || among(commit.reclaimed, name)) {
       account.left_out.push_back(name);
       account.awaits_source |= unlisted && !commit.words.contains(status.source());
       if (!among(sources.alive(), name)) account.at_risk.push_back(name);
@@ -47,6 +48,10 @@ void add_commit(Account& account, const Decision& commit, bool heard) {
 
 }  // namespace
 
+bool Account::has_missing() const {
+  return std::ranges::any_of(at_risk, [&](const std::string& vm) { return among(confirmed, vm); });
+}
+
 std::string Account::warning(const std::vector<std::string>& vms) const {
   return fmt::format(
       "; {0} may have the only copies of {1}, so see `caravan host show {0}` before you switch it "
@@ -61,8 +66,11 @@ void Account::apply_to(api::Migration& status) const {
   const auto quarantined = [&](const std::string& vm) {
     return among(status.quarantined_vms(), vm) || among(status.resolved_vms(), vm);
   };
-  if (!unconfirmed.empty() && std::ranges::all_of(unconfirmed, quarantined)) {
-    status.mutable_committed_vms()->Add(unconfirmed.begin(), unconfirmed.end());
+  // A refusal that came after the source had stopped waiting does not change what it reported.
+  std::vector<std::string> given_up = unconfirmed;
+  std::ranges::copy_if(left_out, std::back_inserter(given_up), quarantined);
+  if (!given_up.empty() && std::ranges::all_of(given_up, quarantined)) {
+    status.mutable_committed_vms()->Add(given_up.begin(), given_up.end());
     const bool all = status.committed_vms_size() == status.vms_size();
     status.set_state(all ? api::Migration::COMMITTED : api::Migration::ABORTED);
   }

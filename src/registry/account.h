@@ -25,6 +25,8 @@ struct Decision {
   // revived on another host or moved on, or else a forger has been at work.
   std::vector<std::string> gone;
   bool withdrawn = false;  // A list that there is now is final.
+  // On the list, but the source has taken them back: it was told that their copies there had died.
+  std::vector<std::string> reclaimed;
 };
 
 struct Account {
@@ -42,6 +44,8 @@ struct Account {
   std::optional<std::string> last_round;
   bool undecided_round = false;  // That one may yet commit, whatever has been decided of the whole.
 
+  // The destination's word omits a VM on its list, which the source may yet show never to have run.
+  bool has_missing() const;
   // To follow a reason, for some of the VMs that are at risk.
   std::string warning(const std::vector<std::string>& vms) const;
   // Gives `status` this state and these `committed_vms`, and a reason that fits if it has none. Its

@@ -69,7 +69,8 @@ std::optional<Outcome> outcome_in(const Snapshot& snapshot, const std::string& i
 Result<Decision> decision_in(const Snapshot& snapshot, const std::string& id) {
   Decision decision{.leave = is_round(id) || snapshot.has(keys::leave(id)),
                     .outcome = outcome_in(snapshot, id),
-                    .withdrawn = snapshot.has(keys::withdrawn(id))};
+                    .withdrawn = snapshot.has(keys::withdrawn(id)),
+                    .reclaimed = names_under(snapshot, keys::reclaimed(id))};
   if (snapshot.has(keys::arrivals(id))) {
     ASSIGN_OR_RETURN(decision.arrivals, decode<records::Arrivals>(snapshot, keys::arrivals(id)));
   }
@@ -111,19 +112,32 @@ Result<Decision> Registry::withdraw_arrivals(const Incarnation& self,
       move);
 }
 
+Result<Decision> Registry::seal_arrivals(const Incarnation& self, const records::Migration& move) {
+  const std::string& id = move.status().id();
+  return decision_after(
+      *store_, self,
+      {.conditions = {is_current(self), Condition::equals(keys::outcome(id), keys::kCommit),
+                      Condition::absent(KeyRange::only(keys::withdrawn(id)))},
+       .writes = {{keys::withdrawn(id), ""}}},
+      move);
+}
+
 Result<Decision> Registry::decision(const Incarnation& self, const records::Migration& move) {
   return decision_after(*store_, self, {}, move);
 }
 
 Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
                                                      const records::Migration& move,
-                                                     std::span<const std::string> names) {
+                                                     std::span<const std::string> names,
+                                                     std::span<const std::string> reclaimed) {
   std::vector<records::Vm> returned;
   std::vector<Transaction> parts;
   for (const records::Vm& vm : move.vms()) {
-    if (std::ranges::count(names, vm.name()) > 0)
-      parts.push_back(
-          plan_replacement(after_move(vm, move), returned.emplace_back(after_return(vm))));
+    if (std::ranges::count(names, vm.name()) == 0) continue;
+    parts.push_back(
+        plan_replacement(after_move(vm, move), returned.emplace_back(after_return(vm))));
+    if (std::ranges::count(reclaimed, vm.name()) > 0)
+      parts.back().writes.push_back({keys::reclaimed(move.status().id(), vm.name()), ""});
   }
   Transaction all{.conditions = {is_current(self)}};
   all.add_parts(std::move(parts));

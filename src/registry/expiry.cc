@@ -57,6 +57,7 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
     }
     ASSIGN_OR_RETURN(const Snapshot signatures,
                      store_->glance({KeyRange::under(keys::revived(status.id())),
+                                     KeyRange::under(keys::reclaimed(status.id())),
                                      KeyRange::under(keys::retracted(status.id()))}));
     RETURN_IF_ERROR(store_->transact(plan_release(self, status, signatures)).status());
   }

@@ -39,7 +39,10 @@
 //   migrations/ID/outcome     "commit" or "abort", written once
 //   migrations/ID/aborted     the source's signature of an "abort" that it wrote
 //   migrations/ID/arrivals    records::Arrivals, written once after a commit, unless withdrawn
-//   migrations/ID/withdrawn   there once the destination has tried to erase its own list
+//   migrations/ID/withdrawn   there once the destination has tried to erase its own list, or the
+//                             source has sealed the list against that
+//   migrations/ID/reclaimed/VM  there once the source has taken back a VM that is on the list, and
+//                             that the destination has refused only over the link
 //   migrations/ID/word/HOST   records::Word, written once after those
 //   migrations/ID/revived/VM  the signature of the host that has revived its copy of that VM
 //   migrations/ID/final       api::Migration, once it is closed
@@ -125,6 +128,7 @@ inline std::string aborted(Name id) { return migration(id) + "aborted"; }
 inline std::string arrivals(Name id) { return migration(id) + "arrivals"; }
 inline std::string withdrawn(Name id) { return migration(id) + "withdrawn"; }
 inline std::string word(Name id, Name host = "") { return migration(id) + "word/" + host; }
+inline std::string reclaimed(Name id, Name vm = "") { return migration(id) + "reclaimed/" + vm; }
 inline std::string revived(Name id, Name vm = "") { return migration(id) + "revived/" + vm; }
 inline std::string final_status(Name id) { return migration(id) + "final"; }
 inline std::string ending(Name id) { return migration(id) + "ending"; }

@@ -245,13 +245,17 @@ class Registry {
   // It has one try, so whatever list this returns, or is written later, stands for good.
   Result<Decision> withdraw_arrivals(const Incarnation& self, const records::Migration& move,
                                      std::span<const std::string> arrivals);
-  // How far it has come. Only this and the two above say which VMs are gone.
+  // For a source: uses up that try, so that whatever list this returns stands for good.
+  Result<Decision> seal_arrivals(const Incarnation& self, const records::Migration& move);
+  // How far it has come. Only this and the three above say which VMs are gone.
   Result<Decision> decision(const Incarnation& self, const records::Migration& move);
   // Makes the source the owner again, and returns the new records of those that still exist. Name
-  // only VMs that the list leaves out, or that the destination has refused.
+  // only VMs that the list leaves out, or that the destination has refused. Those that it has
+  // refused only over the link are also `reclaimed`.
   Result<std::vector<records::Vm>> take_back(const Incarnation& self,
                                              const records::Migration& move,
-                                             std::span<const std::string> names);
+                                             std::span<const std::string> names,
+                                             std::span<const std::string> reclaimed = {});
   // A host's first word stands.
   Status give_word(const Incarnation& self, const std::string& id, const records::Word& word);
   // Signs that this host has revived the copy that a migration left it, so that the other host may

@@ -18,12 +18,6 @@ bool Etcd::voids_leave_of(const Copy& copy) const {
   return keys.outcome == Outcome::kAbort || copy.attempt < keys.retractions;
 }
 
-bool Etcd::has_listed(GuestIndex guest) const {
-  return lists(guest) || std::ranges::any_of(rounds, [&](const Keys& keys) {
-           return keys.withdrawn && contains(*keys.withdrawn, guest);
-         });
-}
-
 // So a list that is late does not outlive the first that is written, as the registry sees to.
 bool Etcd::would_write(const Call& call) const {
   if (call.round >= rounds.size()) return true;
@@ -35,7 +29,9 @@ bool Etcd::would_write(const Call& call) const {
     return false;
   if (is<Decide, Abandon>(call.request)) return !keys.outcome;
   if (is<List>(call.request)) return !keys.arrivals;
-  if (is<Withdraw>(call.request)) return !keys.withdrawn;
+  if (is<Withdraw, Seal>(call.request)) return !keys.withdrawn;
+  if (const auto* back = std::get_if<TakeBack>(&call.request))
+    return !without(without(back->reclaimed, deleted), reclaimed).empty();
   return is<Vouch>(call.request) && !keys.words.at(raw(call.by));
 }
 
@@ -111,12 +107,19 @@ Event Etcd::serve(const Call& call) {
             }
             return listed(withdraw.round);
           },
+          [&](const Seal& seal) -> Event {
+            if (!keys.withdrawn) keys.withdrawn.emplace();
+            Event answer = listed(seal.round);
+            if (auto* const list = std::get_if<Listed>(&answer)) list->sealed = true;
+            return answer;
+          },
           [&](const Read& read) -> Event {
             if (keys.arrivals || keys.withdrawn) return listed(read.round);
             return keys.outcome ? decide(read.round, *keys.outcome) : Reachable{};
           },
           [&](const TakeBack& take_back) -> Event {
             TakenBack back{take_back.round.number, take_back.guests};
+            add_to(reclaimed, without(take_back.reclaimed, deleted));
             for (const GuestIndex guest : without(back.guests, deleted))
               back.epochs[guest] = Epoch{3};
             return back;
@@ -137,7 +140,7 @@ Request for_etcd(Request request, const Guests& members) {
     }
   };
   if (auto* const list = std::get_if<List>(&request)) renumber(list->arrivals);
-  if (auto* const back = std::get_if<TakeBack>(&request)) renumber(back->guests);
+  if (auto* const back = std::get_if<TakeBack>(&request)) renumber(back->guests, back->reclaimed);
   if (auto* const vouch = std::get_if<Vouch>(&request))
     renumber(vouch->word.alive, vouch->word.refused);
   return request;

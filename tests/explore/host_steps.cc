@@ -177,7 +177,8 @@ void World::Explorer::reconnect() {
           std::optional<Abort> last_word;
           if (!parties.empty() && !parties.front().recovered_round)
             last_word = last_word_of(parties.front().protocol);
-          return next.step(next.source_, 0, last_word ? Event(*last_word) : Failing{});
+          return next.step(next.source_, 0,
+                           last_word ? Event(*last_word) : Failing{.dead = next.dead_by_etcd()});
         }
         next.link_ = {.back = {{Reconnected{}}}};
         next.source_.linked = next.destination_.linked = true;

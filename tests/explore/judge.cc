@@ -28,7 +28,9 @@ bool finished(const Host<P>& host) {
 }  // namespace
 
 // The list gives each guest of its round to one host, and the destination may refuse its own.
+// If the source reclaims one wrongly, that shows as a guest that the destination keeps or has run.
 std::optional<Part> World::settled_owner(GuestIndex guest) const {
+  if (contains(etcd_.reclaimed, guest)) return Part::kSource;
   if (etcd_.lists(guest)) return contains(refused_, guest) ? Part::kSource : Part::kDestination;
   const auto left_out = [&](const Keys& keys) {
     return keys.arrivals && contains(keys.guests, guest);
@@ -92,7 +94,7 @@ const char* World::unsafe() const {
     if (end == nullptr || contains(etcd_.deleted, guest)) continue;
     const bool given_up = is<source_loan::Gone>(source_.parties.front().protocol.loan(guest));
     // A copy in quarantine says that the source does not know.
-    if (given_up ? !etcd_.has_listed(guest) : moved)
+    if (given_up ? !etcd_.lists(guest) : moved)
       return "P9: the source is wrong about which guests have moved";
     if (end->verdict == Verdict::kCommitted && !contains(source_.vouched_for, guest) &&
         here.standing != Standing::kQuarantined && !here.killed)
@@ -153,7 +155,9 @@ std::string World::ending() const {
   if (std::ranges::all_of(
           all, [&](GuestIndex guest) { return settled_owner(guest) == Part::kDestination; }))
     return leave_revoked_ ? "committed at the second try" : "committed";
-  if (any([](const Keys& keys) { return keys.withdrawn && keys.retractions > 0; }))
+  if (any([](const Keys& keys) {
+        return keys.withdrawn && !keys.withdrawn->empty() && keys.retractions > 0;
+      }))
     return "withdrawn at the second try";
   if (any([](const Keys& keys) { return keys.arrivals.has_value(); })) return "taken back";
   if (any([](const Keys& keys) { return keys.outcome.has_value(); })) return "aborted in etcd";

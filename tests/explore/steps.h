@@ -19,10 +19,7 @@ inline Part peer_of(Part host) {
   return host == Part::kSource ? Part::kDestination : Part::kSource;
 }
 
-inline void add_to(Guests& guests, const Guests& more) {
-  for (const GuestIndex guest : without(more, guests))
-    guests.insert(std::ranges::upper_bound(guests, guest), guest);
-}
+inline void add_to(Guests& guests, const Guests& more) { guests = with(std::move(guests), more); }
 
 // Null if it names no guest.
 template <typename E>

@@ -144,6 +144,7 @@ void World::carry_out(Host<SourceProtocol>& host, const Effect& effect, GuestInd
             acknowledged_[raw(guest)] = ++memory.version;
           },
           [&](Quarantine) {
+            if (copy.running) violation_ = "a guest that runs ahead is put in quarantine";
             if (copy.whole())
               copy = {Standing::kQuarantined, false, kNever, copy.round, {memory.version}};
           },
@@ -243,11 +244,31 @@ void World::take_checkpoint(GuestIndex guest, bool last) {
   step(destination_, 0, checkpoint);
 }
 
+// What a destination without a last word tells a source that dials again. The agent waits until the
+// whole migration is settled, and so says no more than this.
+Guests World::dead_by_etcd() const {
+  Guests dead = without(terms_->all_guests(), etcd_.deleted);
+  std::erase_if(dead, [&](GuestIndex guest) {
+    const Copy& copy = copy_on(Part::kDestination, guest);
+    const auto may_give_it = [&](const Keys& keys) {
+      if (!contains(keys.guests, guest) || keys.outcome == Outcome::kAbort) return false;
+      const std::optional<Word>& word = keys.words.at(raw(Part::kDestination));
+      return !keys.arrivals ||
+             (contains(keys.arrivals->guests, guest) && !(word && contains(word->refused, guest)));
+    };
+    return copy.whole() || copy.running || std::ranges::any_of(etcd_.rounds, may_give_it);
+  });
+  return dead;
+}
+
 void World::take_up(Host<SourceProtocol>& host, uint32_t round) {
   const Keys& keys = etcd_.rounds[round];
+  const Guests kept = kept_for(round, keys.guests, host.copies);
+  Guests ahead = kept;
+  std::erase_if(
+      ahead, [&](GuestIndex place) { return !host.copies[raw(keys.guests[raw(place)])].running; });
   host.parties.push_back(
-      {recover_source(terms_for(keys.guests.size(), false),
-                      kept_for(round, keys.guests, host.copies), attempt_of(host.copies),
+      {recover_source(terms_for(keys.guests.size(), false), kept, ahead, attempt_of(host.copies),
                       keys.leave, now_, look_at(host.copies, keys.guests)),
        keys.guests, round});
 }

@@ -91,7 +91,7 @@ struct Keys {
   std::optional<Arrivals> arrivals;
   std::array<std::optional<Word>, 2> words;  // By host.
   bool closed = false;
-  std::optional<Guests> withdrawn;  // What was on the list that the destination tried to erase.
+  std::optional<Guests> withdrawn;  // What was erased of the list. Nothing, if it was sealed.
   uint16_t retractions = 0;         // The attempts below this have had their leave retracted.
 };
 
@@ -99,12 +99,12 @@ struct Etcd {
   std::vector<Keys> rounds;
   std::vector<Call> orphans;  // Nobody waits for these any more, but they may still take effect.
   Guests deleted;
+  Guests reclaimed;
 
   Event serve(const Call& call);
   bool would_write(const Call& call) const;
   void new_incarnation(Part host);
   bool lists(GuestIndex guest) const;
-  bool has_listed(GuestIndex guest) const;  // Now, or on a list that was withdrawn.
   bool voids_leave_of(const Copy& copy) const;
 };
 
@@ -173,6 +173,7 @@ class World {
   void take_up(Host<SourceProtocol>& host, uint32_t round);
   void take_up(Host<DestinationProtocol>& host, uint32_t round);
   void lend_and_audit();
+  Guests dead_by_etcd() const;
 
   // The judge.
   void judge_word(Part host, const Word& word);

@@ -53,6 +53,11 @@ std::optional<Names> list_in(Etcd& etcd, const std::string& round) {
   return Names(arrivals->vms().begin(), arrivals->vms().end());
 }
 
+bool is_reclaimed_in(Etcd& etcd, const std::string& round, const std::string& guest) {
+  const std::string key = keys::reclaimed(round, guest);
+  return etcd.read(key).has(key);
+}
+
 std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker) {
   const auto word = read<records::Word>(etcd, keys::word(round, speaker.name()));
   if (!word) return std::nullopt;

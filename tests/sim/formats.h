@@ -30,6 +30,8 @@ uint32_t retractions_in(Etcd& etcd, const std::string& round);
 std::optional<Outcome> outcome_in(Etcd& etcd, const std::string& round);
 // The guests that are the destination's to run. The rest are the source's.
 std::optional<Names> list_in(Etcd& etcd, const std::string& round);
+// Whether the source has noted that it took back a guest that is on that list.
+bool is_reclaimed_in(Etcd& etcd, const std::string& round, const std::string& guest);
 std::optional<Word> word_in(Etcd& etcd, const std::string& round, const Machine& speaker);
 std::optional<Word> word_in(const Crossing& crossing, const Move& move);
 // Whether it tells the source that the destination holds no leave for that guest.

@@ -37,6 +37,8 @@ Move::Fate fate_in(Etcd& etcd, const Move& move, const Move::Member& member) {
   if (!list) return Fate::kUnlisted;
   const std::string& name = member.life->spec.name;
   if (std::ranges::count(*list, name) == 0) return Fate::kLeftOut;
+  // A guest that has arrived keeps that fate, so the source cannot reclaim it unnoticed.
+  if (is_reclaimed_in(etcd, member.round, name)) return Fate::kLeftOut;
   const std::optional<Word> word = word_in(etcd, member.round, *move.destination);
   if (!word) return Fate::kListed;
   return std::ranges::count(word->refused, name) > 0 ? Fate::kLeftOut : Fate::kUnvouched;
@@ -203,7 +205,7 @@ void Oracle::follow_fates(Move& move, const Etcd::Caller& caller) {
   std::set<Fate> news;
   std::set<std::string> listed_rounds;
   for (Move::Member& member : move.members) {
-    if (member.round.empty() || !member.pending()) continue;
+    if (member.round.empty() || (!member.pending() && member.fate != Fate::kUnvouched)) continue;
     const Fate fate = fate_in(world_.etcd, move, member);
     const Fate before = std::exchange(member.fate, fate);
     if (before == fate) continue;

@@ -71,7 +71,9 @@ void Reports::inspect_registry() {
     if (entry.ok()) {
       status = entry->record.status();
       if (entry->open) entry->account.apply_to(status);
-      hear(move, "the registry", status);
+      // Nobody is shown this as an end, since the source may yet reclaim the guest that is missing.
+      const bool provisional = entry->open && !entry->ending && !status.missing_vms().empty();
+      provisional ? check(move, "the registry", status) : hear(move, "the registry", status);
     }
 
     // An agent knows nothing of a migration that its predecessor closed.

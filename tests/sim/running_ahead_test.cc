@@ -33,6 +33,37 @@ class RunningAhead : public Stage {
     EXPECT_TRUE(read(vms[0], 1));
   }
 
+  // The destination can neither withdraw its list, nor say in etcd that it refuses the guest.
+  void kill_one_on_the_list() {
+    start(vms, Options::POSTCOPY);
+    const std::string round = round_id(move->id, options.commit_each() ? 1 : 0);
+    ASSERT_TRUE(world.await([&] { return list_in(world.etcd, round).has_value(); }, 2s, 1us));
+    ASSERT_THAT(*list_in(world.etcd, round), testing::Contains(vms[0]));
+    Process& agent = destination.agent().process();
+    ++agent.freezes;
+    world.kill(copy(vms[0], destination));
+    world.scheduler.sleep(50ms);
+    ++etcd_cuts(destination);
+    world.scheduler.thaw(agent);
+    world.scheduler.sleep(1s);
+    ASSERT_TRUE(list_in(world.etcd, round).has_value());
+    ASSERT_TRUE(write(vms[0], 1));
+  }
+
+  void restart_destinations_agent() {
+    destination.kill_agent();
+    --etcd_cuts(destination);
+    destination.restart();
+  }
+
+  void expect_reclaimed() {
+    EXPECT_EQ(finish(), Migration::ABORTED);
+    EXPECT_THAT(move->ending->committed_vms(), testing::Not(testing::Contains(vms[0])));
+    EXPECT_THAT(move->ending->quarantined_vms(), testing::Not(testing::Contains(vms[0])));
+    EXPECT_TRUE(live_on(source, {vms[0]}, 1s));
+    EXPECT_TRUE(read(vms[0], 1));
+  }
+
   const Names vms = make_guests(2, 0.5);
 };
 
@@ -94,6 +125,97 @@ TEST_F(RunningAhead, AGuestThatIsRefusedDoesNotWaitEither) {
   world.scheduler.sleep(1s);
   EXPECT_TRUE(write(vms[0], 1));
   expect_all_at_home();
+}
+
+TEST_F(RunningAhead, ItStaysThoughTheDestinationsNextAgentCannotRefuseIt) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
+  restart_destinations_agent();
+  expect_reclaimed();
+}
+
+TEST_F(RunningAhead, AlsoInARoundOfItsOwn) {
+  options.set_commit_each(true);
+  ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
+  restart_destinations_agent();
+  expect_reclaimed();
+}
+
+TEST_F(RunningAhead, AndThoughBothAgentsAreNew) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
+  source.kill_agent();
+  restart_destinations_agent();
+  world.scheduler.sleep(5s);
+  source.restart();
+  expect_reclaimed();
+}
+
+TEST_F(RunningAhead, AndThoughTheOperatorGivesUpOnTheDestination) {
+  ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
+  destination.crash();
+  world.scheduler.sleep(2 * kSilenceLimit);
+  ASSERT_TRUE(cancel(*move).ok());
+  expect_reclaimed();
+  --etcd_cuts(destination);
+  destination.restart();
+}
+
+TEST_F(RunningAhead, ADestinationThatHasEndedNamesTheDeadWhenTheLinkIsBack) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  cut_link(1);
+  world.kill(copy(vms[0], destination));
+  --etcd_cuts(destination);
+  ASSERT_TRUE(live_on(destination, {vms[1]}, 10s));
+  world.scheduler.sleep(1s);
+  cut_link(0);
+  EXPECT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
+  EXPECT_TRUE(write(vms[0], 1));
+  --etcd_cuts(source);
+  expect_reclaimed();
+}
+
+class RunningAheadOfAReboot : public RunningAhead {
+ protected:
+  bool all_run(Duration within) {
+    const auto runs = [&](const std::string& vm) { return copy(vm, source).may_execute(); };
+    return world.await([&] { return std::ranges::all_of(vms, runs); }, within, 10ms);
+  }
+
+  void reboot() {
+    destination.crash();
+    --etcd_cuts(destination);
+    destination.restart();
+  }
+};
+
+TEST_F(RunningAheadOfAReboot, ItsNewAgentNamesTheDeadOnceTheAbortHasWon) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  reboot();
+  EXPECT_TRUE(all_run(4s));
+  EXPECT_TRUE(write(vms[0], 1));
+  expect_all_at_home();
+}
+
+TEST_F(RunningAheadOfAReboot, OrOnceItsListHasLeftThemOut) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  --etcd_cuts(destination);
+  ASSERT_TRUE(world.await([&] { return !move->committed.empty(); }, 10s, 1us));
+  ++etcd_cuts(destination);
+  reboot();
+  EXPECT_TRUE(all_run(4s));
+  EXPECT_TRUE(write(vms[0], 1));
+  expect_all_at_home();
+}
+
+// They may have run there.
+TEST_F(RunningAheadOfAReboot, ButNoneThatTheLastAgentHadListed) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  --etcd_cuts(destination);
+  ASSERT_TRUE(world.await([&] { return list_in(world.etcd, move->id).has_value(); }, 10s, 1us));
+  ++etcd_cuts(destination);
+  reboot();
+  world.scheduler.sleep(10s);
+  for (const std::string& vm : vms) EXPECT_FALSE(copy(vm, source).may_execute());
+  cut_etcd(0);
 }
 
 TEST_F(RunningAhead, AGuestThatIsStoppedAfterLeaveDoesNotWaitForEtcd) {

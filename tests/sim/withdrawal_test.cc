@@ -104,5 +104,43 @@ TEST_F(Withdrawal, ACancelThatOvertakesItLeavesTheOthersRunning) {
   cut_link(0);
 }
 
+class LateWithdrawal : public Withdrawal {
+ protected:
+  // The source has not been told of the death, and puts every copy in quarantine.
+  void overtake_it() {
+    ASSERT_NO_FATAL_FAILURE(await_list(vms));
+    Process& agent = destination.agent().process();
+    ++agent.freezes;
+    world.kill(copy(vms[0], destination));
+    world.scheduler.sleep(50ms);
+    cut_link(1);
+    ++etcd_cuts(destination);
+    world.scheduler.thaw(agent);
+    world.scheduler.sleep(2 * kSilenceLimit);
+    ASSERT_TRUE(cancel(*move).ok());
+    ASSERT_EQ(finish(), Migration::COMMITTED);
+    ASSERT_EQ(move->ending->quarantined_vms_size(), 3);
+    --etcd_cuts(destination);
+    ASSERT_TRUE(live_on(destination, others, 10s));
+    cut_link(0);
+    world.scheduler.sleep(5s);
+  }
+};
+
+TEST_F(LateWithdrawal, AListOnWhichACancelHasActedStands) {
+  ASSERT_NO_FATAL_FAILURE(overtake_it());
+  EXPECT_EQ(list_in(world.etcd, move->id), vms);
+}
+
+TEST_F(LateWithdrawal, TheSourcesNextAgentReportsTheSameEnd) {
+  ASSERT_NO_FATAL_FAILURE(overtake_it());
+  source.kill_agent();
+  source.restart();
+  world.scheduler.sleep(5s);
+  EXPECT_EQ(report().state(), Migration::COMMITTED);
+  EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(vms));
+  EXPECT_THAT(report().quarantined_vms(), testing::ElementsAre(vms[0]));
+}
+
 }  // namespace
 }  // namespace caravan::sim

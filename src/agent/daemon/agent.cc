@@ -339,7 +339,7 @@ Status run_agent(const AgentOptions& options) {
   ASSIGN_OR_RETURN(const Spawner spawner, make_spawner(options, orphans.claim));
   RETURN_IF_ERROR(forward_signals(spawner, orphans.guests));
   uptime.take_over(spawner, std::move(orphans.sentinels));
-  NativePlatform platform(tls, ports.peers().own_address());
+  NativePlatform platform(tls, ports.peers());
   NativeLock lock;
   GuestPorts guest_ports(options.listen, options.guest_ports);
   GuestProcesses processes(lock, store->arena(), spawner, guest_ports);

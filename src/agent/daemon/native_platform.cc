@@ -1,5 +1,6 @@
 #include "agent/daemon/native_platform.h"
 
+#include <system_error>
 #include <thread>
 
 #include "base/notifier.h"
@@ -100,11 +101,24 @@ uint64_t NativePlatform::fresh_seed() { return caravan::fresh_seed(); }
 
 Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wire::Hello& hello,
                                                       size_t bulk_streams) {
-  const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
   wire::Hello full = hello;
-  full.set_comparison_address(comparison_address_);
-  RETURN_IF_ERROR(caravan::dial(*link, peer, full, bulk_streams, tls_, kSilenceLimit));
-  return link;
+  full.set_comparison_address(peers_.own_address());
+  const auto dial_at = [&](Endpoint address) -> Result<std::shared_ptr<Carrier>> {
+    const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
+    RETURN_IF_ERROR(
+        caravan::dial(*link, {peer.host, address}, full, bulk_streams, tls_, kSilenceLimit));
+    return link;
+  };
+  Result<std::shared_ptr<Carrier>> link = dial_at(peer.address);
+  const bool refused =
+      message_of(link.status()).ends_with(std::generic_category().message(ECONNREFUSED));
+  if (!refused || hello.attempt() == 0 || hello.first_link()) return link;
+  // A new agent has another port, which only etcd names. But it calls its peers as it starts, and
+  // tells them the port on which it compares VMs.
+  const Result<Endpoint> other = Endpoint::parse(peers_.address_of(peer.host));
+  if (!other.ok()) return link;
+  Result<std::shared_ptr<Carrier>> second = dial_at(*other);
+  return second.ok() ? second : link;
 }
 
 }  // namespace caravan

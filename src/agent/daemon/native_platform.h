@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "agent/daemon/peers.h"
 #include "agent/host/platform.h"
 #include "hypervisor/host_lock.h"
 #include "migration/transport/tls.h"
@@ -42,8 +43,8 @@ class NativeLock final : public HostLock {
 
 class NativePlatform final : public Platform {
  public:
-  NativePlatform(TlsContext tls, std::string comparison_address)
-      : tls_(std::move(tls)), comparison_address_(std::move(comparison_address)) {}
+  // The peers must outlive it.
+  NativePlatform(TlsContext tls, const Peers& peers) : tls_(std::move(tls)), peers_(peers) {}
 
   void spawn(const char* name, std::function<void()> body) override;
   std::unique_ptr<Wakeup> make_wakeup() override;
@@ -55,7 +56,7 @@ class NativePlatform final : public Platform {
 
  private:
   const TlsContext tls_;
-  const std::string comparison_address_;
+  const Peers& peers_;
 };
 
 }  // namespace caravan

@@ -2,7 +2,7 @@
 
 // Where this host and those that it has had migrations with can compare their VMs (rivals.h).
 //
-// A forger can spoil any address in etcd. So each agent has a port for comparisons alone, which it
+// A forger can spoil any address in etcd. So each agent has a second port for comparisons, which it
 // names whenever it dials another, and which the host's next agent takes again. The state folder
 // keeps these addresses. They need not outlive a reboot, since no VM does.
 

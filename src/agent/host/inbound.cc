@@ -17,7 +17,54 @@ namespace {
 constexpr Duration kLongestWait = 365 * 24h;
 constexpr Duration kPollInterval = 500ms;
 
+// The guests that were never taken over here, and have no copy here that ever could be. Empty
+// while the migration is not settled. The copies are looked at first, since one that is revived
+// changes its record before it can leave.
+std::optional<protocol::Guests> find_dead(Host& host, const wire::Hello& hello) {
+  Locked locked(host.lock);
+  for (const auto& vm : copies_left_by(host, hello.migration())) {
+    if (!is_quarantined(*vm)) return std::nullopt;
+  }
+  std::set<std::string> here;
+  for (const auto& [name, vm] : host.hypervisor.vms()) here.insert(name);
+  locked.unlock();
+
+  const Result<MigrationEntry> entry = host.registry.migration(hello.migration());
+  if (absl::IsUnavailable(entry.status())) return std::nullopt;
+  if (!entry.ok() || entry->record.status().source() != hello.source() ||
+      entry->record.status().destination() != host.name() ||
+      (!hello.record_digest().empty() &&
+       hello.record_digest() != Signatures::digest(entry->record)))
+    return protocol::Guests{};
+  const Account& account = entry->account;
+  if (!account.state || !is_final(*account.state)) return std::nullopt;
+  const Result<std::vector<records::Vm>> at_home = host.registry.vms_on(hello.source());
+  const Result<std::vector<records::Vm>> moved = host.registry.vms_on(host.name());
+  if (!at_home.ok() || !moved.ok()) return std::nullopt;
+
+  protocol::Guests dead;
+  for (uint32_t index = 0; const records::Vm& vm : entry->record.vms()) {
+    const auto stands = [&](const std::vector<records::Vm>& records, uint64_t moves) {
+      const auto found = std::ranges::find(records, vm.uid(), &records::Vm::uid);
+      return found != records.end() && found->epoch() == vm.epoch() + moves;
+    };
+    const auto among = [&](const auto& names) { return std::ranges::count(names, vm.name()) > 0; };
+    if (!among(here) && !among(account.confirmed) &&
+        (stands(*at_home, 0) || (among(account.left_out) && stands(*moved, 1))))
+      dead.push_back(GuestIndex{index});
+    ++index;
+  }
+  return dead;
+}
+
 }  // namespace
+
+Inbound::Inbound(Host& host, std::string id, std::string source)
+    : host_(host),
+      id_(std::move(id)),
+      source_(std::move(source)),
+      recovering_(true),
+      driver_(host, id_) {}
 
 Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt)
     : host_(host),
@@ -28,6 +75,12 @@ Inbound::Inbound(Host& host, std::string id, std::string source, std::optional<u
 
 void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
                   const std::optional<Ending>& ending) {
+  std::optional<protocol::Guests> dead;
+  if (ending && !ending->last_word) {
+    dead = fetch_dead(hello);
+    // A source that is answered dials no more, and there will soon be more to tell it.
+    if (!dead && ending->unsettled) return link->close();
+  }
   Destination::Ticket ticket =
       ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
   ticket.source_incarnation = hello.source_incarnation();
@@ -39,6 +92,8 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
     if (ending && ending->last_word) encode(*ending->last_word, destination_->send());
+    if (dead && !dead->empty())
+      encode(protocol::Failing{ending->reason, *dead}, destination_->send());
     if (ending) destination_->tell(protocol::GiveUp{ending->reason});
     // A source that has never had a link waits to hear what has landed, which is nothing.
     if (!ending && hello.attempt() > 0) destination_->send().mutable_resumed();
@@ -104,6 +159,12 @@ Destination::Ticket Inbound::fetch_ticket(const wire::Hello& hello) {
   for (const records::Vm& vm : record_->vms())
     ticket.guests.push_back({vm.name(), VmId{vm.uid()}, Epoch{vm.epoch() + 1}});
   return ticket;
+}
+
+std::optional<protocol::Guests> Inbound::fetch_dead(const wire::Hello& hello) {
+  const BackgroundCall<std::optional<protocol::Guests>> finding(
+      host_.platform, [&host = host_, hello] { return find_dead(host, hello); });
+  return finding.result(kSilenceLimit - 1s).value_or(std::nullopt);
 }
 
 void Inbound::finish() {
@@ -218,8 +279,11 @@ void Inbound::record_kept() {
 void Inbound::close(const std::string& id, const std::string& reason) {
   std::optional<MigrationEntry> entry = read(id);
   const auto keeps = [&] { return entry->account.keeper == host_.name(); };
-  for (; entry && keeps() && entry->account.awaits_source; entry = read(id))
-    host_.platform.sleep(kPollInterval);
+  const auto awaits_source = [&] {
+    if (keeps()) return entry->account.awaits_source;
+    return id == id_ && !entry->ending && entry->account.has_missing();
+  };
+  for (; entry && awaits_source(); entry = read(id)) host_.platform.sleep(kPollInterval);
   if (!entry) return;
 
   api::Migration last =

@@ -17,10 +17,13 @@ class Inbound {
   struct Ending {
     std::string reason;
     std::optional<protocol::Abort> last_word;
+    bool unsettled = false;  // This agent has yet to finish with what the last one left of it.
   };
 
-  // With an `attempt`, it takes the links of later ones from the start.
-  Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt = {});
+  // For one that an earlier agent left.
+  Inbound(Host& host, std::string id, std::string source);
+  // For a source that has dialled. With an `attempt`, it takes later ones' links from the start.
+  Inbound(Host& host, std::string id, std::string source, std::optional<uint32_t> attempt);
 
   const std::string& id() const { return id_; }
   const std::string& source() const { return source_; }
@@ -32,6 +35,8 @@ class Inbound {
   // Any round that is still `open` may lack the word that the last agent gave over the link.
   void recover(std::set<std::string> open);  // For one that an earlier agent left.
 
+  // Whether it is one that an earlier agent left. Thread-safe.
+  bool recovering() const { return recovering_; }
   // Takes a new link, if it is for this migration and that is still under way. Thread-safe.
   bool relink(const wire::Hello& hello, const std::shared_ptr<Carrier>& link);
   // As far as this end knows. Empty for a dry run, which has no record. Thread-safe.
@@ -41,6 +46,7 @@ class Inbound {
 
  private:
   Destination::Ticket fetch_ticket(const wire::Hello& hello);
+  std::optional<protocol::Guests> fetch_dead(const wire::Hello& hello);
   void finish();
   // Settles whatever etcd still has open, in case the source is gone, and closes the records. They
   // give `reason` unless every VM has arrived.
@@ -56,6 +62,7 @@ class Inbound {
   Host& host_;
   const std::string id_;
   const std::string source_;
+  const bool recovering_ = false;
   std::optional<records::Migration> record_;
   Driver driver_;
   std::vector<std::string> kept_on_record_;  // Only the running thread uses it.

@@ -281,7 +281,12 @@ std::optional<Inbound::Ending> Migrations::ending_of(const wire::Hello& hello) c
       return {{status.reason()}};
   }
   if (hello.first_link()) return std::nullopt;
-  return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name())}};
+  const MutexLock lock(mutex_);
+  const bool unsettled = std::ranges::any_of(inbound_, [&](const auto& each) {
+    return each->id() == hello.migration() && each->recovering();
+  });
+  return {{fmt::format("{} has given the migration up, or its agent has restarted", host_.name()),
+           std::nullopt, unsettled}};
 }
 
 std::optional<protocol::Abort> Migrations::last_word_for(const wire::Hello& hello) const {

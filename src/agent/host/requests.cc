@@ -92,6 +92,14 @@ class Answerer {
     return news_of(withdraw.round, decision);
   }
 
+  Result<Event> operator()(const Seal& seal) const {
+    ASSIGN_OR_RETURN(const Decision decision,
+                     host_.registry.seal_arrivals(host_.self, record_of(seal.round)));
+    ASSIGN_OR_RETURN(Event news, news_of(seal.round, decision));
+    if (auto* const listed = std::get_if<Listed>(&news)) listed->sealed = true;
+    return news;
+  }
+
   Result<Event> operator()(const protocol::Read& read) const {
     ASSIGN_OR_RETURN(const Decision decision,
                      host_.registry.decision(host_.self, record_of(read.round)));
@@ -99,9 +107,9 @@ class Answerer {
   }
 
   Result<Event> operator()(const TakeBack& take) const {
-    ASSIGN_OR_RETURN(
-        const std::vector<records::Vm> returned,
-        host_.registry.take_back(host_.self, record_of(take.round), names_of(take.guests)));
+    ASSIGN_OR_RETURN(const std::vector<records::Vm> returned,
+                     host_.registry.take_back(host_.self, record_of(take.round),
+                                              names_of(take.guests), names_of(take.reclaimed)));
     TakenBack back{take.round.number, take.guests};
     Guests gone;
     for (const GuestIndex guest : take.guests) {

@@ -99,6 +99,7 @@ Settlement<Protocol>::Settlement(Host& host, const Decision& decision)
 template <typename Protocol>
 Protocol Settlement<Protocol>::recover(bool leave) {
   Guests kept;
+  Guests ahead;
   uint16_t attempt = 0;
   for (const GuestIndex guest : terms_.all_guests()) {
     const std::shared_ptr<Vm> vm = copy_of(guest);
@@ -110,11 +111,13 @@ Protocol Settlement<Protocol>::recover(bool leave) {
     vm->activity = Activity::kMigrating;
     vm->execution().set_expiry(kNever);
     kept.push_back(guest);
+    // One that is stopped may have been lent anew, by an earlier version that left the mark on it.
+    if (vm->metadata().runs_ahead && !vm->stopped()) ahead.push_back(guest);
     attempt = std::max<uint16_t>(attempt, vm->metadata().attempt);
   }
   quarantine_unsettled(host_, record_.status().id());
   if constexpr (std::same_as<Protocol, SourceProtocol>) {
-    return recover_source(terms_, kept, attempt, leave, host_.lock.now(),
+    return recover_source(terms_, kept, ahead, attempt, leave, host_.lock.now(),
                           std::bind_front(&Settlement::look, this));
   } else {
     return recover_destination(terms_, kept, attempt);

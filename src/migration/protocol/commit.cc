@@ -257,15 +257,25 @@ Next on(Unconfirmed state, Tick, Turn& turn) {
   return state;
 }
 
-// The guests that the list leaves here, and those that the destination has refused.
-Guests home_bound(const Settling& state) {
-  return without(state.round.guests, without(state.arrivals, state.refused.value_or(Guests{})));
+// The destination has said that it will never run these, though not in etcd.
+Guests reclaimed(const Settling& state, const Facts& facts) {
+  if (!state.refused) return {};
+  return without(among(state.arrivals, facts.dead_there), *state.refused);
 }
 
-Guests to_take_back(const Settling& state) { return among(state.progress.kept, home_bound(state)); }
+// Those, the guests that the list leaves here, and those that the destination has refused.
+Guests home_bound(const Settling& state, const Facts& facts) {
+  return with(
+      without(state.round.guests, without(state.arrivals, state.refused.value_or(Guests{}))),
+      reclaimed(state, facts));
+}
+
+Guests to_take_back(const Settling& state, const Facts& facts) {
+  return among(state.progress.kept, home_bound(state, facts));
+}
 
 State settle(Settling state, Turn& turn) {
-  if (!to_take_back(state).empty()) return state;
+  if (!to_take_back(state, turn.facts).empty()) return state;
   turn.raise(Settled{state.round, without(state.round.guests, state.arrivals)});
   if (!state.progress.kept.empty()) {
     if (!state.refused) return state;
@@ -273,11 +283,12 @@ State settle(Settling state, Turn& turn) {
                  turn.terms.name(state.progress.kept.front()));
     let_go<Unvouched>(state.round.guests, state.progress, turn);
   }
-  if (home_bound(state).empty()) return between_rounds(state.progress, turn);
+  const Guests back = home_bound(state, turn.facts);
+  if (back.empty()) return between_rounds(state.progress, turn);
   const std::string reason =
       fmt::format("{}{} did not confirm that it runs {} of the VMs, so {} took them back",
                   turn.facts.trouble ? turn.facts.trouble->reason + "; " : "",
-                  turn.terms.destination, home_bound(state).size(), turn.terms.source);
+                  turn.terms.destination, back.size(), turn.terms.source);
   return Over{end({Verdict::kAborted, reason}, turn)};
 }
 
@@ -304,12 +315,14 @@ template <GaveLeave S>
 Next on(const S& state, const Listed& listed, Turn& turn) {
   Settling next{state.progress, state.round, listed.arrivals};
   if constexpr (requires { state.refused; }) next.refused = state.refused;
+  if constexpr (requires { state.cancelled; }) next.cancelled = state.cancelled;
+  if (listed.sealed && !next.refused) next.refused.emplace();
   // What becomes of the others goes by the word in etcd alone, from which every report is made.
   if (listed.peers_word) {
     hear(*listed.peers_word, next.progress, turn);
     next.refused = listed.peers_word->refused;
   }
-  const Guests gone = among(next.progress.kept, without(listed.gone, home_bound(next)));
+  const Guests gone = among(next.progress.kept, without(listed.gone, home_bound(next, turn.facts)));
   if (listed.peers_word) {
     let_go<Moved>(gone, next.progress, turn);
   } else if (!gone.empty()) {  // Nothing says that the destination ever ran them.
@@ -323,7 +336,7 @@ Next on(const S& state, const Listed& listed, Turn& turn) {
 
 Next on(const Settling& state, const Withdrawn&, Turn& turn) {
   Unconfirmed next = await_list(state.progress, state.round, turn);
-  next.refused = state.refused;
+  next.cancelled = state.cancelled;
   return next;
 }
 
@@ -350,12 +363,12 @@ Next on(Settling state, const TakenBack& back, Turn& turn) {
   return settle(state, turn);
 }
 
-// The operator takes a destination that is out of reach to have said nothing of any guest.
+// The operator takes a destination that is out of reach to have said all that it will.
 template <In<Unconfirmed, Settling> S>
 Next on(const S& state, const Cancelled&, Turn& turn) {
   if (turn.facts.peer_present()) return kStay;
   S next = state;
-  if (!next.refused) next.refused.emplace();
+  next.cancelled = true;
   return next;
 }
 
@@ -382,9 +395,12 @@ std::optional<Request> request(const State& state, const Facts& facts, Look look
     if (s->list_at || s->progress.kept.empty()) return Read{s->round};
     return List{s->round, without(s->round.guests, runnable(s->progress.kept, look))};
   }
-  if (const auto* s = std::get_if<Settling>(&state))
-    return to_take_back(*s).empty() ? Request(Read{s->round})
-                                    : TakeBack{s->round, to_take_back(*s)};
+  if (const auto* s = std::get_if<Settling>(&state)) {
+    if (const Guests back = to_take_back(*s, facts); !back.empty())
+      return TakeBack{s->round, back, among(back, reclaimed(*s, facts))};
+    if (s->cancelled) return Seal{s->round};
+    return Read{s->round};
+  }
   return std::nullopt;
 }
 

@@ -19,6 +19,10 @@
 // A guest may fail while the destination's list is on its way. The destination then takes none over
 // and *withdraws* the list, which it can do once, so that the source can take the group back whole.
 // It withdraws only a list of the whole round, since the source may have acted on any other.
+// A source that an operator tells to wait no longer first *seals* the list, which forbids that.
+//
+// The source also *reclaims* a guest that is on the list, if the destination has told it that its
+// copy died first. It does so once the list is final, and notes it in etcd for the reports' sake.
 //
 // One rule says who may end a copy. Once `commit` has won, a host ends a whole copy only on the
 // other host's word (word.h) that it has that guest alive. A list is not a word, and nor is
@@ -55,9 +59,10 @@ struct Abandoning { Progress progress; Round round; Instant since; };
 struct InDoubt { Progress progress; Round round; };
 // It asks etcd for the outcome. A host that holds none of the guests has no say in that.
 struct Deciding { Progress progress; Round round; std::optional<Outcome> proposal; };
-// The commit has won. `refused` is there once the destination's word is in etcd.
-struct Unconfirmed { Progress progress; Round round; std::optional<Instant> list_at; std::optional<Guests> refused; };
-struct Settling { Progress progress; Round round; Guests arrivals; std::optional<Guests> refused; };
+// The commit has won.
+struct Unconfirmed { Progress progress; Round round; std::optional<Instant> list_at; bool cancelled = false; };
+// `refused` is there once the list is final: the destination's word is in etcd, or it is sealed.
+struct Settling { Progress progress; Round round; Guests arrivals; std::optional<Guests> refused; bool cancelled = false; };
 struct Over { Ended end; };
 
 using State = std::variant<Open, Recording, Abandoning, InDoubt, Deciding, Unconfirmed, Settling, Over>;

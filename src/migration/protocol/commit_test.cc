@@ -45,7 +45,7 @@ TEST(SourceCommit, Deciding) {
   const InDoubt in_doubt{kBothKept, kBoth};
   const Deciding aborting{kBothKept, kBoth, Outcome::kAbort};
   const Deciding conceding{kBothKept, kBoth, Outcome::kCommit};
-  const std::string won = "Unconfirmed" + kKeepsBoth + " 11500ms -), NoteCommit(0), NoteCommit(1)";
+  const std::string won = "Unconfirmed" + kKeepsBoth + " 11500ms no), NoteCommit(0), NoteCommit(1)";
   EXPECT_EQ("", failures<State>({
       {Recording{{}, kBoth}, GiveUp{}, kAborted},
       {Abandoning{{}, kFirst}, GiveUp{}, kAborted},
@@ -104,39 +104,44 @@ TEST(SourceCommit, OnlyAWordFreesACopy) {
       {InDoubt{kBothKept, kBoth}, Word{0, {kA, kB}},
        "Over(Ended(committed)), !Moved(0), !Moved(1), !Ended(committed)"},
       {InDoubt{kBothKept, kBoth}, Word{0, {kA}, {kB}},
-       "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - -), NoteCommit(1), !Moved(0)"},
+       "Unconfirmed(Progress(0 1 [] [1]) Round(0 [0 1]) - no), NoteCommit(1), !Moved(0)"},
       {unconfirmed, Tick{}, ""},
-      {unconfirmed, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)", {.peer_failing = true}},
+      {unconfirmed, Tick{}, "Unconfirmed" + kKeepsBoth + " - no)", {.peer_failing = true}},
       {unconfirmed, Abort{}, ""},
-      {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - -)"},
+      {Unconfirmed{kBothKept, kBoth, at(10s)}, Tick{}, "Unconfirmed" + kKeepsBoth + " - no)"},
 
       {unconfirmed, Listed{0, {kA, kB}}, describe(waiting) + ", " + settled},
       {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA, kB}}},
        "Over(Ended(committed)), !Moved(0), !Moved(1), " + settled + ", !Ended(committed)"},
       {waiting, Listed{0, {kA, kB}, {kB}},
-       "Settling(Progress(0 0 [] [0]) Round(0 [0 1]) [0 1] -), !GiveUp(aborted), !Deleted(1), " + settled},
+       "Settling(Progress(0 0 [] [0]) Round(0 [0 1]) [0 1] - no), !GiveUp(aborted), !Deleted(1), " + settled},
       {waiting, Word{0, {kA}, {kB}},
-       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] -), !Moved(0), " + settled},
+       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] - no), !Moved(0), " + settled},
       {waiting, Listed{0, {kA, kB}, {}, Word{0, {kA}}},
        "Over(Ended(committed)), !Moved(0), " + settled +
        ", !GiveUp(aborted), !Unvouched(1), !Ended(committed)"},
       {waiting, Cancelled{}, ""},
-      {waiting, Cancelled{}, "Settling" + kKeepsBoth + " [0 1] [])", kAlone},
+      {waiting, Cancelled{}, "Settling" + kKeepsBoth + " [0 1] - yes)", kAlone},
+      {waiting, Listed{.round = 0, .arrivals = {kA, kB}, .sealed = true},
+       "Over(Ended(committed)), " + settled +
+       ", !GiveUp(aborted), !Unvouched(0), !Unvouched(1), !Ended(committed)"},
   }));
 }
 
 TEST(SourceCommit, TakingBack) {
   using namespace source_commit;
   EXPECT_EQ("", failures<State>({
-      {Unconfirmed{kBothKept, kBoth}, Listed{0, {}, {kB}}, "Settling" + kKeepsBoth + " [] -)"},
+      {Unconfirmed{kBothKept, kBoth}, Listed{0, {}, {kB}}, "Settling" + kKeepsBoth + " [] - no)"},
       {Settling{kBothKept, kBoth}, TakenBack{0, {kA, kB}, {{kA, Epoch{3}}}},
        "Over(Ended(aborted)), NoteEpoch(0 3), !Unenrolled(0), !Deleted(1), "
        "!Settled(Round(0 [0 1]) [0 1] []), !Ended(aborted)"},
       {Settling{kBothKept, kBoth, {kB}}, TakenBack{0, {kA}, {{kA, Epoch{3}}}},
-       "Settling(Progress(0 0 [] [1]) Round(0 [0 1]) [1] -), NoteEpoch(0 3), !Unenrolled(0), "
+       "Settling(Progress(0 0 [] [1]) Round(0 [0 1]) [1] - no), NoteEpoch(0 3), !Unenrolled(0), "
        "!Settled(Round(0 [0 1]) [0] [])"},
       {Settling{kBothKept, kBoth, {kA, kB}}, Listed{0, {kA, kB}, {}, Word{0, {kA}, {kB}}},
-       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] [1]), !Moved(0)"},
+       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] [1] no), !Moved(0)"},
+      {Settling{kBothKept, kBoth, {kA, kB}}, Listed{0, {kA, kB}, {}, Word{0, {kA}}},
+       "Settling(Progress(0 1 [] [1]) Round(0 [0 1]) [0 1] [] no), !Moved(0)", {.dead_there = {kB}}},
   }));
 }
 
@@ -198,8 +203,9 @@ TEST(SourceCommit, Requests) {
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}), "List(Round(0 [0 1]) [])");
   EXPECT_EQ(asks(Unconfirmed{kBothKept, kBoth}, {kB}), "List(Round(0 [0 1]) [1])");
   EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}}), "Read(Round(0 [0 1]))");
-  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kB}}), "TakeBack(Round(0 [0 1]) [0])");
-  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}, Guests{kB}}), "TakeBack(Round(0 [0 1]) [1])");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kB}}), "TakeBack(Round(0 [0 1]) [0] [])");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}, Guests{kB}}), "TakeBack(Round(0 [0 1]) [1] [])");
+  EXPECT_EQ(asks(Settling{kBothKept, kBoth, {kA, kB}, {}, true}), "Seal(Round(0 [0 1]))");
 }
 
 TEST(DestinationCommit, TakingLeave) {

@@ -31,6 +31,12 @@ inline Guests among(const Guests& guests, const Guests& others) {
   return without(guests, without(guests, others));
 }
 
+inline Guests with(Guests guests, const Guests& others) {
+  for (const GuestIndex guest : without(others, guests))
+    guests.insert(std::ranges::upper_bound(guests, guest), guest);
+  return guests;
+}
+
 // Guests commit in rounds. By default the whole group is the only one, and has the number 0. With
 // `--commit each` rounds count from 1, and each is a migration of its own to the registry.
 struct Round {
@@ -58,13 +64,13 @@ struct Leave { Round round; };            // The source gives up its right to ab
 struct Declined { uint32_t round; uint16_t attempt = 0; };  // The destination has not taken that leave.
 // Of the guests that the list of arrivals gives its sender: those that it has alive as it speaks,
 // and those that it has never run as its own, and never will. Of any others it cannot say. A guest
-// is refused only if its copy has died, and only a refusal in etcd changes whose it is.
+// is refused only if its copy has died.
 struct Word { uint32_t round; Guests alive; Guests refused; };
 // It will abort, once the round is settled. It names the copies that have died with their leave.
 struct Failing { std::string reason; Guests dead; };
 // No further commit can win. It names the last round that did, since that may be news. The
-// destination that said it repeats it to a source that dials again.
-struct Abort { std::string reason; std::optional<uint32_t> won; bool repeated = false; };
+// destination that said it repeats it to a source that dials again, with that round's dead copies.
+struct Abort { std::string reason; std::optional<uint32_t> won; bool repeated = false; Guests dead; };
 using PeerMessage = std::variant<
     Renew, Grant, Running, Recall, Returned, Leave, Declined, Word, Failing, Abort>;
 
@@ -79,11 +85,13 @@ struct Decide { Round round; Outcome proposal; bool retry = false; };
 struct List { Round round; Guests arrivals; };     // Unless there is a list already. By Listed.
 // Erases the destination's list of the whole round, unless it has tried before. By Withdrawn or Listed.
 struct Withdraw { Round round; };
+struct Seal { Round round; };                      // Forbids a withdrawal. By Listed or Withdrawn.
 struct Read { Round round; };                      // By Listed, Withdrawn or Decided.
-struct TakeBack { Round round; Guests guests; };   // Makes the source their owner. By TakenBack.
+// Makes the source their owner. Nothing else in etcd says why for the `reclaimed`. By TakenBack.
+struct TakeBack { Round round; Guests guests; Guests reclaimed; };
 struct Vouch { Round round; Word word; };          // By Vouched.
-using Request =
-    std::variant<Probe, CheckPeer, Record, Abandon, Decide, List, Withdraw, Read, TakeBack, Vouch>;
+using Request = std::variant<
+    Probe, CheckPeer, Record, Abandon, Decide, List, Withdraw, Seal, Read, TakeBack, Vouch>;
 
 struct Reachable {};
 struct Recorded { uint32_t round; };
@@ -93,7 +101,7 @@ struct Decided { uint32_t round; Outcome outcome; bool suspect = false; bool ret
 // Those that are gone have since been deleted, revived or moved on, each at an operator's order.
 // Those that are missing look the same in etcd, but there is no signature to prove it.
 // The destination adds those whose processes it has woken in vain since.
-struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; Guests silent; };
+struct Listed { uint32_t round; Guests arrivals; Guests gone; std::optional<Word> peers_word; Guests missing; Guests silent; bool sealed = false; };
 struct Withdrawn { uint32_t round; Guests gone; };  // The list is to be written anew.
 // One that has no new epoch is gone, unless it is missing.
 struct TakenBack { uint32_t round; Guests guests; std::map<GuestIndex, Epoch> epochs; Guests missing; };

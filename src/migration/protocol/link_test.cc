@@ -42,7 +42,7 @@ TEST(LinkState, Rules) {
 
 TEST(LinkState, OnlyThePeerThatHasBeenThereAllAlongIsHeard) {
   for (const State& state : {State(Up{}), State(Over{.lingers = true})}) {
-    EXPECT_EQ(describe(admit(state, Abort{})), "Abort(- no)");
+    EXPECT_EQ(describe(admit(state, Abort{})), "Abort(- no [])");
     EXPECT_EQ(describe(admit(state, Declined{})), "Declined(0)");
   }
   for (const State& state : {State(Suspended{}), State(Over{})}) {

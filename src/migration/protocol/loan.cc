@@ -159,18 +159,10 @@ Next on(const Lent& state, Tick, GuestIndex guest, Turn& turn) {
   return kStay;
 }
 
-Next run_ahead_if_among(const Guests& dead, const Lent& state, GuestIndex guest, Turn& turn) {
-  if (!state.has_leave || !contains(dead, guest)) return kStay;
+Next on(const Lent& state, const In<Failing, Word, Abort> auto&, GuestIndex guest, Turn& turn) {
+  if (!state.has_leave || !contains(turn.facts.dead_there, guest)) return kStay;
   turn.order(RunAhead{guest});
   return Ahead{state.loan};
-}
-
-Next on(const Lent& state, const Failing& failing, GuestIndex guest, Turn& turn) {
-  return run_ahead_if_among(failing.dead, state, guest, turn);
-}
-
-Next on(const Lent& state, const Word& word, GuestIndex guest, Turn& turn) {
-  return run_ahead_if_among(word.refused, state, guest, turn);
 }
 
 Next on(Ahead state, const In<Unenrolled, Ended> auto&, GuestIndex guest, Turn& turn) {

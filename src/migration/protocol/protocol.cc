@@ -14,12 +14,20 @@ std::optional<GuestIndex> guest_named_by(const Event& event) {
       event);
 }
 
+Guests dead_named_by(const Event& event) {
+  if (const auto* failing = std::get_if<Failing>(&event)) return failing->dead;
+  if (const auto* word = std::get_if<Word>(&event)) return word->refused;
+  if (const auto* last_word = std::get_if<Abort>(&event)) return last_word->dead;
+  return {};
+}
+
 void note(const Event& event, Facts& facts, Instant now) {
   if (const auto* renew = std::get_if<Renew>(&event); renew != nullptr && granted(*renew) > 0s)
     facts.lease_end = std::max(facts.lease_end, now + granted(*renew) + kLeaseSlack);
   if (const auto* grant = std::get_if<Grant>(&event))
     facts.lease_end = std::min(grant->until, now + kLongestLease);
   facts.peer_failing |= is<Failing>(event);
+  facts.dead_there = with(std::move(facts.dead_there), dead_named_by(event));
   if (const auto* limit = std::get_if<StallLimit>(&event)) facts.max_stall = limit->max_stall;
   if (const auto* admitted = std::get_if<Admitted>(&event))
     facts.peer_retries = admitted->peer_retries;
@@ -106,19 +114,20 @@ std::optional<Abort> last_word_of(const DestinationProtocol& destination) {
   if (over == nullptr || over->end.verdict == Verdict::kCommitted) return std::nullopt;
   const std::optional<Settled>& last = destination.state().word.last;
   return Abort{over->end.reason, last ? std::optional(last->round.number) : std::nullopt,
-               /*repeated=*/true};
+               /*repeated=*/true, destination.state().word.dead};
 }
 
-SourceProtocol recover_source(const Terms& terms, const Guests& kept, uint16_t attempt, bool leave,
-                              Instant now, Look look) {
+SourceProtocol recover_source(const Terms& terms, const Guests& kept, const Guests& ahead,
+                              uint16_t attempt, bool leave, Instant now, Look look) {
   std::vector<source_loan::State> loans(terms.vms.size(), source_loan::Gone{});
   for (const GuestIndex guest : kept) loans.at(raw(guest)) = source_loan::Lent{.has_leave = true};
+  for (const GuestIndex guest : ahead) loans.at(raw(guest)) = source_loan::Ahead{};
+  Facts facts = after_restart(terms.source, now + kLeaseWait);
+  facts.dead_there = ahead;
   source_commit::Deciding commit =
       source_commit::decide({.kept = kept}, {0, terms.all_guests(), attempt}, look);
   if (!leave) commit.proposal = Outcome::kAbort;
-  return {
-      terms,
-      {source_copy::Closed{}, loans, commit, {}, after_restart(terms.source, now + kLeaseWait)}};
+  return {terms, {source_copy::Closed{}, loans, commit, {}, facts}};
 }
 
 DestinationProtocol recover_destination(const Terms& terms, const Guests& kept, uint16_t attempt) {

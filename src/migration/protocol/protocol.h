@@ -82,8 +82,9 @@ std::optional<Abort> last_word_of(const DestinationProtocol& destination);
 // These settle one round from what a host has, as after a restart, and have no link. `kept` are the
 // guests whose copies here wait for its outcome. The source must be told whether it may have given
 // leave, and the destination's copies all have it. `attempt` is the one noted beside those copies.
-SourceProtocol recover_source(const Terms& terms, const Guests& kept, uint16_t attempt, bool leave,
-                              Instant now, Look look);
+// `ahead` are those of them that run on the source already.
+SourceProtocol recover_source(const Terms& terms, const Guests& kept, const Guests& ahead,
+                              uint16_t attempt, bool leave, Instant now, Look look);
 DestinationProtocol recover_destination(const Terms& terms, const Guests& kept, uint16_t attempt);
 
 }  // namespace caravan::protocol

@@ -38,11 +38,11 @@ TEST(Protocol, ADestinationThatHasHadNoOfferHasNoLastWordOfItsOwn) {
   EXPECT_EQ(step(stranger, GiveUp{}, 10s), "[Send(Failing([]))]");
 
   DestinationProtocol answering(kTerms);
-  EXPECT_EQ(step(answering, Abort{}, 10s), "[Send(Abort(- no))]");
+  EXPECT_EQ(step(answering, Abort{}, 10s), "[Send(Abort(- no []))]");
 
   DestinationProtocol offered(kTerms);
   step(offered, Offered{}, 10s);
-  EXPECT_EQ(step(offered, GiveUp{}, 10s), "[Send(Abort(- no))]");
+  EXPECT_EQ(step(offered, GiveUp{}, 10s), "[Send(Abort(- no []))]");
 }
 
 TEST(Protocol, AHandoverNeedsAFreshLeaseOverThisLink) {

@@ -67,6 +67,8 @@ struct Facts {
   Duration max_stall{};
   Retries peer_retries = Retries::kGroupsToo;
   bool peer_allows_withdrawal = true;
+  // On the source: the destination has said that its copies of these died before any takeover.
+  Guests dead_there;
 
   bool peer_present() const { return std::holds_alternative<link::Up>(link); }
 };

@@ -35,7 +35,8 @@ Next on(const State& state, const Settled& settled, Turn& turn) {
     if (const auto* kept = std::get_if<Quarantine>(&effect)) std::erase(word.alive, kept->guest);
   }
   turn.send(word);
-  return State{settled, !settled.taken.empty() || !settled.refused.empty()};
+  return State{settled, !settled.taken.empty() || !settled.refused.empty(),
+               held_as(Holding::kNothing, without(settled.round.guests, settled.taken), turn.look)};
 }
 
 Next on(const State& state, const Reconnected&, Turn& turn) {
@@ -45,7 +46,7 @@ Next on(const State& state, const Reconnected&, Turn& turn) {
 
 Next on(const State& state, const Vouched& vouched, Turn&) {
   if (last_round(state) != vouched.round) return kStay;
-  return State{state.last};
+  return State{state.last, false, state.dead};
 }
 
 void discard(const State& state, uint32_t round, const Guests& guests, Turn& turn) {

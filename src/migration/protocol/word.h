@@ -12,7 +12,8 @@
 namespace caravan::protocol::word {
 
 // clang-format off
-struct State { std::optional<Settled> last; bool owed = false; };  // To etcd.
+// A word is `owed` to etcd. `dead` are the others of that round, of which this host had no copy left.
+struct State { std::optional<Settled> last; bool owed = false; Guests dead; };
 // clang-format on
 
 std::optional<State> react(const State& state, const Event& event, Turn& turn);

@@ -27,8 +27,8 @@ TEST(Word, IsWorkedOutAfreshEachTimeThatItIsGiven) {
 
 TEST(Word, TheLastOneNamesTheRoundThatWon) {
   EXPECT_EQ("", failures<State>({
-      {State{}, Ended{Verdict::kAborted}, "Send(Abort(- no))"},
-      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0 no))"},
+      {State{}, Ended{Verdict::kAborted}, "Send(Abort(- no []))"},
+      {State{kTookBoth}, Ended{Verdict::kAborted}, "Send(Abort(0 no []))"},
       {State{kTookBoth}, Ended{Verdict::kCommitted}, ""},
   }));
 }

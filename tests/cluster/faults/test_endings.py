@@ -88,6 +88,17 @@ def test_unconfirmed_copies_wait_for_etcd_and_no_longer(drain):
     drain.finish()
 
 
+def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(drain):
+    """Its new agent has another data port, and the source cannot look that up."""
+    strike(drain, "won", "cut-source-and-etcd")
+    drain.strike(FAULTS["kill-destination"])
+    drain.hosts[DESTINATION].start()
+    drain.witnesses.wait_for_service(drain.movers, RESUME_S)
+    drain.rig.heal()
+    assert_taken_back(drain)
+    drain.finish()
+
+
 def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):
     strike(drain, "won", "kill-destination")
     drain.strike(FAULTS["kill-source-agent"])

@@ -1,0 +1,21 @@
+# A VM that ran ahead was put in quarantine, and called committed
+
+An independent tester of the commit found it.
+
+**How it showed.** A VM's process died on the destination as the list of arrivals came back, while that host had no etcd. The source [ran the VM ahead](bug-dead-copy-waits-for-etcd.md), and it served clients.
+Then the destination's agent was restarted, or the operator cancelled. The source stopped the only copy, put it in quarantine, and reported the VM as committed. No write was lost.
+
+**The cause.** Only a refusal in etcd gave a VM on the list back to the source. The destination's next agent cannot refuse it, since it does not know whether the last one had taken it over.
+The source did know, and had acted on that, but its commit did not use the knowledge.
+
+**The fix.** The source keeps one set of the copies that the destination has called dead, which both its loans and its commit read. A new agent makes that set from the copies that it finds running ahead.
+Once the list is final, the source *reclaims* those VMs as it takes back any other. It waits until then so that it never acts on a list that may yet be withdrawn, and the VM runs meanwhile.
+
+The write that takes such a VM back also leaves the key `reclaimed/VM`, so that reports which are made from etcd agree. Until the source has spoken, a destination whose word omits a VM on its list reports no end.
+The command line already called that state `unconfirmed`.
+
+**The tests.** `RunningAhead.ItStaysThoughTheDestinationsNextAgentCannotRefuseIt` and the three that follow it. The exploration fails if a copy that runs is put in quarantine.
+The simulator took etcd's account of an open migration with a missing VM for a final report. It still checks that account each time that it reads it, but no longer requires it to stay true, since nobody is shown it as an end.
+
+**The cost.** There is one new key in etcd. An earlier version does not read it, and so calls the VM missing until the source has closed the record.
+If the VM is paused when the source's agent restarts, the new agent cannot tell it from one that an earlier version has lent anew, and does not reclaim it.

@@ -1,0 +1,18 @@
+# A final `committed` became `aborted`
+
+An independent tester of the commit found it.
+
+**How it showed.** A VM failed on the destination as the list of arrivals came back, while that host had no etcd. The link was cut and the operator cancelled, so the source put its copies in quarantine and reported `committed`.
+Then the destination reached etcd, and withdrew its list or refused the VM. After a restart of the source's agent the same migration was `aborted`, with fewer `committed_vms`.
+If the destination rebooted after the withdrawal, etcd gave every VM to the source, where they stayed in quarantine.
+
+**The causes.** The source acted for good on a list that could still be withdrawn. The exploration had found that state, and its check of P9 had been loosened to allow it.
+Besides, a report that was made from etcd counted a copy in quarantine as moved only while the destination had said nothing.
+
+**The fix.** On a cancel the source first *seals* the list: it writes the key `withdrawn` without erasing anything, which uses up the destination's one try. If the withdrawal has come first, the source takes the whole group back.
+And a VM whose copy the source has put in quarantine counts as moved, whatever the destination says later.
+
+**The tests.** `LateWithdrawal.*`. The exploration's check of P9 is strict again: a VM that the source calls moved must be on the list that etcd has.
+
+**The cost.** Such a cancel needs a write to etcd, where it needed a read. A destination that finds its list sealed takes over a VM that is only stopped, as it does when it has lost the link.
+A VM that the destination refuses only after the cancel stays in quarantine until it is revived, as before.

@@ -1,0 +1,22 @@
+# VMs waited for the source's etcd, though a new link could have freed them
+
+Two independent testers of the commit found it.
+
+**How it showed.** The source lost etcd just after it had given leave. In one case the destination rebooted. In the other a VM's process died there during a short cut, and the destination ended the migration.
+The hosts could reach each other again within seconds, but the VMs were silent until the source had etcd, for over 30 s.
+
+**The cause.** Dead copies were named only by a migration that was under way. A repeated last word named none, and a new agent said only that it did not have the migration.
+Nor did a real source ever reach a new agent, which has another data port. The simulator has no ports, so this showed only when the first case was run again.
+
+**The fix.** A repeated last word names the copies that were dead when its round was settled. An agent without a last word asks etcd.
+It names the VMs of which it has no copy, and which the settled migration leaves to the source, provided that nobody has revived or deleted them since.
+That is what the source would learn from etcd itself. In both cases the source only [runs them ahead](bug-dead-copy-waits-for-etcd.md), so no copy ends sooner than it did.
+
+A source whose dial is refused tries the destination's second port, which a new agent tells it when it calls to compare VMs. It now calls even if it has none.
+A source that is answered dials no more. So a new agent drops the dial for as long as it has not settled that migration.
+
+**The tests.** `RunningAhead.ADestinationThatHasEndedNamesTheDeadWhenTheLinkIsBack` and `RunningAheadOfAReboot.*`. The exploration gives both answers.
+`test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd` has real ports.
+
+**The cost.** `Abort` has a new field, and with an earlier agent at either end the VMs wait as before. An agent without a last word waits up to 2 s for etcd before it answers a dial.
+The VMs also wait if the new agent's one call to the source fails. A VM that the last agent had listed is never named, since it may have run there.

@@ -7,10 +7,12 @@ The same tester saw one client's `GET` wait for 2 to 3 s behind another's scan o
 
 **The cause.** A guest began each batch with the connection after the one that it had last answered. So the new connection usually went before the old one. And there is one line for clients' faults, which the same client could take every time.
 
-**The fix.** The request that has waited longest goes first. No write overtakes what a client left behind when it hung up, including what the guest has yet to read from that socket.
+**The fix.** The request that has waited longest goes first. No write overtakes one to the same page that a client left behind when it hung up. To know those pages, the guest looks ahead in that socket.
 To drop such requests would have broken clients that close only their sending side.
+At first every write waited for all that was left behind. Another independent tester showed that one such request then stopped all writes while a host had no agent, and that a scan held a write up for 10 s.
+`Guest.LeftoversHoldUpNoWriteToAnotherPage` shows that.
 
 **The tests.** `Guest.NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp`, `Guest.LeftoversHoldUpNoReadAndNoWriteForGood`, `Guest.AClientsPageIsNotKeptWaitingByAnothersScan` and `Process.AWriteThatWasGivenUpDoesNotLandOnTheNext` fail without it.
 
-**What it cost.** Other clients' writes wait while a closed connection's requests wait for a page or a frame. Reads do not wait, and a client that takes no replies holds nobody up.
+**What it cost.** Other clients' writes to a page wait while a closed connection's write to it waits, for a frame or behind its own earlier requests. Reads do not wait, and a client that takes no replies holds nobody up.
 Each batch of input costs one more system call, which was not timed. A close that the network has not yet delivered can order nothing. A VM that an earlier release started keeps its old program until it moves.

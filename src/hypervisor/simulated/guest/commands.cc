@@ -192,10 +192,13 @@ ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address) {
                  printable(words[0]));
 }
 
-bool is_write(const Request& request) {
-  return !request.words.empty() && std::ranges::any_of(kCommands, [&](const Command& command) {
+std::optional<uint32_t> page_written_by(const Request& request) {
+  const auto writes = [&](const Command& command) {
     return command.key_access == "write" && is_word(request.words[0], command.name);
-  });
+  };
+  if (request.words.size() < 2 || std::ranges::none_of(kCommands, writes)) return std::nullopt;
+  const std::optional<uint32_t> page = parse_number<uint32_t>(request.words[1]);
+  return page && *page < kClientPages ? page : std::nullopt;
 }
 
 Reply redirect(const Request& request, Endpoint address) {

@@ -2,6 +2,8 @@
 
 // What a guest does for its clients: "A VM's port" in docs/api.md.
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -23,7 +25,8 @@ using ReplyOrFault = std::variant<Reply, Fault>;
 // `address` is the guest's own.
 ReplyOrFault execute(const Request& request, Mmu& memory, Endpoint address);
 
-bool is_write(const Request& request);
+// The client page that it would write to, if any.
+std::optional<uint32_t> page_written_by(const Request& request);
 
 // The reply of a guest that is now at `address`. Nothing is executed.
 Reply redirect(const Request& request, Endpoint address);

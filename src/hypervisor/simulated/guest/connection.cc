@@ -17,6 +17,26 @@ void Connection::receive(std::string_view bytes) {
   if (!request_) parse_input();
 }
 
+void Connection::hang_up(std::string_view unread) {
+  if (std::exchange(hung_up_, true) || input_ended_) return;
+  const auto count = [&](const Request& request) {
+    if (const std::optional<uint32_t> page = page_written_by(request)) ++leftovers_.at(*page);
+  };
+  if (request_) count(*request_);
+  RequestParser ahead = parser_;
+  for (std::string_view rest : {std::string_view(input_).substr(input_parsed_), unread}) {
+    while (const std::optional<Request> request = ahead.parse(rest)) {
+      if (!request->violation.empty()) return;
+      count(*request);
+    }
+  }
+}
+
+void Connection::end_input() {
+  hang_up({});
+  input_ended_ = true;
+}
+
 void Connection::parse_input() {
   std::string_view rest = std::string_view(input_).substr(input_parsed_);
   request_ = parser_.parse(rest);
@@ -37,7 +57,10 @@ void Connection::answer(Reply reply, uint64_t checkpoint) {
   } else {
     output_.push_back({std::move(reply.bytes), checkpoint, reply.stateless});
   }
+  if (const auto page = hung_up_ && request_ ? page_written_by(*request_) : std::nullopt)
+    leftovers_.at(*page) -= has_leftover(*page) ? 1 : 0;
   if (reply.last) {
+    leftovers_ = {};
     input_ended_ = true;
     input_parsed_ = input_.size();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -9,6 +10,7 @@
 
 #include "hypervisor/simulated/guest/commands.h"
 #include "hypervisor/simulated/guest/request_parser.h"
+#include "hypervisor/simulated/scenario/layout.h"
 
 namespace caravan {
 
@@ -19,9 +21,10 @@ class Connection {
 
   bool wants_input() const { return input_.empty() && !input_ended_; }
   void receive(std::string_view bytes);
-  // The client will send no more, though some of what it sent may not have been received yet.
-  void hang_up() { hung_up_ = true; }
-  void end_input() { hung_up_ = input_ended_ = true; }
+  // The client will send no more than `unread`, which is yet to be received. Only the first call
+  // counts.
+  void hang_up(std::string_view unread);
+  void end_input();
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -30,8 +33,9 @@ class Connection {
   // The guest's side.
 
   const Request* request() const { return request_ ? &*request_ : nullptr; }
-  // Whether its client has hung up, and may have left requests behind.
-  bool has_leftovers() const { return hung_up_ && (request_ || !input_ended_); }
+  bool hung_up() const { return hung_up_; }
+  // Whether its client has hung up, and left a write to that client page behind.
+  bool has_leftover(uint32_t page) const { return leftovers_.at(page) > 0; }
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
@@ -58,6 +62,7 @@ class Connection {
   size_t input_parsed_ = 0;
   bool hung_up_ = false;
   bool input_ended_ = false;
+  std::array<uint32_t, kClientPages> leftovers_{};
 
   std::list<Batch> output_;
   size_t unsent_bytes_ = 0;

@@ -1,6 +1,7 @@
 #include "hypervisor/simulated/guest/guest.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -105,7 +106,7 @@ void Guest::note_arrivals() {
   for (auto& [id, client] : clients_) {
     if (client.connection.request() != nullptr)
       client.waits_since = std::min(client.waits_since, runs_);
-    if (client.connection.has_leftovers()) client.hung_up_in = std::min(client.hung_up_in, runs_);
+    if (client.connection.hung_up()) client.hung_up_in = std::min(client.hung_up_in, runs_);
   }
 }
 
@@ -225,11 +226,15 @@ void Guest::answer_requests(Answer answer) {
   for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
 
   std::vector<Client*> line;
-  Client::Place leftovers{Client::kNotYet, Client::kNotYet};
+  std::array<Client::Place, kClientPages> leftovers;  // The earliest for each page.
+  leftovers.fill({Client::kNotYet, Client::kNotYet});
   for (auto& [id, client] : clients_) {
     if (!has_room(client.connection, unsent)) continue;  // It can hold nobody up for good.
     if (client.connection.request() != nullptr) line.push_back(&client);
-    if (client.connection.has_leftovers()) leftovers = std::min(leftovers, client.place());
+    for (uint32_t page = 0; client.connection.hung_up() && page < kClientPages; ++page) {
+      if (client.connection.has_leftover(page))
+        leftovers.at(page) = std::min(leftovers.at(page), client.place());
+    }
   }
   std::ranges::sort(line, {}, &Client::turn);
 
@@ -239,7 +244,8 @@ void Guest::answer_requests(Answer answer) {
     Connection& connection = client->connection;
     while (connection.request() != nullptr && answered < kRequestsPerBatch &&
            has_room(connection, unsent)) {
-      if (leftovers < client->place() && is_write(*connection.request())) {
+      const std::optional<uint32_t> page = page_written_by(*connection.request());
+      if (page && leftovers.at(*page) < client->place()) {
         held_back = true;
         break;
       }

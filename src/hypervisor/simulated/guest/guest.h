@@ -50,8 +50,8 @@ class Guest {
 
  private:
   // A client that gives up on a write hangs up, and may then write again by another connection. Its
-  // first write must not land on its second, so no write overtakes what a client left behind when
-  // it hung up. Apart from that, the request that has waited longest goes first.
+  // first write must not land on its second, so no write overtakes one to the same page that a
+  // client has left behind. Apart from that, the request that has waited longest goes first.
   struct Client {
     static constexpr uint64_t kNotYet = std::numeric_limits<uint64_t>::max();
     using Place = std::pair<uint64_t, uint64_t>;  // A run(), and within that a serial number.

@@ -356,11 +356,24 @@ TEST(Guest, NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp) {
 TEST(Guest, LeftoversHoldUpNoReadAndNoWriteForGood) {
   Rig rig(kIdle);
   rig.start();
-  rig.guest->connection(1).hang_up();
+  std::string reads;
+  for (int i = 0; i < 3000; ++i) reads += "GET 1\r\n";
+  rig.guest->connection(1).hang_up(reads + "SET 0 old\r\n");
   EXPECT_EQ(rig.ask("PING"), kPong);
   EXPECT_EQ(rig.ask("SET 0 new"), "");
-  for (int i = 0; i < 3000; ++i) rig.send("GET 1\r\n", 1);  // It takes none of the replies.
+  rig.send(reads, 1);  // It takes none of the replies.
   rig.run_for(0s);
+  EXPECT_EQ(rig.take_output(), "+OK\r\n");
+}
+
+TEST(Guest, LeftoversHoldUpNoWriteToAnotherPage) {
+  Rig rig(kIdle);
+  rig.start();
+  ASSERT_EQ(rig.ask("SET 0 first"), "+OK\r\n");
+  rig.send("SET 1 old\r\nGET 0\r\n", 1);  // No agent answers its fault.
+  rig.guest->connection(1).end_input();
+  rig.send("SET 0 new\r\n");
+  rig.run();
   EXPECT_EQ(rig.take_output(), "+OK\r\n");
 }
 

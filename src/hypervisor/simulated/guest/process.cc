@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -38,6 +39,14 @@ void notice_if_peer_vanishes(const Fd& socket) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set(IPPROTO_TCP, TCP_KEEPCNT, 9);
+}
+
+std::string unread_in(const Fd& socket) {
+  int size = 0;
+  if (::ioctl(socket.get(), FIONREAD, &size) != 0 || size == 0) return "";
+  std::string bytes(size, '\0');
+  bytes.resize(std::max<ssize_t>(::recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK), 0));
+  return bytes;
 }
 
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
@@ -181,7 +190,8 @@ class EventLoop {
         client.writable |= (event.events & EPOLLOUT) != 0;
         client.hung_up |= (event.events & EPOLLRDHUP) != 0;
         client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
-        if (client.hung_up) client.connection.hang_up();
+        if (client.hung_up && !client.connection.hung_up())
+          client.connection.hang_up(unread_in(client.socket));
       }
     }
     return count;

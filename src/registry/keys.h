@@ -4,16 +4,17 @@
 //
 //   hosts/HOST/record         records::Host
 //   hosts/HOST/incarnation    its number as text, a condition of that agent's writes
-//   hosts/HOST/inherited      the uids of the tombstones that were there when a machine took the
-//   name hosts/HOST/signed         its agent's signature of that record hosts/HOST/taken etcd's
-//   revision when the name last changed hands, and a signature hosts/HOST/alive          there
-//   while the agent renews its lease hosts/HOST/cordoned       "no", or "by " and who ordered it,
-//   with any reason on a second line hosts/HOST/held           the id of a roll that has it in
-//   hand, whose cordon nobody may lift hosts/HOST/bequests/UID   a signature: its deletion recorded
-//   that VM on a silent peer hosts/HOST/struck/UID     a tombstone: a deleted VM's name and a
-//   signature, until it has ended hosts/HOST/figures        api::Host, as its agent last published
-//   it hosts/HOST/roster         records::Roster, likewise hosts/HOST/removals       rewritten when
-//   a VM or template leaves, so that a delayed copy of the
+//   hosts/HOST/signed         its agent's signature of that record
+//   hosts/HOST/taken          etcd's revision when the name last changed hands, and a signature
+//   hosts/HOST/inherited      the uids of the tombstones that it had when a machine took the name
+//   hosts/HOST/alive          there while the agent renews its lease
+//   hosts/HOST/cordoned       "no", or "by " and who ordered it, with any reason on a second line
+//   hosts/HOST/held           the id of a roll that has it in hand, whose cordon nobody may lift
+//   hosts/HOST/bequests/UID   a signature: its deletion recorded that VM on a silent peer
+//   hosts/HOST/struck/UID     a tombstone: a deleted VM's name and a signature, until it has ended
+//   hosts/HOST/figures        api::Host, as its agent last published it
+//   hosts/HOST/roster         records::Roster, likewise
+//   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes

@@ -70,6 +70,7 @@ void Copy::live() {
 }
 
 Guest::Effects Copy::run_batch() {
+  ran_at = scheduler_.now();
   rung_ = false;
   if (parent_ == Parent::kDead) {
     parent_ = Parent::kKnownDead;

@@ -51,6 +51,7 @@ class Copy {
 
   bool rang_agent = false;  // The agent resets it.
   int exit_delays = 0;
+  Time ran_at{};  // When its process last did anything.
 
  private:
   void live();

@@ -130,8 +130,10 @@ void Custody::check_end(const Holding& holding) {
   if (holding.copy->metadata().quarantined) world_.chronicle.reach("a word ended a quarantine");
   const Move::Member& member = move.member(life.spec.name);
   if (member.fate == Move::Fate::kAborted && &host == move.destination) return;
-  if (&host == move.destination && member.heard_held && member.held_at &&
-      world_.scheduler.now() - *member.held_at <= kLeaseWait)
+  const Time now = world_.scheduler.now();
+  if (&host == move.destination && member.taken_over_by != &host &&
+      now - holding.copy->ran_at >= 2s - kLeaseSlack && member.held_at &&
+      now - *member.held_at <= kLeaseWait)
     return world_.chronicle.reach("a silent copy was ended on the source's word");
   if (member.fate <= Move::Fate::kAborted) return object("though no commit has won");
   if (!member.vouched_for_by.contains(move.other_end(host).name()) &&
@@ -199,7 +201,8 @@ void Custody::sent(const Crossing& crossing) {
     Move& move = world_.oracle.move(crossing.migration);
     Move::Member& member = move.members.at(guest);
     const Time now = world_.scheduler.now();
-    if (member.life->whole_on(*move.source, now)) member.held_at = now;
+    if (member.life->whole_on(*move.source, now))
+      member.held_in[crossing.header.SerializeAsString()] = now;
   }
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
@@ -208,8 +211,11 @@ void Custody::sent(const Crossing& crossing) {
 }
 
 void Custody::delivered(const Crossing& crossing) {
-  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held())
-    world_.oracle.move(crossing.migration).members.at(guest).heard_held = true;
+  for (const uint32_t guest : crossing.header.heartbeat().silent_guests_held()) {
+    Move::Member& member = world_.oracle.move(crossing.migration).members.at(guest);
+    if (const auto said = member.held_in.extract(crossing.header.SerializeAsString()))
+      member.held_at = said.mapped();
+  }
   if (crossing.header.has_heartbeat()) return;
   Move& move = world_.oracle.move(crossing.migration);
   if (const std::optional<Word> word = word_in(crossing, move)) {

@@ -55,9 +55,10 @@ struct Move {
     const Machine* taken_over_by = nullptr;  // After the commit.
     std::set<std::string> vouched_for_by;  // The hosts whose word for it the other can have heard.
     std::set<const Agent*> word_heard_by;  // Over the link.
-    // When the source last said, and truly, that it has this guest, which is silent over there.
+    // When the source said, and truly, that it has this guest, which is silent over there: in each
+    // heartbeat, and in the last of those that has arrived.
+    std::map<std::string, Time> held_in;
     std::optional<Time> held_at;
-    bool heard_held = false;
   };
 
   Member& member(const std::string& name);

@@ -11,3 +11,4 @@ The opening is conditional on the source's `removals`, and confirms the owner ag
 **Tests.** `test_a_deletion_spares_a_vm_that_has_begun_to_move_since_its_host_agreed`, `AVmIsNotDeletedIfItsHostHasOpenedAMigrationSinceItAgreed` and `AMigrationIsNotOpenedForAVmThatIsDeletedJustBefore`.
 
 **Cost.** A deletion on several hosts takes one more read of etcd and one more call to each host. Either write is tried again if an unrelated one of the other kind comes between. An older agent opens a migration without the condition.
+So the race remains while the source runs dea13de: an independent tester met it in 2 of 60 tries, and in none of 60 with a new agent. The guide's steps for an upgrade say so.

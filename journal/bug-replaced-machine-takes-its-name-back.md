@@ -13,7 +13,7 @@ while they served, and `drain` called the host empty. They found four ways, none
 The last three came with 2409efd, which [kept a forger from ending an agent](bug-forged-host-keys.md).
 
 **The fix.** The host's record says which machine has the name, whoever has signed it. A name passes to another machine only as an agent starts, and by one rule, `confirm_machine`: the recorded address must be silent,
-and the host must have nothing that this machine lacks. A running agent takes its name back only while the record is the very one that it wrote. It also exits if another address has been given its own number, as can happen after a restore.
+and the host must have nothing, or [a VM that this machine has](bug-new-address-and-a-lost-vm.md). A running agent takes its name back only while the record is the very one that it wrote. It also exits if another address has been given its own number, as can happen after a restore.
 
 An agent that is refused, or has lost its name, obeys its tombstones before it exits. A machine that takes a name notes the tombstones that are there, in `hosts/HOST/inherited`, and its agents erase none of those unless they have had the VM.
 

@@ -10,3 +10,7 @@
 
 **Cost.** The API has a new call, and `PauseVms` and `ResumeVms` take a message with one more field, which is compatible on the wire. The event of an undoing has the action `undo`.
 An older agent cannot undo an order, and nor can one that has restarted since. The error then names its VMs.
+
+**A second bug.** An independent tester deleted `q` while `vm pause p q z` waited for `z`. The command failed, and left `p` paused, because an agent undoes an order for all of its VMs or for none.
+If a host refuses, the command now asks it for each VM by itself, and its error names only those that were not put back. That costs a call and an event for each VM.
+The test is `ClientTest.APauseIsUndoneThoughAnotherVmOfTheHostHasBecomeBusy`.

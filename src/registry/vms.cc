@@ -454,8 +454,8 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
                        check_unclaimed(*store_, *recorded, round, signatures));
       revival.conditions.push_back(silent);
       // An agent of an earlier release reads only the marks that are for its own host.
-      revival.writes.push_back(
-          mark_displaced(recorded->host(), recorded->epoch(), vm, self.host, signatures));
+      const uint64_t last = std::min(recorded->epoch(), vm.epoch() - 1);  // It may be forged.
+      revival.writes.push_back(mark_displaced(recorded->host(), last, vm, self.host, signatures));
     }
     ASSIGN_OR_RETURN(const auto after, store_->transact(revival));
     if (after.has(key.begin, vm.SerializeAsString())) return ok();

@@ -95,6 +95,44 @@ def test_and_though_etcd_has_forgotten_that_the_host_had_the_vm(cluster, hosts, 
     assert not cluster.vms()
 
 
+def test_and_though_the_vm_had_moved_on_from_there(cluster, hosts, vm):
+    a, b = hosts
+    c = cluster.add_host("c")
+    commit_unseen_by_a(cluster, hosts)
+    cluster.cli("drain", "b", "--to", "c")
+    restore(cluster)
+    a.start()
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    cluster.cli("vm", "delete", vm)
+    c.start()
+    wait_for_quarantine(c, vm)
+    assert not cluster.vms()
+
+
+# 2^60 and 2^63, as varints. A revival follows the first, far past the clock, and not the second.
+FORGED_EPOCHS = {"true": None, "ahead": b"\x80" * 8 + b"\x10", "huge": b"\x80" * 9 + b"\x01"}
+
+
+@pytest.mark.parametrize("epoch", FORGED_EPOCHS.values(), ids=FORGED_EPOCHS)
+def test_no_earlier_tombstone_ends_a_revived_vm(cluster, hosts, vm, epoch):
+    _, b = hosts
+    c = cluster.add_host("c")
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    if epoch:
+        record = test_forged_endings.value_of(cluster, f"vms/{vm}")[:-1]
+        assert put(cluster, f"/caravan/vms/{vm}", record + b"\x20" + epoch, identity="operator")
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    cluster.cli("drain", "a", "--to", "c")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    cluster.cli("vm", "delete", vm)
+    cluster.cli("vm", "revive", vm, "--host", "b")
+    cluster.cli("drain", "b", "--to", "c")
+    c.kill_agent()
+    c.start()  # It looks at its tombstones first.
+    assert cluster.placement() == {("c", "running")}
+
+
 def test_a_copy_is_not_revived_while_another_host_has_a_later_one(cluster, hosts, vm):
     a, b = hosts
     c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))

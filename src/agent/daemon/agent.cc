@@ -154,8 +154,10 @@ Residents residents_of(HostLock& lock, Hypervisor& hypervisor) {
   const Locked locked(lock);
   Residents residents;
   for (const auto& [name, vm] : hypervisor.vms()) {
-    if (vm->metadata().standing == Standing::kResident)
-      residents[vm->metadata().id] = vm->metadata().epoch;
+    const Metadata& metadata = vm->metadata();
+    const bool own =
+        metadata.standing == Standing::kResident || metadata.standing == Standing::kLent;
+    residents[metadata.id] = own ? metadata.epoch : Epoch{};
   }
   return residents;
 }

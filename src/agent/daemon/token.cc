@@ -163,8 +163,16 @@ Status confirm_machine(Registry& registry, const AgentOptions& options, const Re
     const auto resident = residents.find(VmId{vm.uid()});
     return resident != residents.end() && raw(resident->second) == vm.epoch();
   };
-  if (vms.empty() ? migrations.empty() : std::ranges::all_of(vms, is_here))
+  if (vms.empty() ? migrations.empty() : std::ranges::any_of(vms, is_here))
     return registry.inherit_tombstones(options.name);
+  // The deletion of the host could end the guests that are here.
+  if (!residents.empty()) {
+    return error(Code::kAlreadyExists,
+                 "host '{0}' is another machine, at {1}, where its VMs may be running: etcd gives "
+                 "it none of the guests that are here; if it is this machine, start the agent once "
+                 "at that address, since deleting the host could end them",
+                 options.name, last->ip());
+  }
   return error(
       Code::kAlreadyExists,
       "host '{0}' is another machine, at {1}, where its VMs may be running; choose another "

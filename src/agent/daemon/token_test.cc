@@ -45,12 +45,19 @@ TEST_F(Namesake, GainsNothingByVmsOtherThanTheHosts) {
   auto vms = group_on(a_, 2);
   vms[1].set_uid(2);
   must(registry_.add_vms(a_, vms));
-  Residents here{{VmId{vms[0].uid()}, Epoch{vms[0].epoch()}},
-                 {VmId{vms[1].uid()}, Epoch{vms[1].epoch() + 2}}};
-  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere, here),
-              FailsWith(Code::kAlreadyExists, "is another machine"));
-  here[VmId{vms[1].uid()}] = Epoch{vms[1].epoch()};
-  must(starts(Whereabouts::kSilentElsewhere, here));
+  const Residents here{{VmId{vms[0].uid() + 100}, Epoch{vms[0].epoch()}},
+                       {VmId{vms[1].uid()}, Epoch{vms[1].epoch() + 2}}};
+  const Status refusal = starts(Whereabouts::kSilentElsewhere, here);
+  EXPECT_THAT(refusal, FailsWith(Code::kAlreadyExists, "is another machine"));
+  EXPECT_THAT(message_of(refusal), testing::Not(testing::HasSubstr("host delete")));
+}
+
+TEST_F(Namesake, IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother) {
+  auto vms = group_on(a_, 2);
+  vms[1].set_uid(2);
+  must(registry_.add_vms(a_, vms));
+  const Residents here{{VmId{vms[1].uid()}, Epoch{vms[1].epoch()}}};
+  EXPECT_TRUE(starts(Whereabouts::kSilentElsewhere, here).ok());
 }
 
 TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {

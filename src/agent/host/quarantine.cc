@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/host/vms.h"
+#include "base/clock.h"
 #include "migration/protocol/timing.h"
 
 namespace caravan {
@@ -35,6 +36,23 @@ Status check_peer_accounted_for(const Host& host, const Vm& vm,
                vm.name());
 }
 
+// A revival's epoch is above all that the VM has had, so that no earlier tombstone holds for it and
+// no other copy outranks it. etcd may have forgotten them, but the clock's microseconds outrun any
+// VM's moves. Clocks may differ, so it also leaps past whatever is remembered.
+Result<uint64_t> epoch_of_revival(Host& host, records::Vm copy, uint64_t recorded) {
+  constexpr uint64_t kLeap = 1'000'000;            // More moves than a VM makes.
+  constexpr uint64_t kForged = uint64_t{1} << 62;  // To follow such an epoch could overflow.
+  copy.set_epoch(std::max(
+      {copy.epoch(), recorded < kForged ? recorded : 0, static_cast<uint64_t>(unix_ms()) * 1000}));
+  // The mark of the last revival outlasts the VM's record.
+  for (uint64_t leap = kLeap; copy.epoch() < kForged; leap *= 2) {
+    ASSIGN_OR_RETURN(const auto marked, host.registry.superseded_vms(host.name(), {&copy, 1}));
+    if (marked.empty() || marked.front().host() != host.name()) break;
+    copy.set_epoch(copy.epoch() + leap);
+  }
+  return copy.epoch() + kLeap;
+}
+
 }  // namespace
 
 void keep_in_quarantine(Vm& vm) {
@@ -62,15 +80,16 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   RETURN_IF_ERROR(check_peer_accounted_for(host, *vm, request));
   vm->activity = Activity::kReviving;
   records::Vm record = host.record_of(*vm);
-  // The very next epoch is that of a guest that its source takes back, and hosts must tell the two
-  // apart.
-  record.set_epoch(std::max(record.epoch(), request.recorded_epoch()) + 2);
   const std::string round = vm->metadata().migration.str();
-  Status recorded;
-  host.lock.unlocked([&] {
+  const auto write_record = [&]() -> Status {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    recorded = host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round);
-  });
+    ASSIGN_OR_RETURN(const uint64_t epoch,
+                     epoch_of_revival(host, record, request.recorded_epoch()));
+    record.set_epoch(epoch);
+    return host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round);
+  };
+  Status recorded;
+  host.lock.unlocked([&] { recorded = write_record(); });
   vm->activity = recorded.ok() ? Activity::kNone : Activity::kQuarantined;
   RETURN_IF_ERROR(recorded);
   const std::string left_by = vm->metadata().migration.str();

@@ -29,6 +29,7 @@ struct Script {
   grpc::Status check_of_deletion;
   grpc::Status deletion;
   grpc::Status pause;
+  std::string busy;  // No order can be undone for this VM.
   std::map<uint64_t, api::Vm::State> before_order;
 };
 
@@ -87,7 +88,12 @@ class ScriptedAgent : public api::Agent::Service {
   }
   grpc::Status UndoOrder(grpc::ServerContext*, const api::VmOrder* order, api::Empty*) override {
     const auto locked = script();
+    if (std::ranges::count(order->names(), locked->busy) > 0)
+      return {grpc::FAILED_PRECONDITION, "it is busy"};
     locked->state = locked->before_order.at(order->id());
+    return {};
+  }
+  grpc::Status ReviveVm(grpc::ServerContext*, const api::ReviveVmRequest*, api::Empty*) override {
     return {};
   }
   grpc::Status CheckDeletion(grpc::ServerContext*, const api::Names*, api::Empty*) override {
@@ -278,6 +284,25 @@ TEST_F(ClientTest, APauseThatOneHostFailsIsUndoneOnTheOthers) {
   a_.script()->state = api::Vm::PAUSED;  // That is not this command's to undo.
   EXPECT_FALSE(pause_vms(client_, {"web", "db"}).ok());
   EXPECT_EQ(a_.script()->state, api::Vm::PAUSED);
+}
+
+TEST_F(ClientTest, APauseIsUndoneThoughAnotherVmOfTheHostHasBecomeBusy) {
+  add_vm(a_, "db");
+  add_vm(a_, "cache");
+  add_vm(b_, "web");
+  a_.script()->busy = "cache";
+  b_.script()->pause = {grpc::FAILED_PRECONDITION, "VM web is being dumped"};
+  EXPECT_THAT(pause_vms(client_, {"web", "db", "cache"}),
+              FailsWith(Code::kUnavailable, "; cache may have been paused"));
+  EXPECT_EQ(a_.script()->state, api::Vm::RUNNING);
+}
+
+TEST_F(ClientTest, ACopyThatGoesIntoQuarantineDuringItsRevivalIsNotRun) {
+  add_vm(a_, "web");
+  b_.script()->vms = {"web"};
+  a_.script()->before_listing = [&] { b_.script()->state = api::Vm::UNKNOWN; };
+  EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
+              FailsWith(Code::kFailedPrecondition, "no copy of web in quarantine"));
 }
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {

@@ -18,11 +18,16 @@ bool are_twins(const Copy& one, const Copy& other) {
 
 }  // namespace
 
+// An agent says UNKNOWN only of a copy that it has quarantined, or is still creating.
+Status check_quarantined(const api::VmList& chosen, const std::string& vm,
+                         const std::string& host) {
+  if (!chosen.vms().empty() && chosen.vms(0).state() == api::Vm::UNKNOWN) return ok();
+  return error(Code::kFailedPrecondition,
+               "host {0} has no copy of {1} in quarantine; see `caravan host show {0}`", host, vm);
+}
+
 Status check_revivable_beside(const api::VmList& other, const api::VmList& chosen, bool force) {
-  // An agent says UNKNOWN only of a copy that it has quarantined, or is still creating. If the
-  // chosen one is not such, its own agent refuses.
-  if (other.vms().empty() || chosen.vms().empty() || chosen.vms(0).state() != api::Vm::UNKNOWN)
-    return ok();
+  if (other.vms().empty()) return ok();
   const std::string& name = chosen.vms(0).name();
   const std::string& here = chosen.vms(0).host();
   const std::string& there = other.vms(0).host();

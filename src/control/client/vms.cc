@@ -341,9 +341,20 @@ Status take_back(uint64_t id, bool paused, const Vms& before, const Orders& orde
       std::ranges::copy(orders[i].second, std::back_inserter(doubtful));
     if (answers[i].ok()) undoings.push_back(orders[i]);
   }
+  // A host undoes all or none, and refuses if one VM has been deleted or become busy since.
+  Orders singly;
   for (size_t i = 0; const Status& undone : order_all(undoings, &AgentClient::undo_order, id)) {
-    const Names& names = undoings[i++].second;
-    if (!undone.ok()) std::ranges::copy(names, std::back_inserter(doubtful));
+    const auto& [agent, names] = undoings[i++];
+    if (undone.ok()) continue;
+    if (absl::IsUnavailable(undone) || names.size() == 1) {
+      std::ranges::copy(names, std::back_inserter(doubtful));
+    } else {
+      for (const std::string& name : names) singly.emplace_back(agent, Names{name});
+    }
+  }
+  for (size_t i = 0; const Status& undone : order_all(singly, &AgentClient::undo_order, id)) {
+    const std::string& name = singly[i++].second.front();
+    if (!undone.ok()) doubtful.push_back(name);
   }
   std::erase_if(doubtful, [&](const std::string& name) {
     return std::ranges::find(before, name, &api::Vm::name)->state() ==
@@ -584,6 +595,7 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
   ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
   ASSIGN_OR_RETURN(const api::VmList chosen, agent.find_copy(name));
+  RETURN_IF_ERROR(check_quarantined(chosen, name, host));
   NamesByHost others;
   for (const HostEntry& each : hosts) others[each.record.name()] = {name};
   others.erase(host);

@@ -1,0 +1,12 @@
+# A host with a new address could not start if it had lost a VM
+
+**How it showed.** An independent tester killed one of a host's two VMs, and restarted the agent at another IP address. It was refused as another machine, and advised `host delete --force`. That ended the healthy VM. It came with 8eaf5d1.
+
+**Cause.** `confirm_machine` wanted every recorded VM to be running here, and its advice was written for a machine that has no guests.
+
+**Fix.** One VM that is here with its recorded uid and epoch shows that this is the host's machine, since any move or revival changes the epoch. A copy that is lent counts too, but not one that was only arriving.
+An agent that has any guest is no longer advised to delete the host.
+
+**Tests.** `Namesake.IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother`. `Namesake.GainsNothingByVmsOtherThanTheHosts` had demanded the refusal of a machine that has one of two VMs. It now gives the machine another VM and a copy of another epoch, and checks the advice.
+
+**Cost.** None. A machine whose guests are all unknown to etcd in their epochs, as may be after a restore, must still start once at its old address.

@@ -1,0 +1,17 @@
+# A revived VM was given an epoch that it had had before
+
+**How it showed.** An independent tester found two things.
+
+- A VM was deleted, or its host was, and an older copy was revived. When that later moved to the host of the tombstone, it was ended, with its acknowledged writes. Since 8eaf5d1 an inherited tombstone could do so at any later time.
+- A VM moved twice, etcd was restored, and the first host's copy was revived and then deleted. The last host came back and ran its copy. After three moves that copy outranked the revived VM.
+
+**Cause.** A revival added 2 to the epoch of the copy or of the record. With no record, or an old one, that was below epochs that the VM had reached. Tombstones, marks of a revival and the comparison of two copies all assume that an epoch never goes back.
+
+**Fix.** `epoch_of_revival` takes the greatest of the copy's epoch, the record's and the clock in microseconds, goes past the signed mark of the last revival, and adds a million.
+No VM moves that often, so only another revival can have got so far. A recorded epoch of 2^62 or more is forged, and is passed over, so that nothing overflows.
+
+**Tests.** `test_no_earlier_tombstone_ends_a_revived_vm`, with a true epoch, one far ahead of the clock and one above 2^62, and `test_and_though_the_vm_had_moved_on_from_there`.
+
+**Cost.** A revival takes two more reads of etcd, and a few dozen if the last one was far ahead of the clock. No format has changed.
+
+**What is left.** If etcd has lost the mark of an earlier revival, only the clocks order the two. An agent of an earlier release still adds 2.

@@ -17,6 +17,8 @@ A roll keeps the list across retries, and across a `fleet accept` of any other f
 
 ## A source that falls silent
 
+We knew of this, as what the first fix had left open.
+
 **How it showed.** If the source's agent did not answer after the commit, the drain went by what that had last published. It called the host empty although the middle of the last file was damaged.
 
 **Cause.** The files were read only at the end.

@@ -1,5 +1,7 @@
 # The news of an abort waited for etcd
 
+A test of our own found it.
+
 **How it showed.** In a run of the cluster suite on a busy machine, a drain that was aborted while etcd was away did not end within 5 s. The VMs ran at home meanwhile.
 
 **Cause.** There were two waits.

@@ -21,6 +21,8 @@ The simulator's judge now allows a second leave for a guest once etcd has aborte
 
 ## A whole group
 
+We knew of this, as what the first fix had left open, and independent checks saw it again.
+
 The outcome of a whole group is the migration's own key, which every recovery, every report and the earlier versions take for final. So we did not make each try a round, and that key is still written once.
 
 **The fix.** A source whose lease runs out, and which has no other trouble, *retracts* its leave. That writes `retracted/N` for attempt N if there is no outcome, and a `commit` of attempt N is written only if that key is absent.
@@ -43,6 +45,8 @@ There is a new key in etcd, two bytes of padding beside each guest now hold its 
 A guest [runs ahead](bug-dead-copy-waits-for-etcd.md) only once the migration is in trouble, and then no attempt follows. `Exploration.OneGuest` must reach a withdrawal at the second try, and `Retries.TheListOfASecondAttemptCanBeWithdrawn` has one in the simulator.
 
 ## Two reports
+
+Both were found in the work that ended with 09f7980, whose notes do not say by whom.
 
 **A guest without a loan** that had stood for 2 s after its leave ended the drain, and the reason blamed the destination's etcd even if the link was cut. That rule now holds only while leases are being granted.
 Otherwise the source is already asking etcd itself, and to give up would bring no guest home sooner. A row of `loan_test.cc` shows it.

@@ -19,3 +19,4 @@ The simulator took etcd's account of an open migration with a missing VM for a f
 
 **The cost.** There is one new key in etcd. An earlier version does not read it, and so calls the VM missing until the source has closed the record.
 If the VM is paused when the source's agent restarts, the new agent cannot tell it from one that an earlier version has lent anew, and does not reclaim it.
+`RunningAhead.APausedGuestStaysThoughBothAgentsAreNew` shows that, and is expected to fail.

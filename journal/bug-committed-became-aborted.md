@@ -16,3 +16,4 @@ And a VM whose copy the source has put in quarantine counts as moved, whatever t
 
 **The cost.** Such a cancel needs a write to etcd, where it needed a read. A destination that finds its list sealed takes over a VM that is only stopped, as it does when it has lost the link.
 A VM that the destination refuses only after the cancel stays in quarantine until it is revived, as before.
+`LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved` shows that, and is expected to fail.

@@ -25,6 +25,8 @@ and one that has run ahead is not. It is now freed like any other dead copy. The
 
 ## A process that was only stopped waited too
 
+We found it ourselves, while we mended the case above.
+
 **The cause.** Its copy is whole, and may yet be continued and taken over, so the source could not run its own.
 
 **The fix.** The destination's heartbeats already name its silent guests. The source's now name those of them that have leave and that it has alive. The destination kills such a process if it has been silent for 2 s,
@@ -38,5 +40,6 @@ The simulator's judge allows such an end only if the source has said so, truly a
 
 **The cost.** `Heartbeat` has a new field, and with an earlier agent at either end the VM waits as before. P3 names one more occasion on which a destination ends a copy.
 A source that dies just after it has given this word takes the VM with it, as it would just after its `abort`. Without the fix that VM would have been left on the destination, stopped.
+An independent tester of the commit found that a link which breaks just after the copy is ended now parts the group, as it does after a death. `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup` shows that, and is expected to fail.
 
 An independent tester found the simulator's judge laxer than P3 about a silent copy. It now demands that the copy's process has not run for 2 s, that it was not taken over, and that the source's word has in fact arrived. The 10,000 seeds pass, and 18 of them reach that rule.

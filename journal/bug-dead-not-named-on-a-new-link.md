@@ -19,4 +19,5 @@ A source that is answered dials no more. So a new agent drops the dial for as lo
 `test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd` has real ports.
 
 **The cost.** `Abort` has a new field, and with an earlier agent at either end the VMs wait as before. An agent without a last word waits up to 2 s for etcd before it answers a dial.
-The VMs also wait if the new agent's one call to the source fails. A VM that the last agent had listed is never named, since it may have run there.
+The VMs also wait if the new agent's call to the source fails, since it calls only as it starts and as it ends the migration. A VM that the last agent had listed is never named, since it may have run there.
+`test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first` shows the wait, and is expected to fail.

@@ -1,5 +1,7 @@
 # A VM that was deleted with `--force` came back
 
+We knew of the first way, as a cost of [signing tombstones](bug-forged-endings.md#what-it-cost).
+
 **How it showed.** The deleting operator was revoked, or their certificate expired, before the VM's host returned. The host ran the VM, and recorded it again.
 
 **Cause.** A signature counts only under a certificate that is valid when it is read. It must, since nothing says when it was made.
@@ -31,3 +33,4 @@ and `test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot`.
 **Cost.** A revoked operator who can still write to etcd can have a VM put in quarantine on a host that has not looked since the revocation, which for a host in touch is a few seconds. Their bequests count there too.
 The host cannot tell that from an order given before the revocation. An earlier release's command line dates all entries anew when it revokes somebody, and so opens that window once more.
 Whoever can write to etcd can replay a true tombstone to stop a VM that was revived after its deletion and has returned to that host. No copy is ended in any of these cases. Each look reads one more range of keys.
+`test_nor_does_one_that_was_revoked_while_the_host_was_away` shows the first, and is expected to fail.

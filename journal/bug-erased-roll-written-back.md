@@ -11,6 +11,7 @@
 **Cost.** Each write of a roll, and each of the runner's looks, carries the head's bytes.
 
 **What is left.** A hook that has begun runs to its end, and a restored etcd knows nothing of it. The guide says to wait for the old runner before the roll is started again.
+`test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs` shows the two hooks of one who does not, and is expected to fail.
 
 **The other conditions of that kind** were read for the same mistake. Only a runner keeps a revision for longer than one operation, and so across a restore. A voucher names one too, but is restored with the key that it names, which must exist. The others read just before they write.
 If their key is erased in between, they erase it again, or write what they would have written had they found it absent, or are stopped by another condition, such as the host's incarnation.

@@ -22,6 +22,8 @@ The tests are in `test_exhaustion.py`, unless they say otherwise.
 
 ## A flood of the API
 
+We knew of this, as what the first fixes had left open.
+
 Whoever had a certificate could send requests that were never whole. In a trial with three connections the agent grew by 512 MiB, and an operator's call failed, since gRPC has one allowance for all callers.
 The agent now asks the kernel every 10 ms how much each connection that is not an operator's has sent, and cuts the largest while they come to over 32 MiB (`test_a_viewer_cannot_fill_the_apis_buffers`).
 That costs 100 wake-ups a second while such a connection is open, and an honest viewer is cut, and connects again, after some 100,000 calls.

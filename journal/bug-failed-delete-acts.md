@@ -32,6 +32,8 @@ It read both fixes, and staged two more faults with real processes.
 
 ## A host that fails after it has agreed
 
+We knew of this, as what the fix for several hosts had left open.
+
 **The cause.** Each host decided its own part of a deletion, and a pause or a resumption was never undone.
 
 **The fix.** Once the hosts have agreed, the command writes all the tombstones in one transaction, as `--force` does, and then tells each host to end its VMs. If one fails then, the deletion stands and the command succeeds.
@@ -43,3 +45,4 @@ It names the VMs that may run until their host reads the tombstones. `vm pause` 
 
 **What is left, and is said in the error.** A call or a write that gets no reply may or may not have been served, and no protocol can tell while the other end is silent. Over 1,000 VMs take several writes.
 A VM whose migration commits between the command's look and its write is deleted in a second step, which can fail.
+`test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none` shows the several writes, and is expected to fail.

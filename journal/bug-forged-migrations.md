@@ -1,5 +1,7 @@
 # A forged record left a copy in doubt for good, or took a thread
 
+An independent check found the first case. The threads were a known issue, and we found the rest while we mended those two.
+
 **How it showed.** The source died and the destination's agent restarted just after the list of arrivals, and a forger dropped a VM from the migration's record. Its only copy
 stayed stopped, was listed as `running`, and could not be revived. Going through every key that a new agent reads found more. Another uid did the same. So did erasing the key `group`,
 however often the agent was restarted, and erasing the record between the destination's two readings of it. A forged epoch became that of a VM which its source took back.

@@ -21,6 +21,8 @@ It read the changed test, and found it as strict as before.
 
 ## With another state folder
 
+We knew of this, as what the first fix had left open.
+
 **How it showed.** With a state folder at another path, a host that had lost its token was still called empty. So was one whose agent was started in other namespaces of users and processes, with another folder.
 
 **The cause.** All that led to the guests was the token, the folder or the user namespace, and an agent can lose each of them.

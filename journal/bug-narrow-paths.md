@@ -11,3 +11,6 @@ The longer the answers take beyond the path's round trip, the fewer heartbeats a
 **The tests.** `NarrowPaths.*`. One of them shows that a cut in the middle of a long message is still noticed after 3 s.
 
 **The cost.** `Heartbeat` has a new field, which an earlier version neither sets nor reads, so with such a peer a long offer loses the link as before. On a path with a queue, news that goes with heartbeats is up to a quarter of a second older.
+
+**Still open.** An independent tester of the commit found that a way back of 30 kbit/s still loses its link. The bulk streams' acknowledgements may fill it by themselves, but we have not shown that.
+`test_a_way_back_of_twenty_kilobits_does_not_lose_the_link` is expected to fail.

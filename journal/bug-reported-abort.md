@@ -1,5 +1,7 @@
 # A migration was listed as `admitting` after it was reported `aborted`
 
+We found it ourselves, and it was a known issue from 3440605 on.
+
 **How it showed.** A source without etcd aborted a migration, a command reported that, and the source was killed. Lists went by etcd, which had only the migration's first status until the destination recorded the end.
 
 **Cause.** Only the source knew of the end. It cannot wait for etcd before it says so, since its VMs run at home again and the operator must hear that.

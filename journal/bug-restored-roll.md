@@ -20,3 +20,4 @@ The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`, 
 replaced between its claim and its hook leaves the host `interrupted`, although no hook ran. An agent of 411e67d keeps no claims.
 
 **What no fix can do.** If etcd is restored and the host has lost its state folder too, since it last returned, then nothing that Caravan keeps knows of the hook. The guide's deletions cover that.
+`test_nor_if_the_host_has_lost_its_state_folder_since_it_returned` leaves them out, and is expected to fail.

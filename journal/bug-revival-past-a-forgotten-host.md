@@ -12,3 +12,4 @@
 **Cost.** The request has one more field, which 411e67d neither sends nor reads. A copy that 411e67d left does not know its peer, and is revived as before.
 
 **What is left.** If the VM has moved on to a third host, and etcd has forgotten that host too, nothing on the first host can know of it. So the guide still says to wait until all agents are back.
+`test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten` does not wait, and is expected to fail.

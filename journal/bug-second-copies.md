@@ -29,6 +29,8 @@ That costs a short connection, and up to a few seconds more in which two copies 
 
 ## A forger could hide the other host
 
+We knew of this, as what the first fix had left open.
+
 **How it showed.** Both copies ran on if the source's address in etcd was spoilt, or if the destination's agent restarted before the two had compared. A second copy that was in a migration ran until that ended.
 
 **Cause.** The destination took the address from etcd, kept its duty to call only in memory, and both rules passed over a VM that was busy.
@@ -45,6 +47,8 @@ A migration that has not given leave for a second copy is aborted, and the copy 
 Hosts would have to pass on whom they have yet to hear from. To refuse that move instead would pin every VM whose last host has been switched off.
 
 ## A host that lied could stop any VM that had moved
+
+We knew of this, as what was left of the independent check's finding above.
 
 This fix has since been undone, because it let VMs run twice ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)).
 

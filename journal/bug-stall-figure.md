@@ -24,6 +24,8 @@ The figure is now not given then (`Stall.IsNotGivenIfTheCopyIsQuarantinedWhileTh
 
 ## It grew while the source was in doubt
 
+This was a known issue, left by the fix for the independent check's finding above.
+
 **How it showed.** A source without a link or etcd reported ten seconds for a VM that the destination had been running all that time.
 
 **Cause and fix.** Only a VM that was known to have moved counted as possibly running there. Now every VM with leave does, unless the list of arrivals leaves it out.
@@ -52,6 +54,8 @@ Range seed 9083, as a post-copy, once reported 1,051 ms where a client waited 1,
 No [fresh draw](endings.md#the-whole-range) has shown a figure that was too short since.
 
 ## A frozen destination was not counted while its lease lasted
+
+A test of our own found it, while we mended another bug.
 
 **How it showed.** `Stall.BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds` failed once [heartbeats were paced](bug-narrow-paths.md), since the lease then outlasted both of its freezes. The figure left out a freeze of 800 ms.
 

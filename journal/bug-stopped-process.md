@@ -17,7 +17,7 @@ Asking the kernel also meant reading /proc for every lent VM on every tick, with
 
 A process that is stopped while the list is on its way [has that list withdrawn](bug-parted-at-the-list.md).
 
-**Tests.** `Stopped.*` and `StoppedAtTheCommit.*`. `Commit.AGuestThatIsOnlyFrozenIsConfirmedAndHoldsUpNobody` demanded the bug, and now demands it only where the source is gone.
+**Tests.** `Stopped.*` and `StoppedAtTheCommit.*`. `Commit.AGuestThatIsOnlyFrozenIsConfirmedIfItsCopyMayBeTheOnlyOne`, under an earlier name, demanded the bug, and now demands it only where the source is gone.
 A trial no longer lets the victim of `freeze-destination-guest` be silent, and lets that fault abort a drain that has leave.
 
 **Cost.** The audit and the commit each wait for one wake-up of every guest, and idle lent guests are woken up to 5,000 times a second in all.

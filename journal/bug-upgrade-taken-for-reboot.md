@@ -17,6 +17,8 @@ was still taken for the reboot. And a host that shares its kernel and lost power
 
 ## A crash was taken for the reboot
 
+We knew of this, as what the first fix had left open.
+
 **How it showed.** Without systemd, an agent that was killed before a reboot that was still to come was taken for that reboot, during the hook or after it.
 
 **Cause.** An empty host has no other process, so nothing told that death from a loss of power.

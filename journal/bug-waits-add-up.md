@@ -1,5 +1,7 @@
 # A client's waits added up to more than P4 allows
 
+Independent checks found it, as they repeated an earlier case.
+
 Case: `endings:lease_grows_on_a_trickling_link`, which failed now and then after [its first fix](bug-lease-behind-a-queue.md).
 
 **How it showed.** On a short path whose way back had fallen to a few hundred kbit/s, a lent VM's client waited 1.45 s in the simulator, and once 1.7 s with real processes.

@@ -7,21 +7,45 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
+1. **After etcd has lost its data, `vm revive` can run a VM on two hosts.** The VM must have moved on to a third host while its first host had no agent, and that third host must not have rejoined
+   ([bug-revival-past-a-forgotten-host.md](bug-revival-past-a-forgotten-host.md)). The test is `test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten`.
+   By reading, if etcd has also lost the mark of an earlier revival, only the hosts' clocks order the two, so the earlier copy can outrank the later ([bug-revival-in-an-old-epoch.md](bug-revival-in-an-old-epoch.md)). That has no test of its own.
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
    and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
+1. **After a restore of etcd, a new roll can begin a host's hook while that of the old roll still runs there.** A host's claim is for one roll, and does not say whether its hook has ended
+   ([bug-erased-roll-written-back.md](bug-erased-roll-written-back.md)). The test is `test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs`.
+1. **A restore that keeps the snapshot's rolls runs a hook again, if the host has lost its state folder too** since it returned ([bug-restored-roll.md](bug-restored-roll.md)).
+   The test is `test_nor_if_the_host_has_lost_its_state_folder_since_it_returned`.
+1. **A successor that runs dea13de or 411e67d erases a deleted host's tombstones,** so a deleted VM serves, unlisted, on the first machine, which is refused ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)).
+   It has no test, because the defect lies in the earlier release's program, which no change of ours can reach and which the tests do not have.
 1. **Somebody who can forge a host's record can make its agent exit, or keep it from starting.** Our fix let a replaced machine take its name back, so that part of it was undone
    ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)). The test is `test_nor_does_one_that_comes_with_a_forged_record`.
 1. **A host that lies in its own name can have a VM that was once migrated stopped and put in quarantine.** Nothing is lost. To demand a proof of it let VMs run twice with no liar at all
    ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)). The tests are `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` and the two that follow it.
+1. **A revoked operator who can still write to etcd can have a VM put in quarantine,** on a host that has not looked since the revocation. Whoever can write to etcd can do so too, by replaying a true tombstone of a VM that was revived after its deletion.
+   Nothing is lost ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md#three-more-ways-back)). The test of the first is `test_nor_does_one_that_was_revoked_while_the_host_was_away`, and the second has none of its own.
 
 ### A VM is silent for too long, or a group is parted
 
+1. **A VM that the destination refuses only after a cancel stays in quarantine, and in `committed_vms`,** although it never ran there and the source's copy is current. To take it back would change a final report
+   ([bug-committed-became-aborted.md](bug-committed-became-aborted.md)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
+1. **A paused VM that runs ahead goes into quarantine if both agents restart** before the destination has refused it in etcd. The source's new agent cannot tell it from one that an earlier version has lent anew
+   ([bug-ahead-and-quarantined.md](bug-ahead-and-quarantined.md)). The test is `RunningAhead.APausedGuestStaysThoughBothAgentsAreNew`.
+1. **The VMs of a destination that has rebooted wait for the source's etcd, if the new agent cannot call the source in its first seconds.** Only that call tells the source where to dial, and `compare` in `rivals.cc` ignores its failure
+   ([bug-dead-not-named-on-a-new-link.md](bug-dead-not-named-on-a-new-link.md)). The test is `test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first`.
+1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and the link must then break, if only for a redial
+   ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#a-process-that-was-only-stopped-waited-too)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
    The test is `Trickle.NorOnALinkThatIsSlowFromTheStart`.
 1. **The end of a loan breaks requests while the hosts hear each other late,** that is, once queues make a round trip longer than a lease ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
    The test is `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`.
+
+### A drain ends that should go on
+
+1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. The cause is not known
+   ([bug-narrow-paths.md](bug-narrow-paths.md)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
 ### An agent or a host is burdened
 
@@ -38,6 +62,15 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.
 1. **After a restore of etcd, a VM that has moved since the snapshot is `lost` until its new host has rejoined**, and a deletion in that time does not hold ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#still-open)).
    The test is `test_a_vm_is_not_lost_before_its_host_has_rejoined`.
+1. **A `vm delete` of over 1,000 VMs can fail and have deleted some,** since one write takes no more ([bug-failed-delete-acts.md](bug-failed-delete-acts.md#a-host-that-fails-after-it-has-agreed)).
+   The test is `test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none`. By reading, so can one with `--force` whose VM has just moved from a silent host, since that takes a second step.
+1. **A `vm create` that has failed leaves a `lost` VM,** if etcd took its record without a reply and the agent ends before etcd is back ([bug-lost-answers.md](bug-lost-answers.md)).
+   The test is `test_nor_if_its_agent_ends_before_etcd_is_back`.
+
+### In earlier releases
+
+While an agent, a VM or a command line of dea13de or 411e67d is in the fleet, it keeps the defects that have been mended since. Most fixes to the commit need this release at both ends.
+Each `bug-*.md` says under its cost what an earlier release still does. These have no tests, because they lie in the earlier programs, and the remedy is to upgrade.
 
 ## Seen before, and not since
 
@@ -46,10 +79,6 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
-
-This was found in the work that ended with 09f7980, from which several of our fixes come. Two causes [have been mended](bug-narrow-paths.md), and we have not repeated those drains.
-
-- Of 57 drains whose way back carried 20 to 300 kbit/s, 32 aborted, and 15 were still going after two minutes. On such a way back the link was lost again and again with no fault.
 
 ## Limits
 
@@ -63,6 +92,8 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 - After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd. With `--force` the operator has said that the host is gone, and nothing can stop a host that nobody reaches.
 - A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can. They run at home meanwhile, and the drain could not commit without etcd anyway.
 - The answer to an offer has a minute in all, and so has the survey of any one VM. P10 says so.
+- A process that is stopped on the destination just after its last answer is committed ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). That cannot be told from one that is stopped just after the commit, when the VM is a resident there.
+- If etcd comes back just as a drain is aborted, the cordon may appear a moment after the news ([bug-abort-waits-for-etcd.md](bug-abort-waits-for-etcd.md)). Only exit code 0 promises a cordon, and only a refusal promises none.
 - The commit has more lines than it had ([word.md](word.md#size)). Which host closes a record is decided in `inbound.cc` and `outbound.cc`, and which copies etcd has forgotten in
   `migrations_recovery.cc`. Neither can end or run a copy, but the exploration does not see them. This concerns how the code reads, and not what it does.
 
@@ -78,12 +109,18 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 
 - redis-py's `RedisCluster` follows a move, but not an abort, and its `PING` fails between a move and its next command with a key. See [hosts.md](hosts.md#redis-cluster-clients). Each of those is an error at the client, and never a wrong answer or a lost write.
 - If the link is cut after a VM has sent all its digests, the destination closes its clients' connections until it hears from the source, and sends nobody home ([bug-redirects.md](bug-redirects.md)). It cannot know that the source would not send them back.
+- A VM speaks only the part of RESP2 that the interface lists. So a client that wants `MULTI`, RESP3 or several nodes gets an error, and never a wrong answer ([bug-redis-clients.md](bug-redis-clients.md)).
+- A write that a client gave up can land after its next one, if the network has not yet delivered the close ([bug-stale-write-lands-last.md](bug-stale-write-lands-last.md)). A request with no reply may take effect at any later time, so the record is still linearizable.
+- An order whose answer is lost may have been carried out ([bug-lost-answers.md](bug-lost-answers.md)). No protocol can tell while the other end is silent, and the error says what is known.
+- After a cut that outlasts its lease, a host is `unreachable` for up to a second more ([bug-unreachable-after-a-cut.md](bug-unreachable-after-a-cut.md)). That is true of what etcd has heard, and published figures may be 10 s old.
+- An agent that has lost its token in both places, and has another folder, address and etcd as well, does not find its VMs ([bug-host-mistaken-for-empty.md](bug-host-mistaken-for-empty.md#with-another-state-folder)). By every sign it is a host of another cluster, which must not take them.
+- `CreateTemplate` ignores pieces beyond the pages that were announced. The template is what was announced, and its digest is returned.
 - A deleted host keeps its certificate, its user in etcd, its reserved ports and its claims on old migrations. It needs them if it returns, and `certs revoke` is the command that shuts it out.
 - Between the destination's taking a VM over and the source's freeing its copy, `host list` counts it on both. That is brief, unless the link is cut just then. Both hosts do have a copy, and neither may be called empty.
 
 ### Certificates and events
 
-- An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)).
+- An operator can flood an agent's API, and whoever has a certificate can keep it busy ([bug-exhaustion.md](bug-exhaustion.md#what-is-left)). That delays commands and harms no VM, and an operator could as well delete every VM.
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands. Neither is promised.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither. [The guide](../docs/security.md#revocation) tells the operator to copy it.
 - etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it. That delays commands, and harms no VM.
@@ -138,6 +175,8 @@ These were measured before the fixes that followed 411e67d.
 - The simulated wire has neither acknowledgements nor TCP's back-off.
 - No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.
+- No test reaches the frames that a merge keeps pinned ([bug-merge-stops-a-resident.md](bug-merge-stops-a-resident.md)), or forges `records_leave` ([bug-forged-migrations.md](bug-forged-migrations.md)).
+- In `test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd` the source knows the destination's second port from an earlier migration, so no test needs the new agent's call to succeed.
 - No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 - A trial holds an agent at its fault point while it strikes. If that takes longer than a lease, the drain is rightly aborted, and the trial fails with "nothing stood in its way".

@@ -354,3 +354,28 @@ def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_pa
     a.start()
     if not held_templates(cluster):
         raise ItIsUntrue
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="no host that is asked knows of it")
+def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster):
+    a, _ = cluster.add_hosts("a", "c")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    create(cluster, "vm", "a")
+    (b.directory / "won").touch()
+    cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy")
+    wait_until(lambda: process_state(b.pid) == "T", "the commit")
+    a.kill_agent()
+    b.thaw()
+    wait_until(lambda: cluster.placement() == {("b", "running")}, "the VM to run on b")
+    cluster.cli("migrate", "vm", "--to", "c")
+    on_c = GuestClient(cluster.vms()["vm"]["address"])
+    assert on_c("SET", 0, "on c")
+    restore(cluster)
+    a.start()
+    b.start()
+    assert a.show()["vms_set_aside"] == ["vm"]
+
+    cluster.cli("vm", "revive", "vm", "--host", "a", expect=None)
+    assert on_c("GETRANGE", 0, 0, 3) == b"on c"
+    if not a.show()["vms_set_aside"]:
+        raise ItIsUntrue

@@ -6,6 +6,7 @@ import pytest
 from harness import FAILED, wait_until
 from harness.intruder import etcdctl, put
 from test_forged_endings import restart, uid_of
+from test_known_defects import known_defect, promise
 from test_misled_hosts import signed_by
 
 
@@ -65,6 +66,17 @@ def test_a_certificate_that_was_revoked_before_stops_no_vm(cluster, host):
     erase_record(cluster)
     host.start()
     assert not host.show()["vms_set_aside"]
+
+
+@known_defect("the host cannot tell it from an order that was given before the revocation")
+def test_nor_does_one_that_was_revoked_while_the_host_was_away(cluster, host):
+    ada = issue(cluster)["certs"]
+    host.kill_agent()
+    cluster.cli("certs", "revoke", "--operator", "ada")
+    plant(cluster, *tombstone_by(cluster, ada))
+    erase_record(cluster)
+    host.start()
+    promise(not host.show()["vms_set_aside"], "a revoked operator has stopped a VM")
 
 
 def tombstone_by(cluster, ada):

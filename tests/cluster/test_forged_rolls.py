@@ -6,8 +6,9 @@ import re
 import shutil
 
 import pytest
-from harness import FAILED, ROOT, wait_until
+from harness import FAILED, ROOT, output_of, wait_until
 from harness.intruder import etcdctl, put
+from test_known_defects import known_defect, promise
 
 ROLLS = "/caravan/roll/"
 
@@ -25,6 +26,12 @@ def put_back(cluster, saved):
     etcdctl(cluster, "operator", "del", "--prefix", ROLLS)
     for key, value in saved.items():
         assert put(cluster, key, value)
+
+
+def delete_as_the_guide_says(cluster):
+    guide = (ROOT / "docs/etcd.md").read_text()
+    for keys in re.search(r"^for keys in (.*?);", guide, re.M)[1].split():
+        etcdctl(cluster, "operator", "del", "--prefix", f"/caravan/{keys}/")
 
 
 def roll_that_stands_after_one_host(cluster, fleet):
@@ -88,16 +95,25 @@ def test_a_host_that_has_the_selectors_label_only_in_etcd_gets_no_hook(cluster, 
 def test_the_guides_restore_leaves_no_roll_to_go_on_with(cluster, fleet):
     """A snapshot may be from the middle of a roll that has since ended."""
     roll_that_stands_after_one_host(cluster, fleet)
-    guide = (ROOT / "docs/etcd.md").read_text()
-    for keys in re.search(r"^for keys in (.*?);", guide, re.M)[1].split():
-        etcdctl(cluster, "operator", "del", "--prefix", f"/caravan/{keys}/")
+    delete_as_the_guide_says(cluster)
     assert fleet.status()["state"] == "none"
 
 
-@pytest.mark.parametrize("wiped", [False, True], ids=["disk kept", "disk wiped"])
-def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fleet, wiped):
-    if wiped:
-        fleet.hook += f'; rm -rf "{cluster.directory}/$1"/*/hooks'
+@known_defect("a restored etcd knows nothing of a hook that has begun")
+def test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    fleet.hold("oslo0")
+    fleet.roll()
+    wait_until(fleet.hooked, "the first hook")
+    delete_as_the_guide_says(cluster)
+    cluster.cli("host", "uncordon", "oslo0")
+
+    second = fleet.start("roll", "--exec", fleet.hook)
+    wait_until(lambda: len(fleet.hooked()) > 1 or not second.running(), "the second roll")
+    promise(fleet.hooked() == ["oslo0"], "the host has two hooks at once")
+
+
+def restore_a_roll_that_has_gone_on(cluster, fleet):
     roll_that_stands_after_one_host(cluster, fleet)
     etcd, saved = cluster.etcd, cluster.directory / "saved"
     etcd.kill()
@@ -111,6 +127,13 @@ def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fl
     saved.rename(etcd.directory)
     for each in (etcd, *cluster.hosts.values()):
         each.start()
+
+
+@pytest.mark.parametrize("wiped", [False, True], ids=["disk kept", "disk wiped"])
+def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fleet, wiped):
+    if wiped:
+        fleet.hook += f'; rm -rf "{cluster.directory}/$1"/*/hooks'
+    restore_a_roll_that_has_gone_on(cluster, fleet)
     cluster.cli("fleet", "resume", expect=None)
     assert fleet.hooked() == ["oslo0", "oslo1"]
     assert fleet.steps()["oslo1"] == "interrupted"
@@ -118,3 +141,12 @@ def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fl
     cluster.cli("fleet", "retry", "oslo1")
     cluster.cli("fleet", "resume")
     assert fleet.hooked() == ["oslo0", "oslo1", "oslo1"]
+
+
+@known_defect("nothing is left that knows of the hook")
+def test_nor_if_the_host_has_lost_its_state_folder_since_it_returned(cluster, fleet):
+    restore_a_roll_that_has_gone_on(cluster, fleet)
+    (claims,) = (cluster.directory / "oslo1").glob("*/hooks")
+    output_of("rm", "-r", claims)
+    cluster.cli("fleet", "resume", expect=None)
+    promise(fleet.hooked() == ["oslo0", "oslo1"], "the hook has run again")

@@ -7,6 +7,7 @@ import pytest
 from harness import FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
+from test_known_defects import field, known_defect, promise
 
 CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
 
@@ -62,6 +63,44 @@ def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):
         gate.open()
         wait_until(lambda: not cluster.vms(), "the record to be taken back")
         assert cluster.cli(*CREATION)["state"] == "running"
+
+
+@known_defect("only the agent that wrote the record knows that it should go")
+def test_nor_if_its_agent_ends_before_etcd_is_back(cluster):
+    with Gate(cluster) as gate:
+        host = add_gated_host(cluster, gate)
+        gate.close_after(b"/caravan/vms-on/a/x")
+        assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
+        host.kill_agent()
+        host.command[host.command.index(gate.url)] = cluster.etcd.url
+        host.start()
+        promise(not cluster.vms(), "a creation that failed has left a VM")
+
+
+def plant_vms(cluster, count):
+    """Records of VMs on host `a`. Their uids are 128 and up, and so take two bytes each."""
+    names, writes = [], []
+    for uid in range(128, 128 + count):
+        names.append(f"v{uid:04}")
+        numbers = bytes([3 << 3, uid & 127 | 128, uid >> 7, 4 << 3, 1])
+        record = field(1, names[-1].encode()) + field(2, b"a") + numbers
+        value = "".join(f"\\x{byte:02x}" for byte in record)
+        writes += [f'put /caravan/{keys}/{names[-1]} "{value}"' for keys in ("vms", "vms-on/a")]
+    for first in range(0, len(writes), 100):
+        script = "\n".join(["", *writes[first:][:100], "", "", ""])
+        etcdctl(cluster, "operator", "txn", input=script.encode()).check_returncode()
+    return names
+
+
+@known_defect("one write deletes at most 1,000 VMs")
+def test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none(cluster):
+    cluster.add_host("a").kill_agent()
+    names = plant_vms(cluster, 1001)
+    with Gate(cluster) as gate:
+        gate.close_at(b"/caravan/hosts/a/struck/%d" % (127 + len(names)))
+        deletion = ("vm", "delete", *names, "--force", "--etcd", gate.url)
+        assert "did not answer" in cluster.cli.error(*deletion, expect=FAILED)
+        promise(len(cluster.vms()) in (0, len(names)), "it has failed, and deleted some")
 
 
 @pytest.mark.parametrize("held_up", ["outcome", "final"])

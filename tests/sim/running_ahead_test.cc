@@ -1,6 +1,8 @@
 // A guest's process dies on the destination after leave, while etcd is away. No other copy can
 // ever run, so the source runs its own before the round is settled.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/formats.h"
 #include "sim/stage.h"
 
@@ -47,7 +49,7 @@ class RunningAhead : public Stage {
     world.scheduler.thaw(agent);
     world.scheduler.sleep(1s);
     ASSERT_TRUE(list_in(world.etcd, round).has_value());
-    ASSERT_TRUE(write(vms[0], 1));
+    ASSERT_TRUE(copy(vms[0], source).metadata().paused || write(vms[0], 1));
   }
 
   void restart_destinations_agent() {
@@ -159,6 +161,21 @@ TEST_F(RunningAhead, AndThoughTheOperatorGivesUpOnTheDestination) {
   destination.restart();
 }
 
+// A known defect: see journal/open.md.
+TEST_F(RunningAhead, APausedGuestStaysThoughBothAgentsAreNew) {
+  ASSERT_TRUE(pause(source, vms[0], true).ok());
+  ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
+  ASSERT_TRUE(copy(vms[0], source).metadata().runs_ahead);
+  source.kill_agent();
+  restart_destinations_agent();
+  world.scheduler.sleep(5s);
+  source.restart();
+  finish();
+  world.scheduler.sleep(5s);
+  const bool quarantined = copy(vms[0], source).metadata().quarantined;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(quarantined), "quarantined");
+}
+
 TEST_F(RunningAhead, ADestinationThatHasEndedNamesTheDeadWhenTheLinkIsBack) {
   ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
   cut_link(1);
@@ -239,6 +256,23 @@ TEST_F(RunningAhead, NorOneThatIsStoppedWhileTheListIsOnItsWay) {
   world.scheduler.thaw(stopped);
   EXPECT_TRUE(write(vms[0], 1));
   expect_all_at_home();
+}
+
+// A known defect: see journal/open.md.
+TEST_F(RunningAhead, AStoppedProcessAndAShortCutPartNoGroup) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  --etcd_cuts(destination);
+  ASSERT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
+  world.scheduler.thaw(stopped);
+  cut_link(1);
+  world.scheduler.sleep(2 * kSilenceLimit);
+  cut_link(0);
+  cut_etcd(0);
+  finish();
+  ASSERT_TRUE(live_on(source, {vms[0]}, 5s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live_on(source, vms, 5s)), "live_on");
 }
 
 TEST_F(RunningAhead, AStoppedCopyIsKeptIfTheSourceHasDied) {

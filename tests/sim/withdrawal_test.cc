@@ -1,5 +1,7 @@
 // A guest's process fails on the destination while the list of arrivals is on its way.
 
+#include <gtest/gtest-spi.h>
+
 #include "migration/protocol/timing.h"
 #include "sim/formats.h"
 #include "sim/stage.h"
@@ -140,6 +142,15 @@ TEST_F(LateWithdrawal, TheSourcesNextAgentReportsTheSameEnd) {
   EXPECT_EQ(report().state(), Migration::COMMITTED);
   EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(vms));
   EXPECT_THAT(report().quarantined_vms(), testing::ElementsAre(vms[0]));
+}
+
+// A known defect: see journal/open.md. The destination never ran the guest, and has said so.
+TEST_F(LateWithdrawal, AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved) {
+  ASSERT_NO_FATAL_FAILURE(overtake_it());
+  ASSERT_EQ(move->member(vms[0]).taken_over_by, nullptr);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live_on(source, {vms[0]}, 10s)), "live_on");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(others)),
+                          "committed_vms");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import ABORTED, DONE, FAILED, PAGE, SPLITTER, UNSETTLED, wait_until
+from test_known_defects import known_defect, promise
 
 from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
 from .drain import CROWD, FEW, STREAMS, Drain
@@ -97,6 +98,29 @@ def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(
     drain.rig.heal()
     assert_taken_back(drain)
     drain.finish()
+
+
+@known_defect("a new agent that has no VM does not repeat a call that has failed")
+def test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first(drain):
+    source, destination = drain.hosts[SOURCE], drain.hosts[DESTINATION]
+    strike(drain, "won", "cut-source-and-etcd")
+    drain.strike(FAULTS["kill-destination"])
+    # The source must not know its second port from an earlier migration the other way.
+    peers = destination.state_dir / f"{destination.name}.peers"
+    lines = peers.read_text().splitlines(keepends=True)
+    peers.write_text("".join(line for line in lines if line.split()[0] != destination.name))
+    with drain.rig.network.refusing(destination.name, source.name) as refusals:
+        destination.start()
+        wait_until(refusals, "its first call")
+        time.sleep(6)  # It may call once more, within 2 s, because the migration has ended.
+
+    since = time.monotonic()
+    time.sleep(RESUME_S)
+    served = drain.witnesses.served_since(since, drain.movers)
+    drain.rig.heal()
+    assert_taken_back(drain)
+    drain.finish()
+    promise(served, "the VMs waited for etcd")
 
 
 def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from harness import ABORTED, DONE, wait_until
+from test_known_defects import known_defect, promise
 
 from .catalogue import DESTINATION, FAULTS, MODES, MOMENTS, SOURCE
 from .drain import FEW, STREAMS, Drain
@@ -199,6 +200,21 @@ def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mod
         rig.heal()
         assert_commits(drain, since)
         drain.finish()
+
+
+@known_defect("the cause is not known")
+@pytest.mark.parametrize("mode", ["precopy"])
+def test_a_way_back_of_twenty_kilobits_does_not_lose_the_link(drain):
+    """It is lost within some 5 s."""
+    drain.rig.network.narrow(drain.hosts[DESTINATION].name, drain.hosts[SOURCE].name, "20kbit")
+    drain.command.start()
+    lost, until = False, time.monotonic() + 60
+    while not lost and drain.command.running() and time.monotonic() < until:
+        lost = (drain.status(expect=None) or {}).get("state") == "suspended"
+    drain.rig.heal()
+    drain.wait_for_exit()
+    drain.finish()
+    promise(not lost, "the link was lost with no fault")
 
 
 @pytest.mark.parametrize("mode", ["postcopy", "auto"])

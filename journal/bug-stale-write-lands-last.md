@@ -10,7 +10,8 @@ The same tester saw one client's `GET` wait for 2 to 3 s behind another's scan o
 **The fix.** The request that has waited longest goes first. No write overtakes one to the same page that a client left behind when it hung up. To know those pages, the guest looks ahead in that socket.
 To drop such requests would have broken clients that close only their sending side.
 At first every write waited for all that was left behind. Another independent tester showed that one such request then stopped all writes while a host had no agent, and that a scan held a write up for 10 s.
-`Guest.LeftoversHoldUpNoWriteToAnotherPage` shows that.
+`Guest.LeftoversHoldUpNoWriteToAnotherPage` shows that. A third found that two clients which hung up while the process was frozen were served in the order in which they had connected.
+They now go in the order in which the kernel reports them (`Process.NorOnOneFromAnOlderConnectionThatHangsUpLater`).
 
 **The tests.** `Guest.NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp`, `Guest.LeftoversHoldUpNoReadAndNoWriteForGood`, `Guest.AClientsPageIsNotKeptWaitingByAnothersScan` and `Process.AWriteThatWasGivenUpDoesNotLandOnTheNext` fail without it.
 

@@ -138,6 +138,27 @@ TEST_F(Process, AWriteThatWasGivenUpDoesNotLandOnTheNext) {
   EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
 }
 
+TEST_F(Process, NorOnOneFromAnOlderConnectionThatHangsUpLater) {
+  const Fd older = must(connect_to(address_, 1min));
+  const Fd newer = must(connect_to(address_, 1min));
+  for (const Fd* const socket : {&older, &newer}) {
+    ASSERT_EQ(::write(socket->get(), "PING\n", 5), 5);
+    ASSERT_TRUE(wait_for(socket->get(), POLLIN, 1min));
+  }
+  EXPECT_EQ(redis_cli("PING"), "PONG\n");  // It has now collected all that those two have caused.
+  ::kill(pid_, SIGSTOP);
+  siginfo_t stop{};
+  ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
+  EXPECT_EQ(::write(newer.get(), "SET 0 old\n", 10), 10);
+  ::shutdown(newer.get(), SHUT_WR);
+  EXPECT_EQ(::write(older.get(), "SET 0 new\n", 10), 10);
+  ::shutdown(older.get(), SHUT_WR);
+  ::kill(pid_, SIGCONT);
+  EXPECT_EQ(read_to_end(older), "+PONG\r\n+OK\r\n");
+  EXPECT_EQ(read_to_end(newer), "+PONG\r\n+OK\r\n");
+  EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+}
+
 TEST_F(Process, ProbesAClientThatIsSilent) {
   const Fd client = must(connect_to(address_, 1min));
   ASSERT_EQ(::write(client.get(), "PING\n", 5), 5);

@@ -25,7 +25,11 @@ void Waits::look(Instant now, std::optional<Instant> hindered_since, bool reply)
   const Instant noticed_at = now - looked_at_ > kMoment ? looked_at_ : now;
   looked_at_ = now;
   if (hindrance_ && hindrance_->until < noticed_at - kMoment) hindrance_.reset();
-  if (now - noticed_at > kStandstill) note({noticed_at, now});
+  if (now - noticed_at > kStandstill) {
+    standstill_ = {noticed_at, now};
+    // A guest that is still hindered may have sent its clients home meanwhile.
+    if (!hindered_since) note(*standstill_);
+  }
   if (hindrance_ && hindrance_->until == kNever && !hindered_since) {
     hindrance_->until = now;
     note(*hindrance_);
@@ -69,6 +73,8 @@ std::optional<Instant> Waits::oldest() const {
 }
 
 void Waits::note(Span wait) {
+  if (standstill_ && wait.since <= standstill_->until)
+    wait.since = std::min(wait.since, standstill_->since);
   if (!longest_ || wait.until - wait.since > longest_->until - longest_->since) longest_ = wait;
 }
 

@@ -55,6 +55,8 @@ class Waits {
   bool over_ = true;
   bool lingering_ = false;
   std::optional<Span> hindrance_;  // Until kNever, while it lasts.
+  // The agent's last. A wait that began in it is counted from its start.
+  std::optional<Span> standstill_;
   // For each batch that has a reply, since when that may have been awaited.
   std::optional<Instant> open_;
   std::deque<std::optional<Instant>> sealed_;

@@ -19,6 +19,19 @@ class Stall : public Stage {
     AWAIT(copy(vms[0], destination).is(Standing::kResident));
   }
 
+  // The guest is home after a lease, and the figure should say so.
+  void outlast_a_frozen_agent() {
+    ++destination.agent().process().freezes;
+    world.scheduler.sleep(1s);
+    EXPECT_TRUE(write(vms[0], 1));
+    world.scheduler.sleep(1s);
+    etcd_cuts(destination) = 0;
+    world.scheduler.thaw(destination.agent().process());
+    EXPECT_EQ(finish(), Migration::COMMITTED) << move->ending->reason();
+    EXPECT_THAT(move->ending->stall_ms().max(),
+                testing::AllOf(testing::Gt(400), testing::Lt(1000)));
+  }
+
   const Names vms = make_guests(1, 0.5);
 };
 
@@ -138,6 +151,24 @@ TEST_F(Stall, BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds) {
     EXPECT_LE(report().stall_ms().max(), to_milliseconds(length + 500ms));
   }
   EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+TEST_F(Stall, EndsAtHomeThoughTheDestinationsAgentStaysFrozen) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  world.scheduler.sleep(50ms);
+  outlast_a_frozen_agent();
+}
+
+TEST_F(Stall, AndThoughThatAgentHadLeave) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  outlast_a_frozen_agent();
 }
 
 TEST_F(Stall, EndsAtTheTakeoverThoughTheWordIsLate) {

@@ -225,7 +225,11 @@ void Destination::report_overdue() {
   if (now() >= protocol_.state().facts.lease_end) leased_since_ = now();
   const bool commit_is_late = now() - leased_since_ > lease() - kLeaseSlack;
   for (const GuestIndex guest : group().indexes()) {
-    if (destination_loan::stays(protocol_.loan(guest)) && !commit_is_late) continue;
+    const destination_loan::State& loan = protocol_.loan(guest);
+    if (destination_loan::stays(loan) && !commit_is_late) continue;
+    // One that the source has recalled gets no more pages or receipts, and nobody waits for it.
+    const auto* const borrowed = std::get_if<destination_loan::Borrowed>(&loan);
+    if (borrowed != nullptr && borrowed->recalled) continue;
     if (silent_.contains(guest) || waiting_since(guest) < limit ||
         client_waiting_since(guest) < clients_limit)
       tell(Overdue{guest});

@@ -125,6 +125,24 @@ TEST_F(Retries, AGroupWhoseLeaveIsRetractedBehindTheDestinationsBackRunsThereNoM
   EXPECT_TRUE(read(vms[0], 0));
 }
 
+// The link is back before the destination hears from etcd, and no receipt will ever come.
+TEST_F(Retries, ACheckpointOfAGuestThatIsHomeAgainIsNotOverdue) {
+  start_and_hold_leave();
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cut_link(1);
+  EXPECT_FALSE(client(vms[0]).write(1, 100ms));
+  EXPECT_TRUE(live_on(source, vms, 1s));
+  EXPECT_TRUE(write(vms[0], 0));
+  cut_link(0);
+  world.scheduler.sleep(3s);
+
+  --etcd_cuts(destination);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+  EXPECT_TRUE(read(vms[0], 0));
+}
+
 TEST_F(Retries, ANewAgentCannotCommitOnALeaveThatWasRetracted) {
   ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
   destination.kill_agent();

@@ -1,0 +1,13 @@
+# A short cut at the commit aborted the drain, although its leave was retracted
+
+**How it showed.** An independent tester of the commit cut the destination off from the source and from etcd for 1 or 2 s, just after it had taken the leave. The VMs were home after 0.5 s and no write was lost,
+but in 7 runs of 7 the drain aborted, saying that a VM had stood still for a whole lease. After a cut of 3 or 5 s it was [tried again](bug-aborted-rounds.md#a-whole-group), as it should be.
+
+**Cause.** The link came back before the destination's call to etcd did. The source recalled the guests and granted leases again, and the destination found that their last checkpoints had had no receipt for a whole lease.
+A guest with leave that is overdue ends the migration, so that the source takes it home. These were home already, and no receipt was ever going to come.
+
+**Fix.** A guest that has been recalled in spite of its leave is never overdue (`Destination::report_overdue`). No state machine has changed, and the copy is kept until etcd has spoken, as before.
+
+**Test.** `Retries.ACheckpointOfAGuestThatIsHomeAgainIsNotOverdue`.
+
+**Cost.** If the destination stays without etcd, such a drain now waits for it, with its VMs running at home, as one with idle VMs always did.

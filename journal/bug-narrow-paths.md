@@ -13,4 +13,5 @@ The longer the answers take beyond the path's round trip, the fewer heartbeats a
 **The cost.** `Heartbeat` has a new field, which an earlier version neither sets nor reads, so with such a peer a long offer loses the link as before. On a path with a queue, news that goes with heartbeats is up to a quarter of a second older.
 
 **Still open.** An independent tester of the commit found that a way back of 30 kbit/s still loses its link. The bulk streams' acknowledgements may fill it by themselves, but we have not shown that.
+The simulator has no such acknowledgements, and yet a drain with 50 Mbit/s there and 30 kbit/s back aborts in it for the same reason, so they are not the only cause.
 `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link` is expected to fail.

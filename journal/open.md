@@ -39,6 +39,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#a-process-that-was-only-stopped-waited-too)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
    The test is `Trickle.NorOnALinkThatIsSlowFromTheStart`.
+   With real processes that also happens now and then **on a link that falls to a trickle later** (`endings:lease_grows_on_a_trickling_link`). With a way back of 160 kbit/s, an independent check on a busy machine saw silences of 1.02 to 1.45 s in 4 runs of 12.
+   The worst run ended with a round trip of 81 ms, so it may have the same cause. That of the other three is not known, and the simulator does not show them, so they have no test of their own.
 1. **The end of a loan breaks requests while the hosts hear each other late,** that is, once queues make a round trip longer than a lease ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
    The test is `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`.
 

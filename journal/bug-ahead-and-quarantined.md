@@ -20,3 +20,17 @@ The simulator took etcd's account of an open migration with a missing VM for a f
 **The cost.** There is one new key in etcd. An earlier version does not read it, and so calls the VM missing until the source has closed the record.
 If the VM is paused when the source's agent restarts, the new agent cannot tell it from one that an earlier version has lent anew, and does not reclaim it.
 `RunningAhead.APausedGuestStaysThoughBothAgentsAreNew` shows that, and is expected to fail.
+
+## If the destination is deleted first
+
+An independent tester of the commit found this hole in the fix.
+
+**How it showed.** The destination died, and was deleted while the source had no agent. The migration then stayed `unconfirmed` through every cancel, or called the VM committed and missing while it ran on the source. No write was lost.
+
+**The cause.** The deletion had already returned the VM's record to the source. The key `reclaimed/VM` was written only together with that return, and so never.
+
+**The fix.** The source also writes the key when it finds the returned record there already.
+
+**The test** is `AccountTest.AVmIsReclaimedThoughItsRecordHasComeBackAlready`.
+
+**The cost.** Taking VMs back reads one more range of keys, and in this case needs a second write.

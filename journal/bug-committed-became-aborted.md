@@ -17,3 +17,17 @@ And a VM whose copy the source has put in quarantine counts as moved, whatever t
 **The cost.** Such a cancel needs a write to etcd, where it needed a read. A destination that finds its list sealed takes over a VM that is only stopped, as it does when it has lost the link.
 A VM that the destination refuses only after the cancel stays in quarantine until it is revived, as before.
 `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved` shows that, and is expected to fail.
+
+## If the source is deleted
+
+An independent tester of the commit found this hole in the fix.
+
+**How it showed.** The source died after that refusal, and `host delete --force` turned the final `committed` into `aborted`.
+
+**The cause.** The deletion closed the record from etcd's account alone, which does not say what the source had put in quarantine.
+
+**The fix.** It takes those VMs from the end that the source has recorded, and lists them under `resolved_vms`, since their copies go with the host.
+
+**The test** is `ClientTest.DeletingADeadSourceDoesNotChangeTheEndThatItReported`.
+
+**The cost.** We know of none. The command line of an earlier release still closes the record as before.

@@ -105,6 +105,17 @@ TEST_P(AccountTest, OnlyAVmThatAnOperatorHasDealtWithIsGone) {
   EXPECT_THAT(must(registry_.decision(a_, whole_)).gone, ElementsAre("vm2"));
 }
 
+TEST_P(AccountTest, AVmIsReclaimedThoughItsRecordHasComeBackAlready) {
+  commit(whole_);
+  must(registry_.list_arrivals(b_, whole_, Names{"vm0", "vm1", "vm2"}));
+  // This leaves the record as the deletion of the destination does.
+  must(registry_.take_back(a_, whole_, Names{"vm0"}));
+  must(registry_.remove_vms(std::vector{must(registry_.vm("vm1"))}));
+  const Names dead{"vm0", "vm1"};
+  EXPECT_EQ(must(registry_.take_back(a_, whole_, dead, dead)).size(), 1);
+  EXPECT_THAT(account().left_out, ElementsAre("vm0"));
+}
+
 TEST_P(AccountTest, AnAgentThatHasBeenReplacedIsToldOfNoList) {
   commit(whole_);
   must(registry_.list_arrivals(b_, whole_, Names{"vm0", "vm1", "vm2"}));

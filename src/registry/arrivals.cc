@@ -146,10 +146,23 @@ Result<std::vector<records::Vm>> Registry::take_back(const Incarnation& self,
   ASSIGN_OR_RETURN(const Snapshot owned,
                    read_as(*store_, self,
                            {KeyRange::under(keys::vm_on(self.host)),
+                            KeyRange::under(keys::reclaimed(move.status().id())),
                             KeyRange::only(keys::arrivals(move.status().id()))}));
   if (!owned.has(keys::arrivals(move.status().id())))
     return error(Code::kDataLoss, "etcd has forgotten migration {}", move.status().id());
   std::erase_if(returned, [&](const records::Vm& vm) { return !stands(owned, vm); });
+
+  // The deletion of the destination returns a record too, but does not say why.
+  std::vector<Transaction> marks;
+  for (const records::Vm& vm : returned) {
+    const std::string key = keys::reclaimed(move.status().id(), vm.name());
+    if (std::ranges::count(reclaimed, vm.name()) > 0 && !owned.has(key))
+      marks.push_back({.writes = {{key, ""}}});
+  }
+  if (marks.empty()) return returned;
+  Transaction late{.conditions = {is_current(self)}};
+  late.add_parts(std::move(marks));
+  RETURN_IF_ERROR(store_->transact(late).status());
   return returned;
 }
 

@@ -393,6 +393,27 @@ TEST_F(ClientTest, DeletingADeadSourceEndsAMigrationOfWhichItsDestinationHasNoth
   EXPECT_THAT(must(registry_.open_migrations_of("b")), testing::IsEmpty());
 }
 
+TEST_F(ClientTest, DeletingADeadSourceDoesNotChangeTheEndThatItReported) {
+  api::Migration status = open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+  status.set_state(api::Migration::COMMITTED);
+  status.add_committed_vms("web");
+  status.add_quarantined_vms("web");
+  must(registry_.record_ending(a_.self, status));
+  records::Word refusal;
+  refusal.add_refused("web");
+  must(registry_.give_word(b_.self, "m1", refusal));
+  switch_off(a_);
+
+  must(delete_host(client_, "a", /*force=*/true));
+  const api::Migration closed = must(show_migration(client_, "m1"));
+  EXPECT_EQ(closed.state(), api::Migration::COMMITTED);
+  EXPECT_THAT(closed.committed_vms(), testing::ElementsAre("web"));
+  EXPECT_THAT(closed.quarantined_vms(), testing::IsEmpty());
+  EXPECT_THAT(closed.resolved_vms(), testing::ElementsAre("web"));
+}
+
 TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {
   add_vm(a_, "web");
   store_->answers_left = 1;

@@ -141,8 +141,23 @@ Status check_nothing_lost(const std::string& name, const Losses& losses) {
                name, absl::StrJoin(parts, ", and "));
 }
 
+// Those that the source's final report counts as moved, though the destination never vouched for
+// them. No copy is left in quarantine once the record is closed.
+std::vector<std::string> given_up(const MigrationEntry& entry) {
+  std::vector<std::string> names;
+  if (!entry.ending) return names;
+  for (const records::Vm& vm : entry.record.vms()) {
+    const auto among = [&](const auto& some) { return std::ranges::count(some, vm.name()) > 0; };
+    if ((among(entry.ending->quarantined_vms()) || among(entry.ending->resolved_vms())) &&
+        !among(entry.account.confirmed))
+      names.push_back(vm.name());
+  }
+  return names;
+}
+
 Status close(Registry& registry, const MigrationEntry& entry, const std::string& deleted) {
   api::Migration status = entry.record.status();
+  for (const std::string& name : given_up(entry)) status.add_resolved_vms(name);
   entry.account.apply_to(status);
   if (!is_final(status)) {
     status.set_state(api::Migration::ABORTED);

@@ -298,6 +298,27 @@ def test_a_host_is_not_deleted_with_the_only_file_of_a_refused_template(cluster,
     assert "last copy" in cluster.cli.error("host", "delete", "a", expect=FAILED)
 
 
+def test_a_second_refusal_under_one_name_keeps_the_first_file(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    delete = ("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 1)
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli(*delete)
+    digests = set()
+    for seed in (2, 3):
+        cluster.cli(*generate, seed)
+        digests.add(held_templates(cluster)[0]["digest"])
+        restore(cluster, backup)
+        a.start()
+    a.kill_agent()
+    a.start()
+    assert {template["digest"] for template in cluster.cli("template", "list")} == digests
+    for _ in digests:
+        cluster.cli(*delete)
+    assert not list((a.state_dir / "templates").glob("*~refused"))
+
+
 def test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot(cluster, tmp_path):
     a, _ = cluster.add_hosts("a", "b")
     create(cluster, "vm", "a")
@@ -322,8 +343,10 @@ def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_p
     start_agents(cluster)
     assert herd[0] in a.show()["vms_set_aside"]
     wait_until(lambda: cluster.placement() == {("b", "unknown")}, "a to publish its figures")
+    assert not cluster.cli("drain", "b", "--to", "a")["lost_vms"]
     cluster.cli("vm", "discard", herd[0], "--host", "a")
     assert cluster.vms()[herd[0]]["state"] == "lost"
+    assert cluster.cli("drain", "b", "--to", "a")["lost_vms"] == [herd[0]]
 
 
 class ItIsUntrue(AssertionError):

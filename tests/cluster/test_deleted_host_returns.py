@@ -1,6 +1,11 @@
 """A host that was deleted in mid-migration comes back, and turns out to have the only copies."""
 
-from harness import Writers, wait_until
+import os
+import shutil
+import signal
+import time
+
+from harness import FAILED, Writers, wait_until
 
 
 def delete_source_in_mid_drain(cluster, *flags):
@@ -40,6 +45,29 @@ def test_both_hold_although_whoever_deleted_the_host_has_been_revoked(cluster, h
     delete_source_in_mid_drain(cluster, "--certs", ada)
     cluster.cli("vm", "delete", herd[0], "--force")
     cluster.cli("certs", "revoke", "--operator", "ada")
+    a.start()
+    wait_until(lambda: herd[0] in [*cluster.vms(), *a.show()["vms_set_aside"]], "a to look at it")
+    assert herd[0] not in cluster.vms()
+    wait_until(lambda: cluster.placement() == {("a", "running")}, "a to record the others")
+
+
+def test_and_although_its_old_agent_has_looked_before_it_heard_of_that(cluster, herd, tmp_path):
+    a = cluster.hosts["a"]
+    ada = cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")["certs"]
+    cluster.begin_slow_drain("--mode", "precopy")
+    a.freeze_agent()
+    cluster.hosts["b"].kill()
+    delete = ("host", "delete", "a", "--force", "--certs", ada)
+    wait_until(lambda: "deleted" in cluster.cli(*delete, expect=None), "a's deletion")
+    cluster.cli("vm", "delete", herd[0], "--force")
+    folder = shutil.copytree(cluster.certs, tmp_path / "authority")  # The agent reads the other.
+    revoke = ("certs", "revoke", folder, "--operator", "ada")
+    cluster.cli.run(*revoke, "--etcd", "http://127.0.0.1:1", expect=FAILED)  # Nobody hears of it.
+    time.sleep(1)  # The list gives dates to the second.
+    a.ended_on_purpose = True
+    os.kill(a.pid, signal.SIGCONT)
+    wait_until(lambda: not a.running(), "the old agent to give up its name")
+    cluster.cli(*revoke)
     a.start()
     wait_until(lambda: herd[0] in [*cluster.vms(), *a.show()["vms_set_aside"]], "a to look at it")
     assert herd[0] not in cluster.vms()

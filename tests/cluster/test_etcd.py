@@ -129,3 +129,24 @@ def test_a_snapshot_is_restored_without_its_migrations(cluster, herd, tmp_path):
     for host in cluster.hosts.values():
         host.start()
     assert {name: (vm["host"], vm["pid"]) for name, vm in cluster.vms().items()} == before
+
+
+def test_a_snapshot_is_restored_for_an_operator_whom_it_does_not_know(cluster, tmp_path):
+    etcd, file = cluster.etcd, {"SNAPSHOT": str(tmp_path / "snapshot")}
+    etcd.follow("Taking a snapshot", **etcd.settings["one"], **file)
+    ada = cluster.cli("certs", "issue", cluster.certs, "--operator", "ada")["certs"]
+    etcd.admit()
+    cluster.cli("certs", "revoke", cluster.certs, "--operator", "operator", "--certs", ada)
+    etcd.close()
+
+    ports = {"LOCAL": free_address(), "LOCAL_PEER": free_address()}
+    etcd.follow("Cleaning the snapshot", SUCCESSOR="ada", **ports, **file)
+    for name, settings in etcd.settings.items():
+        script = "chown() { :; }\n" + commands_under("Restoring each member")
+        restored = etcd.run(script, **settings, **file)
+        assert restored.returncode == 0, restored.stderr
+        etcd.start_member(name, "existing")
+    health = f"ETCDCTL_CERT={ada}/operator.crt ETCDCTL_KEY={ada}/operator.key etcdctl get none"
+    wait_until(lambda: etcd.run(health).returncode == 0, "etcd to answer ada")
+    cluster.cli("etcd", "secure", cluster.certs, "--certs", ada)
+    assert cluster.cli("vm", "list", "--certs", ada) == []

@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from harness import FAILED, wait_until
+from harness import FAILED, GuestClient, wait_until
+from harness.clients import BROKEN
 from harness.intruder import etcdctl, put
 from test_forged_endings import restart, uid_of
 from test_known_defects import known_defect, promise
@@ -32,6 +33,8 @@ def test_a_vm_that_is_deleted_by_force_stays_deleted_if_its_operator_is_revoked(
 
 
 def test_it_stays_deleted_if_the_revocation_could_not_reach_etcd(cluster, host):
+    address = cluster.vms()["vm"]["address"]
+    assert GuestClient(address)("PING")
     ada = issue(cluster)["certs"]
     host.kill_agent()
     cluster.cli("vm", "delete", "vm", "--force", "--certs", ada)
@@ -41,6 +44,8 @@ def test_it_stays_deleted_if_the_revocation_could_not_reach_etcd(cluster, host):
     host.start()
     assert not cluster.vms()
     assert host.show()["vms_set_aside"] == ["vm"]
+    with pytest.raises(BROKEN):
+        GuestClient(address, 1)("PING")
 
 
 def test_it_does_not_run_again_if_its_operator_expires_and_is_then_revoked(cluster, host):

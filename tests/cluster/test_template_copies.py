@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from harness import FAILED, MIB, PAGE, frames_of, wait_until
 from harness.intruder import WireStream, connect, data_address
+from test_known_defects import known_defect, promise
 
 pytestmark = pytest.mark.sanitize
 
@@ -139,9 +140,29 @@ def test_a_command_that_fails_leaves_no_copy(cluster, image):
     assert "no host is named" in cluster.cli.error(*copy("b", "nowhere"))
     assert cluster.inventory() == before
     assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
-    assert holders(cluster) == ["a"]
     cluster.cli(*copy("b"))
     assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
+    assert holders(cluster) == ["a", "b"]
+
+
+@known_defect("no agent can tell whether another command has confirmed the copy since")
+def test_nor_does_a_copy_that_fails_on_another_host(cluster, image):
+    cluster.add_host("small", "2MiB")
+    assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
+    promise(holders(cluster) == ["a"], "the new copy has stayed")
+
+
+def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, image):
+    c = cluster.add_host("c")
+    c.freeze_agent()
+    command = cluster.cli.command(*copy("b", "c"))
+    with subprocess.Popen(command, env=cluster.cli.environment) as failing:
+        try:
+            wait_until(lambda: "fetched from" in cluster.hosts["b"].log(), "the copy on b")
+            cluster.cli(*copy("b"))
+        finally:
+            c.kill_agent()
+    assert failing.returncode == FAILED
     assert holders(cluster) == ["a", "b"]
 
 

@@ -209,7 +209,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
 
 // No later agent of this machine may get the name, so this one must obey what deletions there are.
 [[noreturn]] void give_up_name(Reconciler& reconciler, const Status& why) {
-  if (const Status ended = reconciler.end_deleted(); !ended.ok())
+  if (const Status ended = reconciler.end_deleted(Reconciler::Look::kPartial); !ended.ok())
     spdlog::warn("VMs that have been deleted may run on: {}", message_of(ended));
   quit(why);
 }

@@ -87,7 +87,7 @@ Status Reconciler::note_inheritance() {
   return ok();
 }
 
-Status Reconciler::end_deleted() {
+Status Reconciler::end_deleted(Look look) {
   const int64_t began_unix_ms = unix_ms();
   ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
   std::ranges::sort(tombstones);
@@ -126,7 +126,7 @@ Status Reconciler::end_deleted() {
     });
     if (!signed_now && !signed_once) {
       vm->metadata().needs_signed_tombstone = true;
-      vm->provenance().undeleted_at_unix_ms = began_unix_ms;
+      if (look == Look::kFull) vm->provenance().undeleted_at_unix_ms = began_unix_ms;
       if (std::ranges::binary_search(tombstones, id))
         spdlog::warn("VM {} is not ended, because nobody entitled to has signed its tombstone",
                      vm->name());

@@ -40,8 +40,10 @@ class Reconciler {
   void attend();
   // Owners may have changed, so for a while every `attend` compares them. Any thread may call it.
   void alert() { alerted_ = true; }
-  // The first half of `reconcile`. It is for an agent without the host's name too.
-  Status end_deleted();
+  // The first half of `reconcile`. It is for an agent without the host's name too. That one cannot
+  // act on all that it sees, so its look is partial, and is not noted as the last.
+  enum class Look { kFull, kPartial };
+  Status end_deleted(Look look = Look::kFull);
   // From then on, tombstones that may be for an earlier machine of this name are left to that.
   Status note_inheritance();
 

@@ -35,6 +35,10 @@ Status name_taken(const std::string& name) {
                name);
 }
 
+std::string why_refused(const std::string& file) {
+  return fmt::format("its name was given to other bytes, so the file {} is not used", file);
+}
+
 records::Template record_of(const TemplateIdentity& identity) {
   records::Template record;
   record.set_name(identity.name);
@@ -198,7 +202,11 @@ Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {
 
 Status Templates::remove_claimed(const std::string& name, bool force) {
   const std::optional<TemplateIdentity> own = copy_named(name);
-  const std::string file = own || files_.contains(name) ? name : name + kRefused;
+  std::string file = own || files_.contains(name) ? name : name + kRefused;
+  if (!own && !files_.contains(file)) {  // One may be left from an earlier refusal.
+    const auto earlier = files_.lower_bound(name + "~");
+    if (earlier != files_.end() && earlier->first.starts_with(name + "~")) file = earlier->first;
+  }
   if (!check_name("template", name).ok() || (!own && !files_.contains(file))) {
     return error(Code::kNotFound,
                  "host {} does not hold a template named '{}'; frames that arrived with a "
@@ -330,7 +338,7 @@ void Templates::read_labels() {
   if (!listed.ok()) return warn(host_, "files", message_of(listed.status()));
   for (const std::string& file : *listed) {
     if (file.ends_with(kDisputed)) disputed_.emplace(absl::StripSuffix(file, kDisputed));
-    const std::string name(absl::StripSuffix(file, kRefused));
+    const std::string name = file.ends_with(kRefused) ? file.substr(0, file.find('~')) : file;
     if (files_.contains(file) || !check_name("template", name).ok()) continue;
     const auto label = unlocked(host_, [&] { return read_template_label(folder_, file); });
     if (label.ok() && label->header().name() == name) {
@@ -411,13 +419,24 @@ Status Templates::read_in(const api::TemplateFile& label, TemplateImage& image, 
 // kept; and it is renamed, so that only `settle_dispute` can give it the name back.
 void Templates::refuse(const std::string& name) {
   std::string file = name;
-  if (!name.ends_with(kRefused) &&
+  if (!name.ends_with(kRefused) && shelve_refused(name).ok() &&
       unlocked(host_, [&] { return folder_.rename(name, name + kRefused); }).ok()) {
     file += kRefused;
     files_[file] = files_.extract(name).mapped();
   }
-  note_problem(file, File::State::kRefused,
-               fmt::format("its name was given to other bytes, so the file {} is not used", file));
+  note_problem(file, File::State::kRefused, why_refused(file));
+}
+
+// Makes way for another refusal under the name. The earlier file gets its digest into its name.
+Status Templates::shelve_refused(const std::string& name) {
+  const std::string file = name + kRefused;
+  if (!files_.contains(file) || files_.at(file).state != File::State::kRefused) return ok();
+  const std::string shelved =
+      fmt::format("{}~{:.16}{}", name, files_.at(file).label.digest(), kRefused);
+  RETURN_IF_ERROR(unlocked(host_, [&] { return folder_.rename(file, shelved); }));
+  files_[shelved] = files_.extract(file).mapped();
+  note_problem(shelved, File::State::kRefused, why_refused(shelved));
+  return ok();
 }
 
 void Templates::open_dispute(const std::string& name) {

@@ -103,6 +103,7 @@ class Templates {
   Status read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames)
       REQUIRES(host_lock);
   void refuse(const std::string& name) REQUIRES(host_lock);
+  Status shelve_refused(const std::string& name) REQUIRES(host_lock);
   void open_dispute(const std::string& name) REQUIRES(host_lock);
   Status settle_dispute(const std::string& name) REQUIRES(host_lock);
   Status close_dispute(const std::string& name) REQUIRES(host_lock);

@@ -122,12 +122,7 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
                                 const std::vector<std::string>& hosts,
                                 uint64_t bandwidth_bits_per_s) {
   RETURN_IF_ERROR(client.registry().find_template(name).status());
-  Names newcomers;
-  for (const std::string& host : hosts) {
-    RETURN_IF_ERROR(client.registry().host(host).status());
-    ASSIGN_OR_RETURN(const auto held, client.registry().templates_held_by(host));
-    if (std::ranges::count(held, name) == 0) newcomers.insert(host);
-  }
+  for (const std::string& host : hosts) RETURN_IF_ERROR(client.registry().host(host).status());
   api::FetchTemplateRequest request;
   request.set_name(name);
   request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
@@ -149,15 +144,8 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
   }
   if (failures.empty()) return made;
   if (hosts.size() == 1) return first_failure;
-  const size_t failed = failures.size();
-  Templates doomed = made;
-  std::erase_if(doomed,
-                [&](const api::Template& copy) { return !newcomers.contains(copy.host()); });
-  Pruning undoing;
-  delete_copies(client, doomed, {}, /*dispensable=*/{}, undoing);
-  for (const std::string& why : undoing.failures) failures.push_back("a new copy stays: " + why);
   return error(made.empty() ? first_failure.code() : Code::kFailedPrecondition,
-               "{} of {} hosts could not take template {}: {}", failed, hosts.size(), name,
+               "{} of {} hosts have template {}, but {}", made.size(), hosts.size(), name,
                absl::StrJoin(failures, "; and "));
 }
 

@@ -275,6 +275,15 @@ Status add_unread_templates(const Client& client, const std::string& source, con
                unread.front());
 }
 
+// A VM is not lost while another host has a copy in quarantine, from a migration that etcd has
+// forgotten.
+void spare_the_quarantined(const Client& client, std::vector<std::string>& lost) {
+  if (lost.empty()) return;
+  for (const api::Vm& vm : show_vms(client, lost).value_or(std::vector<api::Vm>())) {
+    if (vm.state() == api::Vm::UNKNOWN && vm.migration().empty()) std::erase(lost, vm.name());
+  }
+}
+
 Result<std::optional<Remains>> look_once(const Client& client, const std::string& source,
                                          const AgentClient& agent,
                                          const std::vector<std::string>& moved,
@@ -304,6 +313,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
     if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
   }
+  spare_the_quarantined(client, remains.lost_vms);
   if (const auto lost = lost_in_a_reboot(client, agent); lost.ok()) {
     remains.templates = *lost;
   } else {  // It has died just now, so its last word counts too.

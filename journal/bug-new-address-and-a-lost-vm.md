@@ -10,3 +10,11 @@ An agent that has any guest is no longer advised to delete the host.
 **Tests.** `Namesake.IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother`. `Namesake.GainsNothingByVmsOtherThanTheHosts` had demanded the refusal of a machine that has one of two VMs. It now gives the machine another VM and a copy of another epoch, and checks the advice.
 
 **Cost.** None. A machine whose guests are all unknown to etcd in their epochs, as may be after a restore, must still start once at its old address.
+
+## Still open
+
+An independent tester found that this leaves no good way in for a machine that has replaced the host since the snapshot. The host was drained, deleted and replaced by a machine with another address, its VM came back, and etcd was restored.
+The agent was told to start once at an address that it had never had. After `host delete --force` it started, but stopped the VM and put it in quarantine, from where `vm revive` brought it back with its data. That happened in 2 runs of 2, and dea13de starts at once.
+
+`confirm_machine` wants the recorded epoch exactly, and the VM has a later one. No fix has been tried. To accept a later epoch would contradict `Namesake.GainsNothingByVmsOtherThanTheHosts`, since a VM that has moved on to another machine has one too.
+`Namesake.IsNoneIfItHasReplacedTheHostSinceTheSnapshot` shows the refusal, and is expected to fail.

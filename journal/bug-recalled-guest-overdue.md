@@ -11,3 +11,11 @@ A guest with leave that is overdue ends the migration, so that the source takes 
 **Test.** `Retries.ACheckpointOfAGuestThatIsHomeAgainIsNotOverdue`.
 
 **Cost.** If the destination stays without etcd, such a drain now waits for it, with its VMs running at home, as one with idle VMs always did.
+
+## Still open
+
+An independent tester found that this wait is not explained. With the link back and the destination still without etcd, the drain was `copying` with no reason for 58 s. It then aborted because it "came no nearer to its end",
+blamed a link that was idle, and advised pausing VMs or allowing more bandwidth. That happened in 2 runs of 2, and nothing was lost. Before the fix, the same drain aborted at once and named the destination.
+
+By reading, the destination does not give the recalled guests back until etcd has spoken, and the source's reason for a lack of progress knows only of the link and the guests' writes. It should say that the destination does not reach etcd. No fix has been tried.
+`Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo` shows the false reason, and is expected to fail.

@@ -51,6 +51,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### An agent or a host is burdened
 
+1. **After a restore of etcd, a machine that has replaced a host since the snapshot cannot start its agent,** if it has another address and the host's VMs have come back to it. Deleting the host lets it start, but puts those VMs in quarantine
+   ([bug-new-address-and-a-lost-vm.md](bug-new-address-and-a-lost-vm.md#still-open)). The test is `Namesake.IsNoneIfItHasReplacedTheHostSinceTheSnapshot`, in `src/agent/daemon`.
 1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper
    ([bug-frames-stay-without-an-agent.md](bug-frames-stay-without-an-agent.md)). The test is `test_the_frames_go_if_the_copies_are_killed_too`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
@@ -60,6 +62,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted` ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
+1. **A drain that waits for the destination's etcd after a retraction gives no reason for a minute, and then a false one.** It blames the link and the VMs' writes, and does not name etcd. The VMs serve at home meanwhile
+   ([bug-recalled-guest-overdue.md](bug-recalled-guest-overdue.md#still-open)). The test is `Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo`.
 1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#still-open)).
    The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.
 1. **After a restore of etcd, a VM that has moved since the snapshot is `lost` until its new host has rejoined**, and a deletion in that time does not hold ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#still-open)).

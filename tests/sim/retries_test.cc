@@ -1,5 +1,7 @@
 // A round that is aborted for want of a lease need not end its migration.
 
+#include <gtest/gtest-spi.h>
+
 #include "migration/protocol/timing.h"
 #include "sim/formats.h"
 #include "sim/stage.h"
@@ -141,6 +143,19 @@ TEST_F(Retries, ACheckpointOfAGuestThatIsHomeAgainIsNotOverdue) {
   --etcd_cuts(destination);
   EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
   EXPECT_TRUE(read(vms[0], 0));
+}
+
+// A known defect: see journal/bug-recalled-guest-overdue.md.
+TEST_F(Retries, ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo) {
+  ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
+  cut_link(0);
+  EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 2 * caravan::kPatience, 10ms));
+
+  --etcd_cuts(destination);
+  ASSERT_EQ(finish(), api::Migration::ABORTED);
+  EXPECT_TRUE(read(vms[0], 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(move->ending->reason(), testing::HasSubstr("etcd")),
+                          "no nearer");
 }
 
 TEST_F(Retries, ANewAgentCannotCommitOnALeaveThatWasRetracted) {

@@ -1,5 +1,6 @@
 #include "agent/daemon/token.h"
 
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 
 #include <thread>
@@ -58,6 +59,16 @@ TEST_F(Namesake, IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother) {
   must(registry_.add_vms(a_, vms));
   const Residents here{{VmId{vms[1].uid()}, Epoch{vms[1].epoch()}}};
   EXPECT_TRUE(starts(Whereabouts::kSilentElsewhere, here).ok());
+}
+
+// A known defect: see journal/bug-new-address-and-a-lost-vm.md. The record is a snapshot's. Since
+// then the VM has left, and has come back to a machine that replaced the host.
+TEST_F(Namesake, IsNoneIfItHasReplacedTheHostSinceTheSnapshot) {
+  const auto vms = group_on(a_, 1);
+  must(registry_.add_vms(a_, vms));
+  const Residents here{{VmId{vms[0].uid()}, Epoch{vms[0].epoch() + 2}}};
+  const Status start = starts(Whereabouts::kSilentElsewhere, here);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(start.ok()) << message_of(start), "is another machine");
 }
 
 TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {

@@ -267,3 +267,31 @@ An independent check ran these with real processes, with TLS and etcd's access c
 | 55 | The spare copies of mixed versions are also left by a restart, and the guide named only a lost link. | The guide says so now. To free them unasked would be to believe a word that is not signed. |
 
 The etcd guard, the limits on exhaustion, the expiry of events and the cooldown of ports were only read, and no hole was found that loses or doubles a VM. Twelve signals were sent to an agent, and those of a terminal to its group, and no VM died of them.
+
+## Independent testers, from `cf8aa36` on
+
+Each tester had the code, the promises and the known bugs, and showed each find with the real programs. The machine was very busy throughout, with a load of 60 to 180 on 32 cores.
+Three took a part of the system each. The others each read some recent fixes, tried to break them, and said whether the tests that those had changed were still as strict.
+
+| part | what was run | finds |
+| --- | --- | --- |
+| The core, against every promise | 120 trials of the saved check on fresh seeds, with 902 migrations, 1,060 faults and 24 million requests. 45 more were aimed at the commit. A checker of the tester's own judged 3,476 moves under 1,551 faults. Seeds 2000, 2003 and 2091 pass. Of 141 reproductions, 139 held with etcd's guard. | 8 |
+| Clients and connectors | 470 migrations with 40 million checked replies, several Redis libraries, the API, the page and the metrics | 10 |
+| The operator's tools | 104 upgrades in mid-migration, 50 restores, 72 renewals, 40 rolls and 350 rounds of racing drains | 8 |
+| The fixes up to `cf8aa36` | Three testers, with some 300 trials, many of them with mixed versions | 13 |
+| The fixes of those finds, up to `7e8554c` | Three testers | 15 |
+MOREROWS
+
+Some finds were the same bug, and some held several. No random trial under load lost an acknowledged write or ran a VM twice. Scripted cases did both, and the worst were these.
+
+| what was found | what became of it |
+| --- | --- |
+| A VM ran on two hosts after a restore of etcd and a revival. An earlier fix had brought that in. | [Mended](bug-second-copies.md), by undoing a part of that fix. |
+| `vm revive` ran an out-of-date copy, ran one beside a living VM, and left a VM that an old tombstone later ended. | Mended in `2752745` and `a58da39`. |
+| A replaced machine took its name back, and a host was called empty while its VMs served. | Mended in `8eaf5d1` and `a58da39`. |
+| A write that its client had given up landed on that client's next one. | [Mended](bug-stale-write-lands-last.md). |
+| `template prune --force` deleted the last copy of a template in use, with no fault. | Mended in `aa21476`. |
+| A VM that served at home was put in quarantine, and called moved. | Mended in `9b6104f`, except for a paused VM. |
+
+What is not mended is in [open.md](open.md#defects). Every tester of a fix found something, so we do not think that the list is complete.
+Promises 47 to 52 and 54 were judged by scripted cases alone. Nothing ran at full size, and nothing ran under systemd.

@@ -13,3 +13,17 @@
 | | source's cores | 5.8–6.3 | 5.7–7.2 |
 
 The machine's host took 2.3 cores away during the run of 1.65 s, and at most 0.3 during the others. Each bug's own file says what its fix cost in availability, formats and protocol.
+
+## At ba5aca9
+
+The same was repeated for two cases, which ran side by side. Every drain committed and was verified. Nothing was tuned.
+
+| case | figure | 411e67d | ba5aca9 |
+| --- | --- | --- | --- |
+| lumenfield | time over the floor | 1.025, 1.028 and 1.076 | 1.025, 1.026 and 1.094 |
+| | worst stall, ms | 9, 34 and 151 | 12, 13 and 84 |
+| heavy | time over the floor | 1.040, 1.047 and 1.107 | 1.042, 1.043 and 1.151 |
+| | worst stall, ms | 55, 60 and 125 | 72, 91 and 128 |
+
+The machine's host took 2.6 cores away during the last run of each line for 411e67d, 6.3 during that for ba5aca9, and at most 0.3 during the others.
+The times show no cost. The worst stall of `heavy` was longer in both undisturbed runs, and we have not looked for the cause.

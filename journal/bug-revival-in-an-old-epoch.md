@@ -15,3 +15,10 @@ No VM moves that often, so only another revival can have got so far. A recorded 
 **Cost.** A revival takes two more reads of etcd, and a few dozen if the last one was far ahead of the clock. No format has changed.
 
 **What is left.** If etcd has lost the mark of an earlier revival, only the clocks order the two. An agent of an earlier release still adds 2.
+
+## A revival by an earlier agent fell below the new tombstones
+
+Another independent tester broke that fix in a mixed fleet. A revived VM was deleted, or its host was, which left a tombstone for a very high epoch. An agent of dea13de then revived its own copy at a low one, and the VM was ended when it moved to the tombstone's host.
+
+`vm revive` now refuses a VM that has no record if the chosen agent is of an earlier release. With a record, such an agent counts on from that. `ClientTest.AnEarlierAgentRevivesNoVmThatHasNoRecord` fails without it.
+The cost is that the agent must be upgraded first. A command line of an earlier release does not refuse, and the guide says to replace those first.

@@ -305,6 +305,16 @@ TEST_F(ClientTest, ACopyThatGoesIntoQuarantineDuringItsRevivalIsNotRun) {
               FailsWith(Code::kFailedPrecondition, "no copy of web in quarantine"));
 }
 
+// The scripted agent describes no copy, like one of an earlier release.
+TEST_F(ClientTest, AnEarlierAgentRevivesNoVmThatHasNoRecord) {
+  b_.script()->vms = {"web"};
+  b_.script()->state = api::Vm::UNKNOWN;
+  EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
+              FailsWith(Code::kFailedPrecondition, "upgrade"));
+  add_vm(b_, "web");
+  must(revive_vm(client_, "web", "b", /*force=*/true));
+}
+
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
   open_migration();
   a_.script()->silent = true;

@@ -614,6 +614,15 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     if (found.ok()) RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
   }
 
+  // It would count on from its copy's epoch, for which a tombstone on another host may hold.
+  if (!chosen.has_copy() && !record.ok()) {
+    return error(
+        Code::kFailedPrecondition,
+        "etcd has no record of {0}, and the agent of {1} is of an earlier release: upgrade "
+        "that agent, which keeps the copy, and then revive {0}",
+        name, host);
+  }
+
   api::ReviveVmRequest request;
   request.set_name(name);
   request.set_recorded_epoch(record.ok() ? record->epoch() : 0);

@@ -10,10 +10,15 @@ The same tester saw one client's `GET` wait for 2 to 3 s behind another's scan o
 **The fix.** The request that has waited longest goes first. No write overtakes one to the same page that a client left behind when it hung up. To know those pages, the guest looks ahead in that socket.
 To drop such requests would have broken clients that close only their sending side.
 At first every write waited for all that was left behind. Another independent tester showed that one such request then stopped all writes while a host had no agent, and that a scan held a write up for 10 s.
-`Guest.LeftoversHoldUpNoWriteToAnotherPage` shows that. A third found that two clients which hung up while the process was frozen were served in the order in which they had connected.
-They now go in the order in which the kernel reports them (`Process.NorOnOneFromAnOlderConnectionThatHangsUpLater`).
+`Guest.LeftoversHoldUpNoWriteToAnotherPage` shows that.
 
 **The tests.** `Guest.NoWriteOvertakesWhatAClientLeftBehindWhenItHungUp`, `Guest.LeftoversHoldUpNoReadAndNoWriteForGood`, `Guest.AClientsPageIsNotKeptWaitingByAnothersScan` and `Process.AWriteThatWasGivenUpDoesNotLandOnTheNext` fail without it.
 
 **What it cost.** Other clients' writes to a page wait while a closed connection's write to it waits, for a frame or behind its own earlier requests. Reads do not wait, and a client that takes no replies holds nobody up.
 Each batch of input costs one more system call, which was not timed. A close that the network has not yet delivered can order nothing. A VM that an earlier release started keeps its old program until it moves.
+
+## Still open
+
+A third independent tester found that two clients which both hang up while the VM's process is frozen are served in the order in which they connected. So a write that was given up can still land last, if the later one came by an older connection whose sending side was then closed.
+77d5744 went by the order in which the kernel reports the sockets. A fourth tester showed that this is not the order of the hang-ups, and that it broke a case that had worked, so it was undone. The kernel's times of receipt might serve, and have not been tried.
+`Process.NorOnOneFromAnOlderConnectionThatHangsUpLater` shows the defect, and is expected to fail.

@@ -49,13 +49,8 @@ Guest::Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& 
 
 Connection& Guest::connection(int id) {
   const auto [found, is_new] = clients_.try_emplace(id);
-  if (is_new) found->second.serial = ++serials_;
+  if (is_new) found->second.serial = ++clients_ever_;
   return found->second.connection;
-}
-
-void Guest::hang_up(int id, std::string_view unread) {
-  connection(id).hang_up(unread);
-  clients_.at(id).serial = ++serials_;
 }
 
 Guest::Effects Guest::run(Instant now) {

@@ -39,8 +39,6 @@ class Guest {
 
   // The client that the caller knows as `id`. It connects on first mention.
   Connection& connection(int id);
-  // As Connection::hang_up. Call it in the order in which the clients did so.
-  void hang_up(int id, std::string_view unread);
   void disconnect(int id) { clients_.erase(id); }
 
   // Does one short batch of whatever can be done. Call it after booting, at `wake_at`, when the
@@ -65,7 +63,7 @@ class Guest {
     }
 
     Connection connection;
-    uint64_t serial = 0;             // Given as it connects, and again as it hangs up.
+    uint64_t serial = 0;
     uint64_t waits_since = kNotYet;  // The run() that first saw its present request.
     uint64_t hung_up_in = kNotYet;
   };
@@ -97,7 +95,7 @@ class Guest {
   Workload workload_;
   StepPacer pacer_;
   std::map<int, Client> clients_;
-  uint64_t serials_ = 0;
+  uint64_t clients_ever_ = 0;
   uint64_t runs_ = 0;
   uint64_t discards_ = control_.discards;     // Those that it has carried out.
   std::optional<uint64_t> waiting_at_limit_;  // The dirty limit that the agent was rung about.

@@ -191,7 +191,7 @@ class EventLoop {
         client.hung_up |= (event.events & EPOLLRDHUP) != 0;
         client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
         if (client.hung_up && !client.connection.hung_up())
-          guest_.hang_up(event.data.fd, unread_in(client.socket));
+          client.connection.hang_up(unread_in(client.socket));
       }
     }
     return count;

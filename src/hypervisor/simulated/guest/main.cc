@@ -97,8 +97,8 @@ int run(int argc, char** argv) {
   app.add_option("--agent", token, "The token of its host");
   const CLI::Option* const vm = app.add_option("--vm", "Its name");
   int forwarded = 0;
-  // An agent alone gives this, so it is off for a VM. It selects a helper's role, and has no gain
-  // to measure. See journal/bug-signals-for-the-agent-kill-vms.md.
+  // An agent alone gives this, so it is off for a VM. It selects the process's role, and has no
+  // gain to measure. See journal/bug-signals-for-the-agent-kill-vms.md.
   app.add_option("--forward-signals", forwarded,
                  "Only pass its group's signals on to so many processes");
   // This tells an agent's crash from a reboot; the gain was not measured. It is off because no VM

@@ -280,7 +280,9 @@ Three took a part of the system each. The others each read some recent fixes, tr
 | The operator's tools | 104 upgrades in mid-migration, 50 restores, 72 renewals, 40 rolls and 350 rounds of racing drains | 8 |
 | The fixes up to `cf8aa36` | Three testers, with some 300 trials, many of them with mixed versions | 13 |
 | The fixes of those finds, up to `7e8554c` | Three testers | 15 |
-MOREROWS
+| The later fixes, up to `8610f65` | Three testers. With them ran 87 more trials of the saved check, with 703 migrations, 823 faults and 15.6 million requests. Two trials at `3475b16` overstated a stall, which has been mended. The 29 at `f23fce4` found nothing. | 12 |
+
+No tester has tried to break the last fix, which refuses a revival by an earlier agent. The saved check has not run on what followed `f23fce4`.
 
 Some finds were the same bug, and some held several. No random trial under load lost an acknowledged write or ran a VM twice. Scripted cases did both, and the worst were these.
 

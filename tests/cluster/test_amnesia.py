@@ -332,7 +332,7 @@ def test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot(cl
     assert a.show()["vms_set_aside"] == ["vm"]
 
 
-def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_path):
+def record_on_b_what_a_has_in_quarantine(cluster, herd, tmp_path):
     a = cluster.hosts["a"]
     cluster.cli("migrate", *herd, "--to", "b")
     backup = back_up(cluster, tmp_path / "backup")
@@ -343,6 +343,10 @@ def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_p
     start_agents(cluster)
     assert herd[0] in a.show()["vms_set_aside"]
     wait_until(lambda: cluster.placement() == {("b", "unknown")}, "a to publish its figures")
+
+
+def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_path):
+    record_on_b_what_a_has_in_quarantine(cluster, herd, tmp_path)
     assert not cluster.cli("drain", "b", "--to", "a")["lost_vms"]
     cluster.cli("vm", "discard", herd[0], "--host", "a")
     assert cluster.vms()[herd[0]]["state"] == "lost"
@@ -351,6 +355,14 @@ def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_p
 
 class ItIsUntrue(AssertionError):
     """A defect of journal/open.md."""
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="it is left out, and named nowhere else")
+def test_a_drain_names_a_vm_that_its_source_lacks_and_another_host_keeps(cluster, herd, tmp_path):
+    record_on_b_what_a_has_in_quarantine(cluster, herd, tmp_path)
+    done = cluster.cli.run("drain", "b", "--to", "a", expect=None)
+    if done.returncode == 0 and herd[0] not in done.stdout.decode() + done.stderr:
+        raise ItIsUntrue
 
 
 @pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="etcd has forgotten the move")

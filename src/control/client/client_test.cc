@@ -3,6 +3,7 @@
 #include "control/client/client.h"
 
 #include <grpcpp/server_builder.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <climits>
@@ -422,6 +423,50 @@ TEST_F(ClientTest, DeletingADeadSourceDoesNotChangeTheEndThatItReported) {
   EXPECT_THAT(closed.committed_vms(), testing::ElementsAre("web"));
   EXPECT_THAT(closed.quarantined_vms(), testing::IsEmpty());
   EXPECT_THAT(closed.resolved_vms(), testing::ElementsAre("web"));
+}
+
+// The next three show known defects: see journal/open.md.
+
+TEST_F(ClientTest, NorDoesItIfAVmInQuarantineHasBeenDeleted) {
+  api::Migration status = open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+  status.set_state(api::Migration::COMMITTED);
+  status.add_committed_vms("web");
+  must(registry_.record_ending(a_.self, status));  // As it is once the source has freed that copy.
+  switch_off(a_);
+  switch_off(b_);
+
+  must(delete_host(client_, "a", /*force=*/true));
+  must(delete_host(client_, "b", /*force=*/true));
+  const api::Migration::State state = must(show_migration(client_, "m1")).state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Migration::ABORTED), "ABORTED");
+}
+
+TEST_F(ClientTest, DeletingADeadSourceAbortsNoMigrationWhoseVmsRunOnTheDestination) {
+  open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+  b_.script()->vms = {"web"};  // Its word has not reached etcd.
+  switch_off(a_);
+
+  delete_host(client_, "a", /*force=*/true).IgnoreError();  // To refuse would be right.
+  const api::Migration::State state = must(show_migration(client_, "m1")).state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Migration::ABORTED), "ABORTED");
+}
+
+TEST_F(ClientTest, AVmIsLostIfItsSourceIsDeletedAndItsDestinationComesBackWithoutIt) {
+  open_migration();
+  must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+  must(registry_.list_arrivals(b_.self, move_, std::vector<std::string>{"web"}));
+  switch_off(a_);
+  switch_off(b_);
+  must(delete_host(client_, "a", /*force=*/true));
+
+  const ScriptedAgent again("b", registry_);
+  must(registry_.give_word(again.self, "m1", records::Word()));
+  const api::Vm::State state = must(list_vms(client_)).at(0).state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Vm::UNKNOWN), "UNKNOWN");
 }
 
 TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {

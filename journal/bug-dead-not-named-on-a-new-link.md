@@ -19,5 +19,18 @@ A source that is answered dials no more. So a new agent drops the dial for as lo
 `test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd` has real ports.
 
 **The cost.** `Abort` has a new field, and with an earlier agent at either end the VMs wait as before. An agent without a last word waits up to 2 s for etcd before it answers a dial.
-The VMs also wait if the new agent's call to the source fails, since it calls only as it starts and as it ends the migration. A VM that the last agent had listed is never named, since it may have run there.
-`test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first` shows the wait, and is expected to fail.
+A VM that the last agent had listed is never named, since it may have run there.
+
+## A call that failed was not repeated
+
+An independent tester of the commit found this hole in the fix.
+
+**How it showed.** The new agent could not call the source in its first seconds. The VMs then waited for the source's etcd, although the hosts could reach each other again.
+
+**The cause.** An agent that had no VM took its call for done, whether or not it had been answered.
+
+**The fix.** It repeats that call like any other comparison, until it is answered.
+
+**The test** is `test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first`.
+
+**The cost.** A host without VMs now keeps calling a peer that has been switched off, as one with VMs always did. The pause between two calls is 2 s at first, and grows to a sixteenth of the wait so far, or five minutes at most.

@@ -35,8 +35,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-committed-became-aborted.md](bug-committed-became-aborted.md)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
 1. **A paused VM that runs ahead goes into quarantine if both agents restart** before the destination has refused it in etcd. The source's new agent cannot tell it from one that an earlier version has lent anew
    ([bug-ahead-and-quarantined.md](bug-ahead-and-quarantined.md)). The test is `RunningAhead.APausedGuestStaysThoughBothAgentsAreNew`.
-1. **The VMs of a destination that has rebooted wait for the source's etcd, if the new agent cannot call the source in its first seconds.** Only that call tells the source where to dial, and `compare` in `rivals.cc` ignores its failure
-   ([bug-dead-not-named-on-a-new-link.md](bug-dead-not-named-on-a-new-link.md)). The test is `test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first`.
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and the link must then break, if only for a redial
    ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#a-process-that-was-only-stopped-waited-too)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
@@ -190,7 +188,6 @@ These were measured before the fixes that followed 411e67d.
 - No judge changes `--bandwidth` or `--max-stall` in mid-drain, and the seeds never pause a migration.
 - None of the 10,000 seeds catches the planted bug `lost-share-not-resent` any more. A scripted test does.
 - No test reaches the frames that a merge keeps pinned ([bug-merge-stops-a-resident.md](bug-merge-stops-a-resident.md)), or forges `records_leave` ([bug-forged-migrations.md](bug-forged-migrations.md)).
-- In `test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd` the source knows the destination's second port from an earlier migration, so no test needs the new agent's call to succeed.
 - No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 - A trial holds an agent at its fault point while it strikes. If that takes longer than a lease, the drain is rightly aborted, and the trial fails with "nothing stood in its way".

@@ -120,7 +120,7 @@ Result<bool> compare(Host& host, Peers& peers, const std::string& peer, const Tl
     }
   }
   // The call also tells a source without etcd where to dial a destination that has rebooted.
-  if (names.empty()) exchange_claims(host, peers, peer, {}, tls).status().IgnoreError();
+  if (names.empty()) RETURN_IF_ERROR(exchange_claims(host, peers, peer, {}, tls).status());
   for (const auto some : batches_of<std::string>(names, Registry::kMaxGroup)) {
     ASSIGN_OR_RETURN(const records::Migration theirs,
                      exchange_claims(host, peers, peer, some, tls));

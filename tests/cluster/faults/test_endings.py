@@ -6,7 +6,6 @@ import time
 
 import pytest
 from harness import ABORTED, DONE, FAILED, PAGE, SPLITTER, UNSETTLED, wait_until
-from test_known_defects import known_defect, promise
 
 from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
 from .drain import CROWD, FEW, STREAMS, Drain
@@ -100,7 +99,6 @@ def test_the_vms_of_a_destination_that_reboots_do_not_wait_for_the_sources_etcd(
     drain.finish()
 
 
-@known_defect("a new agent that has no VM does not repeat a call that has failed")
 def test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first(drain):
     source, destination = drain.hosts[SOURCE], drain.hosts[DESTINATION]
     strike(drain, "won", "cut-source-and-etcd")
@@ -112,7 +110,7 @@ def test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first(drain):
     with drain.rig.network.refusing(destination.name, source.name) as refusals:
         destination.start()
         wait_until(refusals, "its first call")
-        time.sleep(6)  # It may call once more, within 2 s, because the migration has ended.
+        time.sleep(6)  # The call that follows the end of the migration must fail too.
 
     since = time.monotonic()
     time.sleep(RESUME_S)
@@ -120,7 +118,7 @@ def test_nor_do_they_if_its_new_agent_cannot_call_the_source_at_first(drain):
     drain.rig.heal()
     assert_taken_back(drain)
     drain.finish()
-    promise(served, "the VMs waited for etcd")
+    assert served, "the VMs waited for etcd"
 
 
 def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):

@@ -17,8 +17,14 @@ At first every write waited for all that was left behind. Another independent te
 **What it cost.** Other clients' writes to a page wait while a closed connection's write to it waits, for a frame or behind its own earlier requests. Reads do not wait, and a client that takes no replies holds nobody up.
 Each batch of input costs one more system call, which was not timed. A close that the network has not yet delivered can order nothing. A VM that an earlier release started keeps its old program until it moves.
 
-## Still open
+## Two clients that hang up while the VM is frozen
 
-A third independent tester found that two clients which both hang up while the VM's process is frozen are served in the order in which they connected. So a write that was given up can still land last, if the later one came by an older connection whose sending side was then closed.
-77d5744 went by the order in which the kernel reports the sockets. A fourth tester showed that this is not the order of the hang-ups, and that it broke a case that had worked, so it was undone. The kernel's times of receipt might serve, and have not been tried.
-`Process.NorOnOneFromAnOlderConnectionThatHangsUpLater` shows the defect, and is expected to fail.
+A third independent tester found that two clients which both hung up while the VM's process was frozen were served in the order in which they had connected. So a write that was given up could still land last.
+77d5744 went by the order in which the kernel reports the sockets. A fourth tester showed that this is not the order of the hang-ups, and that it broke a case that had worked, so it was undone.
+
+The guest now asks the kernel when each connection's last byte arrived, and those that it finds closed at once go in that order. All of a closed connection's bytes arrived before any that its client sent afterwards, so that order is enough.
+Before it serves anybody, it also accepts the connections that are waiting, since one of those may have hung up first.
+
+`Process.NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst` tries twelve orders, of which six fail without the fix. It takes the place of an expected failure that tried one. The scripts of both testers now find the later value in every trial.
+
+The kernel now stamps each packet that the host receives, which was not timed. The stamps are of the wall clock, so one that is set back between the two hang-ups of one freeze can still swap them.

@@ -12,8 +12,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    By reading, if etcd has also lost the mark of an earlier revival, only the hosts' clocks order the two, so the earlier copy can outrank the later ([bug-revival-in-an-old-epoch.md](bug-revival-in-an-old-epoch.md)). That has no test of its own.
 1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
    and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
-1. **A write that a client gave up can land on its next one.** Both connections must hang up while the VM's process is frozen, and the second must be the older
-   ([bug-stale-write-lands-last.md](bug-stale-write-lands-last.md#still-open)). The test is `Process.NorOnOneFromAnOlderConnectionThatHangsUpLater`, beside the guest's code.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **After a restore of etcd, a new roll can begin a host's hook while that of the old roll still runs there.** A host's claim is for one roll, and does not say whether its hook has ended

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -25,6 +27,8 @@ class Connection {
   // counts.
   void hang_up(std::string_view unread);
   void end_input();
+  // Some of its bytes reached the machine then, by any clock that all connections share.
+  void arrived(std::chrono::nanoseconds time) { last_arrival_ = std::max(last_arrival_, time); }
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
@@ -34,6 +38,7 @@ class Connection {
 
   const Request* request() const { return request_ ? &*request_ : nullptr; }
   bool hung_up() const { return hung_up_; }
+  std::chrono::nanoseconds last_arrival() const { return last_arrival_; }
   // Whether its client has hung up, and left a write to that client page behind.
   bool has_leftover(uint32_t page) const { return leftovers_.at(page) > 0; }
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
@@ -60,6 +65,7 @@ class Connection {
   std::optional<Request> request_;
   std::string input_;  // Empty unless there is a request ahead of it.
   size_t input_parsed_ = 0;
+  std::chrono::nanoseconds last_arrival_{};
   bool hung_up_ = false;
   bool input_ended_ = false;
   std::array<uint32_t, kClientPages> leftovers_{};

@@ -227,7 +227,7 @@ void Guest::answer_requests(Answer answer) {
 
   std::vector<Client*> line;
   std::array<Client::Place, kClientPages> leftovers;  // The earliest for each page.
-  leftovers.fill({Client::kNotYet, Client::kNotYet});
+  leftovers.fill(Client::last_in(Client::kNotYet));
   for (auto& [id, client] : clients_) {
     if (!has_room(client.connection, unsent)) continue;  // It can hold nobody up for good.
     if (client.connection.request() != nullptr) line.push_back(&client);

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <limits>
 #include <map>
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include "base/clock.h"
@@ -54,12 +56,15 @@ class Guest {
   // client has left behind. Apart from that, the request that has waited longest goes first.
   struct Client {
     static constexpr uint64_t kNotYet = std::numeric_limits<uint64_t>::max();
-    using Place = std::pair<uint64_t, uint64_t>;  // A run(), and within that a serial number.
+    // A run(), and within that the arrival of its last byte, and then a serial number.
+    using Place = std::tuple<uint64_t, std::chrono::nanoseconds, uint64_t>;
+    static Place last_in(uint64_t run) { return {run, std::chrono::nanoseconds::max(), kNotYet}; }
 
-    Place turn() const { return {waits_since, serial}; }
+    std::pair<uint64_t, uint64_t> turn() const { return {waits_since, serial}; }
     // Its writes wait for those with leftovers whose place is earlier.
     Place place() const {
-      return hung_up_in == kNotYet ? Place{waits_since, kNotYet} : Place{hung_up_in, serial};
+      return hung_up_in == kNotYet ? last_in(waits_since)
+                                   : Place{hung_up_in, connection.last_arrival(), serial};
     }
 
     Connection connection;

@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <map>
 #include <optional>
 
@@ -29,6 +30,7 @@ namespace {
 constexpr size_t kMaxClients = 4096;
 constexpr size_t kReadBytes = 16 * kKiB;
 constexpr int kEventsAtOnce = 64;
+constexpr int kAcceptRounds = 3;  // So that a flood of connections keeps nobody waiting.
 
 // A client whose machine has gone would otherwise keep its place for good. This takes 2.5 minutes.
 void notice_if_peer_vanishes(const Fd& socket) {
@@ -41,12 +43,36 @@ void notice_if_peer_vanishes(const Fd& socket) {
   set(IPPROTO_TCP, TCP_KEEPCNT, 9);
 }
 
-std::string unread_in(const Fd& socket) {
-  int size = 0;
-  if (::ioctl(socket.get(), FIONREAD, &size) != 0 || size == 0) return "";
-  std::string bytes(size, '\0');
-  bytes.resize(std::max<ssize_t>(::recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK), 0));
+// Events do not say in which order things happened while the process stood still, but these do.
+void stamp_arrivals(const Fd& socket) {
+  const int on = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof(on));
+}
+
+// As recv, and it tells the connection when the last of those bytes arrived.
+ssize_t read_for(Connection& connection, const Fd& socket, std::span<char> buffer, int flags) {
+  iovec part{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t bytes = ::recvmsg(socket.get(), &message, flags);
+  const cmsghdr* const stamp = bytes > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (stamp != nullptr && stamp->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(stamp), sizeof(time));
+    connection.arrived(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+  }
   return bytes;
+}
+
+void hang_up(Connection& connection, const Fd& socket) {
+  int size = 0;
+  if (::ioctl(socket.get(), FIONREAD, &size) != 0 || size == 0) return connection.hang_up({});
+  std::string unread(size, '\0');
+  unread.resize(std::max<ssize_t>(read_for(connection, socket, unread, MSG_PEEK), 0));
+  connection.hang_up(unread);
 }
 
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
@@ -60,12 +86,14 @@ class EventLoop {
       return os_error("cannot wait for the agent and for clients");
     }
     watch(kAgentProcessFd, EPOLLIN | EPOLLONESHOT);  // An agent of an older version passes none.
+    stamp_arrivals(listener_);                       // For the clients that are yet to be accepted.
     while (true) {
       accept_clients();
       bool received = false;
       for (auto& [id, client] : clients_) received |= receive(client);
       // The guest must know of every client that hung up before these requests were sent.
-      if (received) collect_events();
+      const bool collected = std::exchange(heard_hang_up_, false) || received;
+      if (collected) hear_of_hang_ups();
 
       const Instant now = Clock::now();
       Guest::Effects effects = guest_.run(now);
@@ -73,7 +101,7 @@ class EventLoop {
       if (effects.exit) return ok();
       if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
 
-      const bool more = send_and_close() || (received && clients_waiting_);
+      const bool more = send_and_close() || (collected && clients_waiting_);
       wait(more ? Duration::zero() : effects.wake_at - now);
     }
   }
@@ -114,6 +142,7 @@ class EventLoop {
         clients_waiting_ = errno == ECONNABORTED;
       } else if (watch(id, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET)) {
         notice_if_peer_vanishes(socket);
+        stamp_arrivals(socket);
         clients_.emplace(id, Client{std::move(socket), guest_.connection(id)});
       }
     }
@@ -123,7 +152,7 @@ class EventLoop {
   static bool receive(Client& client) {
     if (!client.can_receive()) return false;
     std::array<char, kReadBytes> buffer;
-    const ssize_t bytes = ::recv(client.socket.get(), buffer.data(), buffer.size(), 0);
+    const ssize_t bytes = read_for(client.connection, client.socket, buffer, 0);
     if (bytes > 0) client.connection.receive({buffer.data(), static_cast<size_t>(bytes)});
     if (bytes == 0) client.connection.end_input();
     client.broken |= bytes < 0 && errno != EAGAIN;
@@ -164,7 +193,16 @@ class EventLoop {
     return more;
   }
 
-  // Those that there are now, at least. They come in the order in which they happened.
+  // Even those of clients that have not been accepted yet.
+  void hear_of_hang_ups() {
+    collect_events();
+    for (int round = 0; round < kAcceptRounds && clients_waiting_; ++round) {
+      accept_clients();
+      collect_events();
+    }
+  }
+
+  // Those that there are now, at least.
   void collect_events() {
     for (size_t seen = 0; wait(Duration::zero()) == kEventsAtOnce && seen <= clients_.size();)
       seen += kEventsAtOnce;
@@ -190,8 +228,10 @@ class EventLoop {
         client.writable |= (event.events & EPOLLOUT) != 0;
         client.hung_up |= (event.events & EPOLLRDHUP) != 0;
         client.broken |= (event.events & (EPOLLERR | EPOLLHUP)) != 0;
-        if (client.hung_up && !client.connection.hung_up())
-          client.connection.hang_up(unread_in(client.socket));
+        if (client.hung_up && !client.connection.hung_up()) {
+          hang_up(client.connection, client.socket);
+          heard_hang_up_ = true;
+        }
       }
     }
     return count;
@@ -204,6 +244,7 @@ class EventLoop {
   const Fd& listener_;
   const Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
   bool clients_waiting_ = false;
+  bool heard_hang_up_ = false;
   std::map<int, Client> clients_;  // By socket.
 };
 

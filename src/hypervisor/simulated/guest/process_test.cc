@@ -1,7 +1,6 @@
 // The real program, on real sockets, with real clients.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -139,27 +138,37 @@ TEST_F(Process, AWriteThatWasGivenUpDoesNotLandOnTheNext) {
   EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
 }
 
-// A known defect: see journal/open.md.
-TEST_F(Process, NorOnOneFromAnOlderConnectionThatHangsUpLater) {
-  const Fd older = must(connect_to(address_, 1min));
-  const Fd newer = must(connect_to(address_, 1min));
-  for (const Fd* const socket : {&older, &newer}) {
-    ASSERT_EQ(::write(socket->get(), "PING\n", 5), 5);
-    ASSERT_TRUE(wait_for(socket->get(), POLLIN, 1min));
+TEST_F(Process, NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst) {
+  const auto say = [](const Fd& socket, std::string_view requests) {
+    EXPECT_EQ(::write(socket.get(), requests.data(), requests.size()), requests.size());
+  };
+  // Each is the order of connecting, and the digits are those that do so before the freeze.
+  for (const std::string_view order : {"12", "21", "1b", "2a", "ab", "ba"}) {
+    for (const bool second_speaks_first : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", order, second_speaks_first));
+      std::array<Fd, 2> sockets;
+      for (const char name : order) {
+        if (name < 'a') sockets.at(name - '1') = must(connect_to(address_, 1min));
+      }
+      EXPECT_EQ(redis_cli("SET 0 xxx"), "OK\n");  // It has now accepted those.
+      ::kill(pid_, SIGSTOP);
+      siginfo_t stop{};
+      ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
+      for (const char name : order) {
+        if (name >= 'a') sockets.at(name - 'a') = must(connect_to(address_, 1min));
+      }
+      const auto& [first, second] = sockets;
+      if (second_speaks_first) say(second, "\n");
+      say(first, "SET 0 old\n");
+      ::shutdown(first.get(), SHUT_WR);
+      say(second, "SET 0 new\n");
+      ::shutdown(second.get(), SHUT_WR);
+      ::kill(pid_, SIGCONT);
+      EXPECT_EQ(read_to_end(second), "+OK\r\n");
+      EXPECT_EQ(read_to_end(first), "+OK\r\n");
+      EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+    }
   }
-  EXPECT_EQ(redis_cli("PING"), "PONG\n");  // It has now collected all that those two have caused.
-  ::kill(pid_, SIGSTOP);
-  siginfo_t stop{};
-  ASSERT_EQ(::waitid(P_PID, pid_, &stop, WSTOPPED), 0);
-  EXPECT_EQ(::write(newer.get(), "SET 0 old\n", 10), 10);
-  ::shutdown(newer.get(), SHUT_WR);
-  EXPECT_EQ(::write(older.get(), "SET 0 new\n", 10), 10);
-  ::shutdown(older.get(), SHUT_WR);
-  ::kill(pid_, SIGCONT);
-  EXPECT_EQ(read_to_end(older), "+PONG\r\n+OK\r\n");
-  EXPECT_EQ(read_to_end(newer), "+PONG\r\n+OK\r\n");
-  const std::string page = redis_cli("GETRANGE 0 0 2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page, "new\n"), "old");
 }
 
 TEST_F(Process, ProbesAClientThatIsSilent) {

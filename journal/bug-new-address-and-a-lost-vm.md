@@ -11,10 +11,16 @@ An agent that has any guest is no longer advised to delete the host.
 
 **Cost.** None. A machine whose guests are all unknown to etcd in their epochs, as may be after a restore, must still start once at its old address.
 
-## Still open
+## A machine that had replaced the host
 
-An independent tester found that this leaves no good way in for a machine that has replaced the host since the snapshot. The host was drained, deleted and replaced by a machine with another address, its VM came back, and etcd was restored.
+An independent tester found that this left no good way in for a machine that has replaced the host since the snapshot. The host was drained, deleted and replaced by a machine with another address, its VM came back, and etcd was restored.
 The agent was told to start once at an address that it had never had. After `host delete --force` it started, but stopped the VM and put it in quarantine, from where `vm revive` brought it back with its data. That happened in 2 runs of 2, and dea13de starts at once.
 
-`confirm_machine` wants the recorded epoch exactly, and the VM has a later one. No fix has been tried. To accept a later epoch would contradict `Namesake.GainsNothingByVmsOtherThanTheHosts`, since a VM that has moved on to another machine has one too.
-`Namesake.IsNoneIfItHasReplacedTheHostSinceTheSnapshot` shows the refusal, and is expected to fail.
+**Cause.** `confirm_machine` wanted the recorded epoch exactly, and the VM had a later one.
+
+**Fix.** A later epoch does not show that this is the host's machine, but it does show that the VM is not on the other one. So a machine is let in if it has every one of the host's VMs in a later epoch, and the host has no open migration.
+etcd then knows of nothing that the other machine could have, and such a host's name already passes to any machine. The agent starts no copy by that: it records those that run already.
+
+**Tests.** `Namesake.IsNoneIfItHasReplacedTheHostSinceTheSnapshot` and `test_a_successor_keeps_the_name_when_etcd_forgets_it`. `Namesake.GainsNothingByVmsOtherThanTheHosts` is unchanged.
+
+**Cost.** None. If only some of the snapshot's VMs have come back, the machine is refused until the others' hosts have recorded them, or they have been deleted again.

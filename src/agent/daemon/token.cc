@@ -163,7 +163,14 @@ Status confirm_machine(Registry& registry, const AgentOptions& options, const Re
     const auto resident = residents.find(VmId{vm.uid()});
     return resident != residents.end() && raw(resident->second) == vm.epoch();
   };
-  if (vms.empty() ? migrations.empty() : std::ranges::any_of(vms, is_here))
+  // Only a record that a restore has brought back is behind the host's own guest. That does not
+  // show whose machine this is, but it does show that the VM is not on the other one.
+  const auto has_come_back = [&](const records::Vm& vm) {
+    const auto resident = residents.find(VmId{vm.uid()});
+    return resident != residents.end() && raw(resident->second) > vm.epoch();
+  };
+  if (std::ranges::any_of(vms, is_here) ||
+      (migrations.empty() && std::ranges::all_of(vms, has_come_back)))
     return registry.inherit_tombstones(options.name);
   // The deletion of the host could end the guests that are here.
   if (!residents.empty()) {

@@ -57,9 +57,9 @@ bool last_agent_may_be_gone(Registry& registry, const AgentOptions& options);
 
 // The one rule by which a name passes from one machine to another. Fails if the host's last agent
 // had an address that is not this machine's, and either still answers there, or has left VMs or
-// migrations, unless one of those VMs is here in its recorded epoch. The state folder is no
-// evidence, since it may have been copied. Nor are other guests, which may have been deleted, nor a
-// record's lack of a signature.
+// migrations, unless one of those VMs is here in its recorded epoch. A VM that is here in a later
+// epoch has not been left there. The state folder is no evidence, since it may have been copied.
+// Nor are other guests, which may have been deleted, nor a record's lack of a signature.
 //
 // A guest that was only arriving has the epoch 0, since another machine may have got that one
 // later.

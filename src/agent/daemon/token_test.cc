@@ -1,6 +1,5 @@
 #include "agent/daemon/token.h"
 
-#include <gtest/gtest-spi.h>
 #include <sched.h>
 
 #include <thread>
@@ -61,14 +60,22 @@ TEST_F(Namesake, IsNoneIfItHasOneOfTheHostsVmsAndHasLostAnother) {
   EXPECT_TRUE(starts(Whereabouts::kSilentElsewhere, here).ok());
 }
 
-// A known defect: see journal/bug-new-address-and-a-lost-vm.md. The record is a snapshot's. Since
-// then the VM has left, and has come back to a machine that replaced the host.
+// The record is a snapshot's. Since then the VM has left, and has come back to a machine that
+// replaced the host.
 TEST_F(Namesake, IsNoneIfItHasReplacedTheHostSinceTheSnapshot) {
   const auto vms = group_on(a_, 1);
   must(registry_.add_vms(a_, vms));
   const Residents here{{VmId{vms[0].uid()}, Epoch{vms[0].epoch() + 2}}};
   const Status start = starts(Whereabouts::kSilentElsewhere, here);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(start.ok()) << message_of(start), "is another machine");
+  EXPECT_TRUE(start.ok()) << message_of(start);
+}
+
+TEST_F(Namesake, GainsNothingByAnEarlierCopyOfTheHostsVm) {
+  auto vms = group_on(a_, 1);
+  vms[0].set_epoch(3);
+  must(registry_.add_vms(a_, vms));
+  EXPECT_THAT(starts(Whereabouts::kSilentElsewhere, {{VmId{vms[0].uid()}, Epoch{1}}}),
+              FailsWith(Code::kAlreadyExists, "is another machine"));
 }
 
 TEST_F(Namesake, GainsNothingByACopyOfTheStateFolder) {

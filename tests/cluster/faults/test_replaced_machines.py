@@ -9,12 +9,13 @@ import time
 import pytest
 import redis
 from harness import Cluster, Daemon, GuestClient, wait_until
-from harness.intruder import etcdctl
+from harness.intruder import etcdctl, put
 
-from .network import Network, why_unavailable
+from .network import HUB, Network, why_unavailable
 from .rig import MEMBERS, EtcdTrio
 
 APART = ("unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child")
+OPEN = "/caravan/open/"
 TOMBSTONES = "/caravan/hosts/a/struck/"
 
 
@@ -116,3 +117,28 @@ def test_it_leaves_the_name_to_a_successor_of_a_release_that_signs_no_record(fle
     assert not first.joins()
     assert "already has an agent" in first.log()
     assert cluster.placement() == {("a", "running")}
+
+
+def test_a_successor_keeps_the_name_when_etcd_forgets_it(fleet):
+    cluster, first, second = fleet
+    assert first.joins()
+    create(cluster, "vm")
+    cluster.add_host("b", address=f"{HUB}:7400")
+    keys = ("/caravan/hosts/a/record", "/caravan/hosts/a/signed", "/caravan/vms/vm")
+    saved = {
+        key: etcdctl(cluster, "operator", "get", "--print-value-only", key).stdout[:-1]
+        for key in (*keys, "/caravan/vms-on/a/vm")
+    }
+    cluster.cli("drain", "a", "--to", "b")
+    first.stop()
+    cluster.cli("host", "delete", "a", "--force")
+    assert second.joins()
+    cluster.cli("migrate", "vm", "--to", "a")
+    wait_until(lambda: not etcdctl(cluster, "operator", "get", "--prefix", OPEN).stdout, "its end")
+    before = cluster.vms()["vm"]
+
+    second.stop()
+    for key, value in saved.items():
+        assert put(cluster, key, value, identity="operator")
+    assert second.joins()
+    assert cluster.vms()["vm"]["pid"] == before["pid"] and serves(before)

@@ -19,5 +19,9 @@ The test is `test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again`, 
 **Its cost.** The API has a new call, and each hook takes two of them, each with a write to the host's disk. A restored roll still drains a host before it finds the claim. A runner that is
 replaced between its claim and its hook leaves the host `interrupted`, although no hook ran. An agent of 411e67d keeps no claims.
 
-**What no fix can do.** If etcd is restored and the host has lost its state folder too, since it last returned, then nothing that Caravan keeps knows of the hook. The guide's deletions cover that.
-`test_nor_if_the_host_has_lost_its_state_folder_since_it_returned` leaves them out, and is expected to fail.
+**Third fix.** The hook still ran again if the host had lost its state folder since it returned. Nothing knows of the hook then, but the host does know that it may have forgotten one.
+Its list notes when it was begun. A runner that has not had its roll from the start gives the roll's age with each claim, and a host whose list is younger, and has no claim of that roll, is marked `interrupted`.
+The test is `test_nor_if_the_host_has_lost_its_state_folder_since_it_returned`. It now also restarts the agent, which would otherwise remember the claim.
+
+**Its cost.** `HookClaim` has a new field, and an agent writes its list when it first starts. If a roll has changed runners, a host whose folder is newer than the roll needs a `fleet retry`, even without a restore.
+So does one that has never had a hook, and was upgraded to this release during the roll. A state folder that is itself put back from a backup passes for a whole one, so the guide still deletes the snapshot's rolls.

@@ -14,10 +14,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
-1. **After a restore of etcd, a new roll can begin a host's hook while that of the old roll still runs there.** A host's claim is for one roll, and does not say whether its hook has ended
-   ([bug-erased-roll-written-back.md](bug-erased-roll-written-back.md)). The test is `test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs`.
-1. **A restore that keeps the snapshot's rolls runs a hook again, if the host has lost its state folder too** since it returned ([bug-restored-roll.md](bug-restored-roll.md)).
-   The test is `test_nor_if_the_host_has_lost_its_state_folder_since_it_returned`.
+1. **After a restore of etcd, a new roll can begin a hook beside one of the old roll that has wiped the host's state folder and still runs.** Neither etcd nor the host knows of that hook then
+   ([bug-erased-roll-written-back.md](bug-erased-roll-written-back.md#what-no-fix-can-do)). The test is `test_a_new_roll_begins_no_hook_beside_one_that_has_wiped_the_state_folder`.
 1. **A successor that runs dea13de or 411e67d erases a deleted host's tombstones,** so a deleted VM serves, unlisted, on the first machine, which is refused ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)).
    It has no test, because the defect lies in the earlier release's program, which no change of ours can reach and which the tests do not have.
 1. **Somebody who can forge a host's record can make its agent exit, or keep it from starting.** Our fix let a replaced machine take its name back, so that part of it was undone

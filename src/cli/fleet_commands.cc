@@ -53,7 +53,7 @@ Report report(const Roll& roll) { return {as_json(roll), format_details(roll)}; 
 
 // Succeeds if the roll ends as `hoped`. A second signal ends the process at once.
 Result<Report> run(const Client& client, const Roll& roll, std::optional<std::string> hook,
-                   Roll::State hoped, const Names& remarks = {}) {
+                   Roll::State hoped, const Names& remarks = {}, bool is_new = false) {
   on_interrupt([](int signal) {
     leaving = true;
     std::signal(signal, SIG_DFL);
@@ -63,7 +63,8 @@ Result<Report> run(const Client& client, const Roll& roll, std::optional<std::st
   log.count(roll);
   log.say(roll.id(), enum_name(roll.state()));
   for (const std::string& remark : remarks) log.say(roll.id(), remark);
-  ASSIGN_OR_RETURN(const Roll last, run_roll(client, {roll, std::move(hook), leaving, log}));
+  ASSIGN_OR_RETURN(const Roll last,
+                   run_roll(client, {roll, std::move(hook), leaving, log, is_new}));
   return Report{as_json(last), format_details(last),
                 last.state() == hoped ? Exit::kDone : Exit::kFailed};
 }
@@ -144,7 +145,7 @@ Result<Report> roll(const Client& client, StartFlags& flags) {
   ASSIGN_OR_RETURN(roll, start_roll(client, roll));
   if (roll.id() != id) return take_over(client, roll, flags.options);
   record(client, {"roll", fmt::format("roll {}, of {}", id, count_of(roll.hosts_size(), "host"))});
-  return run(client, roll, wanted.exec(), Roll::DONE);
+  return run(client, roll, wanted.exec(), Roll::DONE, {}, /*is_new=*/true);
 }
 
 // Those that are open, or else the latest.

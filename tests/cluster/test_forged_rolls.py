@@ -6,7 +6,7 @@ import re
 import shutil
 
 import pytest
-from harness import FAILED, ROOT, output_of, wait_until
+from harness import FAILED, ROOT, wait_until
 from harness.intruder import etcdctl, put
 from test_known_defects import known_defect, promise
 
@@ -99,18 +99,74 @@ def test_the_guides_restore_leaves_no_roll_to_go_on_with(cluster, fleet):
     assert fleet.status()["state"] == "none"
 
 
-@known_defect("a restored etcd knows nothing of a hook that has begun")
-def test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs(cluster, fleet):
+def forget_a_roll_in_its_hook(cluster, fleet):
     fleet.add_site("oslo", full=0, spares=1)
-    fleet.hold("oslo0")
-    fleet.roll()
+    held = fleet.hold("oslo0")
+    runner = fleet.roll()
     wait_until(fleet.hooked, "the first hook")
     delete_as_the_guide_says(cluster)
     cluster.cli("host", "uncordon", "oslo0")
+    return runner, held
 
+
+def restart_agent(cluster, name, without_claims=False):
+    cluster.hosts[name].kill_agent()
+    if without_claims:
+        shutil.rmtree(cluster.hosts[name].state_dir / "hooks")
+    cluster.hosts[name].start()
+
+
+def roll_beside_the_hook(fleet):
     second = fleet.start("roll", "--exec", fleet.hook)
     wait_until(lambda: len(fleet.hooked()) > 1 or not second.running(), "the second roll")
     promise(fleet.hooked() == ["oslo0"], "the host has two hooks at once")
+
+
+@pytest.mark.parametrize("order, hooks", [("retry", 2), ("accept", 1)])
+def test_a_roll_that_follows_a_restore_begins_no_hook_beside_one_that_still_runs(
+    cluster, fleet, order, hooks
+):
+    first, held = forget_a_roll_in_its_hook(cluster, fleet)
+    restart_agent(cluster, "oslo0")
+    roll_beside_the_hook(fleet)
+    (host,) = fleet.status()["hosts"]
+    assert host["step"] == "interrupted" and "may still run" in host["reason"]
+
+    first.kill()  # So only the operator can say that its hook has ended.
+    held.unlink()
+    cluster.cli("fleet", order, "oslo0")
+    cluster.cli("fleet", "resume")
+    cluster.cli("fleet", "roll", "--exec", fleet.hook)
+    assert len(fleet.hooked()) == hooks + 1
+
+
+def test_but_it_begins_one_once_that_has_ended(cluster, fleet):
+    first, held = forget_a_roll_in_its_hook(cluster, fleet)
+    held.unlink()
+    wait_until(lambda: not first.running(), "the first runner to exit")
+    cluster.cli("fleet", "roll", "--exec", fleet.hook)
+    assert fleet.hooked() == ["oslo0", "oslo0"]
+
+
+def test_a_hook_whose_end_only_etcd_knows_holds_up_no_later_roll(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    host, held = cluster.hosts["oslo0"], fleet.hold("oslo0")
+    first = fleet.start("roll", "--exec", fleet.hook + "; false")
+    wait_until(fleet.hooked, "the first hook")
+    host.kill_agent()
+    held.unlink()
+    wait_until(lambda: not first.running(), "the first roll to fail")
+    host.start()
+    cluster.cli("fleet", "cancel")
+    cluster.cli("fleet", "roll", "--exec", fleet.hook)
+    assert fleet.hooked() == ["oslo0", "oslo0"]
+
+
+@known_defect("nothing is left that knows of the hook")
+def test_a_new_roll_begins_no_hook_beside_one_that_has_wiped_the_state_folder(cluster, fleet):
+    forget_a_roll_in_its_hook(cluster, fleet)
+    restart_agent(cluster, "oslo0", without_claims=True)
+    roll_beside_the_hook(fleet)
 
 
 def restore_a_roll_that_has_gone_on(cluster, fleet):
@@ -143,10 +199,14 @@ def test_a_restore_that_keeps_the_snapshots_rolls_runs_no_hook_again(cluster, fl
     assert fleet.hooked() == ["oslo0", "oslo1", "oslo1"]
 
 
-@known_defect("nothing is left that knows of the hook")
 def test_nor_if_the_host_has_lost_its_state_folder_since_it_returned(cluster, fleet):
     restore_a_roll_that_has_gone_on(cluster, fleet)
-    (claims,) = (cluster.directory / "oslo1").glob("*/hooks")
-    output_of("rm", "-r", claims)
+    restart_agent(cluster, "oslo1", without_claims=True)
+    restart_agent(cluster, "oslo1")
     cluster.cli("fleet", "resume", expect=None)
     promise(fleet.hooked() == ["oslo0", "oslo1"], "the hook has run again")
+    assert fleet.steps()["oslo1"] == "interrupted"
+
+    cluster.cli("fleet", "retry", "oslo1")
+    cluster.cli("fleet", "resume")
+    assert fleet.hooked() == ["oslo0", "oslo1", "oslo1"]

@@ -89,6 +89,7 @@ void Service::open(Host& host, Templates& templates, TemplateExchange& exchange,
   exchange_ = &exchange;
   migrations_ = &migrations;
   census_ = &census;
+  hooks_.open();
   open_ = true;
 }
 

@@ -294,6 +294,11 @@ Result<api::HookClaim> AgentClient::claim_hook(const api::HookClaim& claim) cons
   return absl::IsUnimplemented(standing.status()) ? claim : standing;
 }
 
+Status AgentClient::end_hook(api::HookClaim claim) const {
+  claim.clear_running();
+  return ask(&Stub::ClaimHook, claim).status();
+}
+
 Status AgentClient::discard_vm(const std::string& name) const {
   return order(&Stub::DiscardVm, to_request(name)).status();
 }

@@ -73,6 +73,7 @@ class AgentClient {
   Status revive_vm(const api::ReviveVmRequest& request) const;
   // Gives the claim that stands. An agent of an earlier release keeps none, and so grants any.
   Result<api::HookClaim> claim_hook(const api::HookClaim& claim) const;
+  Status end_hook(api::HookClaim claim) const;  // It is asked as a question, so that it is brief.
   Status discard_vm(const std::string& name) const;
   Result<api::Workload> get_workload(const std::string& name) const;
   Status dump_vm(const std::string& name, const Sink& sink) const;

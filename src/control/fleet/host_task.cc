@@ -81,6 +81,15 @@ bool has_restarted(const api::RollHost& host, const api::HostCheck& check, int64
                              since_end < kRebootBeginsMs ? since_end : since_start);
 }
 
+// Whether etcd knows how that hook has ended, or has told the operator that nobody does.
+bool is_on_record(const Client& client, const std::string& name, const api::HookClaim& claim) {
+  Result<StoredRoll> stored = read_roll(client.store(), claim.roll());
+  const api::RollHost* const host = stored.ok() ? find_host(stored->roll, name) : nullptr;
+  if (host == nullptr || host->turn() < claim.turn()) return false;
+  return host->turn() > claim.turn() || is_stuck(*host) ||
+         host->step() == api::RollHost::RETURNING || host->step() == api::RollHost::DONE;
+}
+
 }  // namespace
 
 // The roll's hosts were chosen by the labels in etcd, which others than the host can write.
@@ -109,17 +118,51 @@ Result<api::HookClaim> HostTask::clear_for_hook() const {
     }
     if (absl::IsUnavailable(held) ? directive != Directive::kGoOn
                                   : Clock::now() - began < LeasedKey::kLife / 2) {
-      return held.ok() ? Result<api::HookClaim>(*standing) : held;
+      if (held.ok()) return *standing;
+      if (standing && standing->claimant() == claimant) end_hook(*standing);
+      return held;
     }
   }
 }
 
-Result<api::HookClaim> HostTask::claim_hook(const AgentClient& agent) const {
+api::HookClaim HostTask::own_claim() const {
   api::HookClaim claim;
   claim.set_roll(roll);
   claim.set_turn(host.turn());
   claim.set_claimant(claimant);
+  return claim;
+}
+
+// A host may not have heard that another roll's hook has ended. An operator who retries a host that
+// was left cordoned has looked at it.
+Result<api::HookClaim> HostTask::claim_hook(const AgentClient& agent) const {
+  api::HookClaim claim = own_claim();
+  claim.set_running(true);
+  if (unseen_since_unix_ms)
+    claim.set_roll_age_ms(std::max<int64_t>(unix_ms() - *unseen_since_unix_ms, 1));
+  ASSIGN_OR_RETURN(const api::HookClaim standing, agent.claim_hook(claim));
+  if (standing.roll() == roll ||
+      !(host.half_serviced() || is_on_record(client, host.name(), standing)))
+    return standing;
+  RETURN_IF_ERROR(agent.end_hook(standing));
   return agent.claim_hook(claim);
+}
+
+void HostTask::end_hook(const api::HookClaim& claim) const {
+  if (const Result<AgentClient> agent = client.agent(host.name()); agent.ok())
+    agent->end_hook(claim).IgnoreError();
+}
+
+// The hook may have wiped the host's disk, or it may have been run by hand.
+void HostTask::note_return(const AgentClient& agent) const {
+  api::HookClaim claim = own_claim();
+  if (host.hook_ended_unix_ms() == 0) {  // An operator has accepted it, whatever hook it had.
+    claim.set_running(true);
+    const Result<api::HookClaim> standing = agent.claim_hook(claim);
+    if (standing.ok() && standing->roll() != roll) agent.end_hook(*standing).IgnoreError();
+    claim.clear_running();
+  }
+  agent.claim_hook(claim).IgnoreError();
 }
 
 void HostTask::outlast_moves() const {
@@ -268,9 +311,7 @@ Status HostTask::await_return() const {
       // The agent that was told before the hook may have been of a version that cannot be.
       if (options.expect_restart() && check.ok()) agent.expect_restart(!back).IgnoreError();
       if (back && check->problems().empty()) {
-        // The hook may have wiped the host's disk, or it may have been run by hand.
-        if (!options.exec().empty())
-          claim_hook(client.agent(now->name(), now->address())).IgnoreError();
+        if (!options.exec().empty()) note_return(agent);
         Status kept = check_templates_survive(client, roll, host);
         if (!absl::IsUnavailable(kept)) return kept;
       } else if (back) {

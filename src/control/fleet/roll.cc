@@ -307,14 +307,19 @@ void put_off(Roll& roll, const std::string& host) {
   release(member);
 }
 
-void note_earlier_hook(Roll& roll, const std::string& host, uint32_t turn) {
+void note_earlier_hook(Roll& roll, const std::string& host, const api::HookClaim& claim) {
   RollHost& member = *find_host(roll, host);
   if (member.step() != RollHost::SERVICING) return;
   member.set_step(RollHost::INTERRUPTED);
-  member.set_turn(std::max(member.turn(), turn));
+  if (claim.roll() == roll.id()) member.set_turn(std::max(member.turn(), claim.turn()));
+  const std::string why =
+      claim.roll() != roll.id()
+          ? fmt::format("that the hook of roll {} may still run", claim.roll())
+      : claim.claimant() == 0
+          ? "that its state folder is newer than this roll, which may have begun its hook before"
+          : "that this roll has begun its hook before";
   member.set_reason(
-      "it says that this roll has begun its hook before, so that was not run again; etcd may have "
-      "been restored since");
+      fmt::format("it says {}, so no hook was run; etcd may have been restored since", why));
 }
 
 void excuse_deleted(Roll& roll, const std::string& host, int64_t now_ms) {

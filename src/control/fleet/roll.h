@@ -16,6 +16,7 @@
 
 #include "base/status.h"
 #include "control/fleet/rules.h"
+#include "proto/agent.pb.h"
 #include "proto/fleet.pb.h"
 
 namespace caravan {
@@ -65,8 +66,8 @@ void take_over(api::Roll& roll, const std::string& runner);
 void end_step(api::Roll& roll, const api::Host& host, const Status& result, int64_t now_ms);
 // The work of `host`'s step was not begun, and must wait. That is not a failure.
 void put_off(api::Roll& roll, const std::string& host);
-// The host has said that its hook was begun in that turn, and so it has not been run again.
-void note_earlier_hook(api::Roll& roll, const std::string& host, uint32_t turn);
+// The host has another claim than this runner's, and so its hook has not been run.
+void note_earlier_hook(api::Roll& roll, const std::string& host, const api::HookClaim& claim);
 // A host that has left the fleet needs no service, so it is done, once any task of its has ended.
 void excuse_deleted(api::Roll& roll, const std::string& host, int64_t now_ms);
 // Begins as many hosts as are allowed, and ends the roll when nothing is left to do.

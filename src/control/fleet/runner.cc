@@ -60,7 +60,8 @@ bool is_open_now(const std::string& window) {
 // else happens in the thread that calls `run`.
 class Runner {
  public:
-  Runner(const Client& client, const RunnerOptions& options) : client_(client), options_(options) {}
+  Runner(const Client& client, const RunnerOptions& options, bool first)
+      : client_(client), options_(options), first_(first) {}
   Runner(const Runner&) = delete;
   Runner& operator=(const Runner&) = delete;
   ~Runner() { directive_ = Directive::kLeave; }
@@ -88,7 +89,7 @@ class Runner {
     int64_t hook_began_ms = 0;
     int64_t hook_ended_ms = 0;
     bool put_off = false;
-    std::optional<uint32_t> hooked_in_turn;  // By the host's own word, before this task.
+    std::optional<api::HookClaim> other_claim;  // The host had it, in place of this task's.
   };
 
   // Returns whether there is more to do.
@@ -227,8 +228,8 @@ class Runner {
       // Its hook was not started, so it is as if the drain had ended so.
       if (ending.step == RollHost::DRAINING && member.step() == RollHost::SERVICING)
         member.set_step(RollHost::DRAINING);
-      if (ending.hooked_in_turn) {
-        note_earlier_hook(next, name, *ending.hooked_in_turn);
+      if (ending.other_claim) {
+        note_earlier_hook(next, name, *ending.other_claim);
         continue;
       }
       if (ending.put_off) put_off(next, name);
@@ -302,8 +303,9 @@ class Runner {
 
   void start_task(const RollHost& host, bool emptied, bool fresh) {
     const uint64_t claimant = claimants_.try_emplace(host.name(), fresh_seed()).first->second;
-    const HostTask task{client_, stored_.roll.id(), name_,   stored_.roll.options(),
-                        host,    directive_,        claimant};
+    HostTask task{client_, stored_.roll.id(), name_,   stored_.roll.options(),
+                  host,    directive_,        claimant};
+    if (!first_) task.unseen_since_unix_ms = stored_.roll.started_unix_ms();
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());
@@ -336,12 +338,14 @@ class Runner {
     }
     const Result<api::HookClaim> claim = task.clear_for_hook();
     if (!claim.ok()) return {RollHost::DRAINING, claim.status()};
-    if (claim->claimant() != task.claimant) return {.step = kStep, .hooked_in_turn = claim->turn()};
+    if (claim->claimant() != task.claimant) return {.step = kStep, .other_claim = *claim};
     const int64_t began_ms = unix_ms();
     auto [result, lines] = run_hook(*options_.hook, host, [&](const std::string& line) {
       options_.log.quote_hook(host, line);
     });
-    return {kStep, std::move(result), {}, std::move(lines), began_ms, unix_ms()};
+    const int64_t ended_ms = unix_ms();
+    task.end_hook(*claim);
+    return {kStep, std::move(result), {}, std::move(lines), began_ms, ended_ms};
   }
 
   // Placement may have chosen it. The host's VMs were named then, since it may have doubled up.
@@ -376,6 +380,7 @@ class Runner {
 
   const Client& client_;
   const RunnerOptions& options_;
+  const bool first_;  // The roll is this process's own, and has had no other runner.
   const std::string name_ = runner_name();
   const std::string plan_ = plan_of(options_.roll);
   bool in_charge_ = false;
@@ -423,7 +428,8 @@ Result<api::Roll> run_roll(const Client& client, const RunnerOptions& options) {
       continue;
     }
     const auto lease = acquire_runner_lease(store, id);
-    if (lease.ok() && *lease != nullptr) RETURN_IF_ERROR(Runner(client, options).run());
+    if (!lease.ok() || *lease == nullptr) continue;
+    RETURN_IF_ERROR(Runner(client, options, options.is_new && head->runner().empty()).run());
   }
   ASSIGN_OR_RETURN(StoredRoll last, read_roll(client, id));
   if (options.hook && !is_called_off(last.roll)) RETURN_IF_ERROR(check_vouched(last));

@@ -23,6 +23,7 @@ struct RunnerOptions {
   // Once set, nothing new begins, and the runner returns when its hooks have ended.
   const std::atomic<bool>& leaving;
   RollLog& log;
+  bool is_new = false;  // This process has just made the roll.
 };
 
 // Runs the roll until it is over, or stands by for as long as another process does. Any number of

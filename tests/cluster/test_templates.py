@@ -90,8 +90,9 @@ DAMAGES = {
 def test_a_damaged_file_is_reported_and_never_used(cluster, host, image, damage):
     cluster.add_host("b")
     cluster.cli("template", "create", "web", "--host", "b", "--from", image)
+    power_off(host)  # First, or its agent may mend the file from memory.
     DAMAGES[damage](file_of(host))
-    reboot(host)
+    host.start()
     (listed,) = host.show()["templates"]
     assert "damaged" in listed["problem"] and not listed["held"] and not listed["on_disk"]
     assert host.show()["frames_used"] == 0

@@ -12,8 +12,15 @@ If one has the other bytes, the refusal is final. If the name comes free first, 
 
 **Cost.** The state folder has a new kind of file, which earlier releases ignore. An old file can get its name back if the newer template is deleted before any of its holders has answered, as it would if its host came back after that deletion.
 
-## Still open
+## A host's own old record set its file aside
 
-A host that has no VM, or has rebooted, has its templates only on disk when its agent starts. If the only record of the name is then its own, and differs from its file, it cannot tell an old etcd from an old folder.
-The file stays refused until an operator renames it, and is not deleted without `--force`. A file that noted etcd's revision would tell the two apart, which we had no time to try.
-The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.
+**How it showed.** A host that has no VM, or has rebooted, has its templates only on disk when its agent starts. If the only record of the name was then its own, and differed from its file, the file stayed refused until an operator renamed it.
+
+**Cause.** The agent could not tell an old etcd from an old folder.
+
+**Fix.** A file's label notes a revision of etcd at which the name stood for no other bytes, and a copy inherits that. If the host's own record has not been written since, the record is the older one, and is dropped.
+Another host's record leads to a dispute, as before.
+
+**Tests.** `test_a_template_gets_its_name_back_from_its_own_hosts_record` and the one that follows it. `test_a_second_refusal_under_one_name_keeps_the_first_file` came by its two refusals through this defect, and now puts old files back instead.
+
+**Cost.** The label has a new field, which earlier releases ignore. A file that one of those wrote is refused as before. If etcd's revisions have gone back, and a folder from before that is put back later, its file can take the name from a newer template that no other host holds.

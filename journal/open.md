@@ -58,10 +58,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    That lasts until a host records the end, which it then calls `aborted` ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 1. **A drain that waits for the destination's etcd after a retraction gives no reason for a minute, and then a false one.** It blames the link and the VMs' writes, and does not name etcd. The VMs serve at home meanwhile
    ([bug-recalled-guest-overdue.md](bug-recalled-guest-overdue.md#still-open)). The test is `Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo`.
-1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#still-open)).
-   The test is `test_a_template_gets_its_name_back_from_its_own_hosts_record`.
-1. **After a restore of etcd, a VM that has moved since the snapshot is `lost` until its new host has rejoined**, and a deletion in that time does not hold ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#still-open)).
-   The test is `test_a_vm_is_not_lost_before_its_host_has_rejoined`.
 1. **The deletion of a dead source can leave its migration's account wrong, or open for good,** if the destination has not given its word ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#what-a-deleted-source-still-leaves)).
    The tests are `ClientTest.DeletingADeadSourceAbortsNoMigrationWhoseVmsRunOnTheDestination`, `ClientTest.NorDoesItIfAVmInQuarantineHasBeenDeleted` and `ClientTest.AVmIsLostIfItsSourceIsDeletedAndItsDestinationComesBackWithoutIt`.
 1. **After a restore of etcd, `drain` does not name a VM that its source lacks,** if another host has that name in quarantine. An independent tester found it. `spare_the_quarantined` takes it out of `lost_vms` by its name alone, and puts it nowhere else.

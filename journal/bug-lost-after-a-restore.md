@@ -11,8 +11,29 @@ It was listed as `lost`, the guide said to delete it, and `vm revive` could stil
 
 **Cost.** A listing that has a lost VM reads every host's figures. Those give only names, so a lost VM is also `unknown` while an earlier VM of its name is in quarantine.
 
-## Still open
+## A drain did not name such a VM
 
-Until the host that has the VM has rejoined the restored etcd and published its figures, the VM is `lost`. A deletion in that time removes only the old record, and the host records the VM again.
-Its old host keeps no note of a VM that has left, and etcd may not even know of the new one, so nobody can be asked. The guide now admits hosts before it restarts them, and says to wait for all.
-The test is `test_a_vm_is_not_lost_before_its_host_has_rejoined`.
+**How it showed.** An independent tester drained the host on which etcd had the VM. The command exited with 0, and named the VM nowhere.
+
+**Cause.** The drain took it out of `lost_vms`, and had no other list for it.
+
+**Fix.** The drain names it in `unknown_vms`, and in its text. The exit code stays 0, as for a lost VM, since the source has no copy and may be switched off.
+
+**Test.** `test_a_drain_names_a_vm_that_its_source_lacks_and_another_host_keeps`.
+
+**Cost.** The JSON has a new field, which is there only if it names a VM.
+
+## A VM that had moved was `lost`
+
+**How it showed.** Until its new host had rejoined the restored etcd, a VM that had moved since the snapshot was `lost`. A deletion in that time removed only the old record, and the host recorded the VM again.
+
+**Cause.** Its old host kept no note of a VM that had left, and etcd may not even know of the new one, so nobody could be asked.
+
+**Fix.** A source notes each VM that has left, with its epoch and its destination, and says so when it denies the VM. If the record is no later than that, a listing asks the destination, which may name a further host.
+The VM is `lost` only if the last of them denies it or has been deleted. Until then it is `unknown`, and `vm delete` refuses it. With `--force`, it leaves a tombstone for that host too.
+
+**Tests.** `test_a_vm_is_not_lost_before_its_host_has_rejoined` and the three that follow it.
+
+**Cost.** `VmList` has a new field, and the state folder a new file, `NAME.departures`, with the last 5,000 VMs. It is written before a migration's end is reported, but not synced.
+A source that has lost that file, or was of an earlier release at the move, denies the VM as before, so the guide still says to wait for all agents. A forced deletion reaches only the last host that is known.
+A VM that is `lost` by the word of several hosts is `unknown` again while one of them is silent.

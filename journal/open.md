@@ -60,8 +60,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-recalled-guest-overdue.md](bug-recalled-guest-overdue.md#still-open)). The test is `Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo`.
 1. **The deletion of a dead source can leave its migration's account wrong, or open for good,** if the destination has not given its word ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#what-a-deleted-source-still-leaves)).
    The tests are `ClientTest.DeletingADeadSourceAbortsNoMigrationWhoseVmsRunOnTheDestination`, `ClientTest.NorDoesItIfAVmInQuarantineHasBeenDeleted` and `ClientTest.AVmIsLostIfItsSourceIsDeletedAndItsDestinationComesBackWithoutIt`.
-1. **After a restore of etcd, `drain` does not name a VM that its source lacks,** if another host has that name in quarantine. An independent tester found it. `spare_the_quarantined` takes it out of `lost_vms` by its name alone, and puts it nowhere else.
-   The test is `test_a_drain_names_a_vm_that_its_source_lacks_and_another_host_keeps`.
 1. **A `vm delete` of over 1,000 VMs can fail and have deleted some,** since one write takes no more ([bug-failed-delete-acts.md](bug-failed-delete-acts.md#a-host-that-fails-after-it-has-agreed)).
    The test is `test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none`. By reading, so can one with `--force` whose VM has just moved from a silent host, since that takes a second step.
 1. **A `template copy` to several hosts that fails on one keeps the new copies on the others.** Our fix deleted copies that another command had confirmed, so it was undone

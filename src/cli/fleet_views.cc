@@ -198,6 +198,8 @@ std::string format_remains(const std::string& source, const Remains& remains) {
     if (!names.empty()) text += fmt::format("{}: {}.\n", what, absl::StrJoin(names, ", "));
   };
   add("These were lost before they could move", remains.lost_vms);
+  add("These have not moved, since " + source + " lacks them, but another host may have a copy",
+      remains.unknown_vms);
   add(source + " still has", remains.vms);
   add("The last copies of these templates are in its memory, and not on its disk",
       remains.templates);

@@ -213,6 +213,7 @@ void add_remains(Report& report, const Result<Remains>& remains, const MoveFlags
                        {"remaining_vms", remains->vms},
                        {"inbound_migrations", remains->migrations},
                        {"lost_vms", remains->lost_vms}});
+  if (!remains->unknown_vms.empty()) (*report.json)["unknown_vms"] = remains->unknown_vms;
   if (!remains->templates.empty()) (*report.json)["unsaved_templates"] = remains->templates;
   report.text += format_remains(flags.source, *remains);
   const auto excepted = [&](const std::string& vm) {

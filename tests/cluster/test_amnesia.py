@@ -355,31 +355,55 @@ def test_a_vm_is_not_lost_while_a_host_has_it_in_quarantine(cluster, herd, tmp_p
     assert cluster.cli("drain", "b", "--to", "a")["lost_vms"] == [herd[0]]
 
 
-class ItIsUntrue(AssertionError):
-    """A defect of journal/open.md."""
-
-
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="it is left out, and named nowhere else")
 def test_a_drain_names_a_vm_that_its_source_lacks_and_another_host_keeps(cluster, herd, tmp_path):
     record_on_b_what_a_has_in_quarantine(cluster, herd, tmp_path)
-    done = cluster.cli.run("drain", "b", "--to", "a", expect=None)
-    if done.returncode == 0 and herd[0] not in done.stdout.decode() + done.stderr:
-        raise ItIsUntrue
+    assert cluster.cli("drain", "b", "--to", "a")["unknown_vms"] == sorted(herd)
+    assert herd[0] in cluster.cli.run("drain", "b", "--to", "a").stdout.decode()
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="etcd has forgotten the move")
-def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path):
+def forget_moves(cluster, tmp_path, *route):
+    """etcd is left with the VM on `a`, which starts. It does not know of `c`."""
     a, _ = cluster.add_hosts("a", "b")
     create(cluster, "vm", "a")
     backup = back_up(cluster, tmp_path / "backup")
-    cluster.cli("migrate", "vm", "--to", "b")
+    if "c" in route:
+        cluster.add_host("c")
+    for host in route:
+        cluster.cli("migrate", "vm", "--to", host)
     restore(cluster, backup)
     a.start()
-    if cluster.vms()["vm"]["state"] == "lost":
-        raise ItIsUntrue
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
+@pytest.mark.parametrize("route", ["b", "bc"])
+def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path, route):
+    forget_moves(cluster, tmp_path, *route)
+    for name in route:
+        assert cluster.vms()["vm"]["state"] == "unknown"
+        assert f"moved to host {name}" in cluster.cli.error("vm", "delete", "vm", expect=FAILED)
+        cluster.hosts[name].start()
+    assert cluster.placement() == {(route[-1], "running")}
+
+
+def test_nor_is_it_once_its_old_host_is_away_again(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "b")
+    cluster.vms()
+    cluster.hosts["a"].kill_agent()
+    assert cluster.vms()["vm"]["state"] == "unknown"
+
+
+def test_but_it_is_if_that_host_is_deleted(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "b")
+    cluster.cli("host", "delete", "b")
+    assert cluster.vms()["vm"]["state"] == "lost"
+
+
+def test_a_forced_deletion_reaches_a_host_that_has_yet_to_rejoin(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "c")
+    cluster.cli("vm", "delete", "vm", "--force")
+    cluster.hosts["c"].start()
+    assert not cluster.vms() and cluster.hosts["c"].copies() == 0
+
+
 def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_path):
     a = cluster.add_host("a")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
@@ -387,10 +411,28 @@ def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_pa
     backup = back_up(cluster, tmp_path / "backup")
     cluster.cli("template", "delete", "web", "--host", "a", "--force")
     cluster.cli(*generate, 2)
+    newer = held_templates(cluster)
     restore(cluster, backup)
     a.start()
-    if not held_templates(cluster):
-        raise ItIsUntrue
+    assert held_templates(cluster) == newer
+
+
+def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
+    a, _ = cluster.add_hosts("a", "b")
+    generate = ("template", "create", "web", "--size", "1MiB", "--host")
+    cluster.cli(*generate, "a", "--seed", 1)
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, "b", "--seed", 2)
+    cluster.cli("template", "copy", "web", "--to", "a")
+    newer = [each for each in held_templates(cluster) if each["host"] == "a"]
+    restore(cluster, backup)
+    a.start()
+    assert held_templates(cluster) == newer
+
+
+class ItIsUntrue(AssertionError):
+    """A defect of journal/open.md."""
 
 
 @pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="no host that is asked knows of it")

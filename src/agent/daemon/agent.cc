@@ -15,6 +15,7 @@
 #include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
+#include "agent/host/departures.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "base/process.h"
@@ -238,6 +239,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   spdlog::info("stopping; the VMs run on");
   uptime.note_stopped();
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
+  host.departures->save();
   events.note({"agent-stopped", "its VMs run on"});
   events.flush();
   host.registry.sign_off(host.self).IgnoreError();
@@ -294,6 +296,9 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   ports.open(host, templates, migrations, census);
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
+  });
+  host.platform.spawn("departures", [&] {
+    for (;; host.platform.sleep(500ms)) host.departures->save();
   });
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
@@ -357,6 +362,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok())
     self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
   if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
+  DepartureLog departures(options.state_dir / (options.name + ".departures"));
   Host host{platform,
             lock,
             hypervisor,
@@ -364,7 +370,8 @@ Status run_agent(const AgentOptions& options) {
             self.value_or(Incarnation{options.name}),
             options.labels,
             guest_log(options),
-            options.security};
+            options.security,
+            &departures};
   if (!self.ok()) {
     if (!notices.look().ok()) quit(self.status());  // Nobody who is revoked may be obeyed.
     Reconciler reconciler(host);

@@ -5,6 +5,7 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
+#include "agent/host/departures.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
@@ -242,7 +243,13 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {
   return serve(context, reply, [&] {
     api::VmList list = describe_vms(*host_, *migrations_, *request);
-    if (list.vms_size() < request->names_size()) losses_.report(*host_);
+    if (list.vms_size() >= request->names_size()) return list;
+    losses_.report(*host_);
+    std::set<std::string> lacking(request->names().begin(), request->names().end());
+    for (const api::Vm& vm : list.vms()) lacking.erase(vm.name());
+    for (const std::string& name : lacking) {
+      if (const auto left = host_->departures->find(name)) *list.add_departures() = *left;
+    }
     return list;
   });
 }
@@ -357,7 +364,10 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
   return serve(context, [&]() -> Status {
     ASSIGN_OR_RETURN(const std::shared_ptr<Outbound> outbound, migrations_->find(request->name()));
     api::Migration status = outbound->status();
-    while (writer->Write(status) && !is_final(status)) status = outbound->next_status(status);
+    while (!is_final(status) && writer->Write(status)) status = outbound->next_status(status);
+    if (!is_final(status)) return ok();
+    host_->departures->save();  // The caller may switch the host off next.
+    writer->Write(status);
     return ok();
   });
 }

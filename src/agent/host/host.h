@@ -14,6 +14,8 @@
 
 namespace caravan {
 
+class DepartureLog;
+
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
   Platform& platform;
@@ -24,6 +26,7 @@ struct Host {
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
   const Security security;
+  DepartureLog* const departures = nullptr;  // A simulated host has none.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

@@ -1,5 +1,7 @@
 #include "agent/host/losses.h"
 
+#include "agent/host/departures.h"
+
 namespace caravan {
 namespace {
 
@@ -13,6 +15,11 @@ Status record_losses(Host& host) {
       return vm && (vm->runnable() || !vm->idle());
     });
   }
+  std::erase_if(vms, [&](const records::Vm& record) {  // etcd has forgotten that these have moved.
+    const auto left =
+        host.departures != nullptr ? host.departures->find(record.name()) : std::nullopt;
+    return left && left->uid() == record.uid() && left->epoch() >= record.epoch();
+  });
   return host.registry.record_lacking(host.self, vms);
 }
 

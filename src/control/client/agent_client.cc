@@ -154,6 +154,10 @@ Result<AgentClient::Vms> AgentClient::list_vms(const Names& names) const {
   return to_vms(ask(&Stub::ListVms, to_request(names)));
 }
 
+Result<api::VmList> AgentClient::look_up(const Names& names) const {
+  return ask(&Stub::ListVms, to_request(names));
+}
+
 Result<api::VmList> AgentClient::find_copy(const std::string& vm) const {
   return ask(&Stub::ListVms, to_request(Names{vm}));
 }

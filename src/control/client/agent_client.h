@@ -39,6 +39,7 @@ class AgentClient {
   // Questions.
   Result<api::Host> get_host() const;
   Result<Vms> list_vms(const Names& names = {}) const;
+  Result<api::VmList> look_up(const Names& names) const;  // With where those that it lacks went.
   Result<api::VmList> find_copy(const std::string& vm) const;
   // UNIMPLEMENTED from an agent of an earlier release.
   Status take_revocations(const std::string& pem) const;

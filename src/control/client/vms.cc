@@ -13,6 +13,7 @@
 #include "registry/deletion.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
+#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -28,6 +29,8 @@ struct Sighting {
   Owner owner = Owner::kSilent;
   api::Vm vm;
   bool remembered = false;  // It is silent now, and has denied the VM before.
+  // Where it was last known to go, by a move that the record does not show.
+  std::optional<records::Vm> moved_to;
 };
 
 using NamesByHost = std::map<std::string, Names>;
@@ -64,15 +67,30 @@ api::Vm unseen(const records::Vm& record, api::Vm::State state, const std::strin
   return vm;
 }
 
-Sighting sighting_in(const Result<Vms>& answer, const records::Vm& record) {
+// The record that the VM had next, if the host says that it has left since it had this one.
+std::optional<records::Vm> next_place(const api::VmList& answer, records::Vm record) {
+  for (const api::VmList::Departure& left : answer.departures()) {
+    if (left.uid() != record.uid() || left.epoch() < record.epoch() ||
+        !check_name("host", left.destination()).ok())
+      continue;
+    record.set_host(left.destination());
+    record.set_epoch(left.epoch() + 1);
+    return record;
+  }
+  return std::nullopt;
+}
+
+Sighting sighting_in(const Result<api::VmList>& answer, const records::Vm& record) {
   if (!answer.ok()) {
     return {record, Sighting::Owner::kSilent,
             unseen(record, api::Vm::UNKNOWN, "its host does not answer")};
   }
-  const auto found = std::ranges::find(*answer, record.name(), &api::Vm::name);
-  if (found == answer->end()) {
-    return {record, Sighting::Owner::kDeniesIt,
-            unseen(record, api::Vm::LOST, "its host does not have it")};
+  const auto found = std::ranges::find(answer->vms(), record.name(), &api::Vm::name);
+  if (found == answer->vms().end()) {
+    return {.record = record,
+            .owner = Sighting::Owner::kDeniesIt,
+            .vm = unseen(record, api::Vm::LOST, "its host does not have it"),
+            .moved_to = next_place(*answer, record)};
   }
   Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
   sighting.vm.set_host(record.host());
@@ -89,7 +107,7 @@ Status recall_denials(const Client& client, const std::string& silent,
   for (const records::Vm& record : lacking) {
     Sighting& sighting = *std::ranges::find(
         sightings, record.name(), [](const Sighting& each) { return each.record.name(); });
-    sighting = sighting_in(Vms{}, record);
+    sighting = sighting_in(api::VmList(), record);
     sighting.remembered = true;
   }
   return ok();
@@ -99,7 +117,7 @@ Result<std::vector<Sighting>> ask_owners(const Client& client,
                                          const std::vector<records::Vm>& records) {
   NamesByHost names;
   for (const records::Vm& record : records) names[record.host()].push_back(record.name());
-  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, names, &AgentClient::list_vms));
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, names, &AgentClient::look_up));
 
   std::vector<Sighting> sightings;
   sightings.reserve(records.size());
@@ -169,11 +187,51 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
       continue;
     sighting.vm.set_state(api::Vm::UNKNOWN);
     sighting.vm.set_migration(status.id());
+    sighting.moved_to.reset();  // etcd has not forgotten this move.
     sighting.vm.set_note(fmt::format("its host does not have it, but {} may, from migration {}",
                                      at_source ? status.destination() : status.source(),
                                      status.id()));
     return;
   }
+}
+
+// A deleted host leaves its incarnation's number behind.
+bool is_deleted(const Snapshot& snapshot, const std::string& host) {
+  return snapshot.has(keys::incarnation(host)) && !snapshot.has(keys::host_record(host));
+}
+
+// Nor is it lost if it has moved, and etcd has forgotten that. Each host names the next, and only
+// the denial of the last one counts.
+Status allow_for_moves(const Client& client, std::map<std::string, Sighting>& sightings) {
+  constexpr int kMostMoves = 100;  // A host may lie.
+  NamesByHost next;
+  for (const auto& [name, sighting] : sightings) {
+    if (sighting.moved_to) next[sighting.moved_to->host()].push_back(name);
+  }
+  for (int moves = 0; !next.empty() && moves < kMostMoves; ++moves) {
+    const NamesByHost asked = std::exchange(next, {});
+    ASSIGN_OR_RETURN(const auto answers, call_each_host(client, asked, &AgentClient::look_up));
+    for (const auto& [host, answer] : answers) {
+      ASSIGN_OR_RETURN(const Snapshot known,
+                       client.store().read({KeyRange::only(keys::incarnation(host)),
+                                            KeyRange::only(keys::host_record(host))}));
+      for (const std::string& name : asked.at(host)) {
+        Sighting& sighting = sightings.at(name);
+        const Sighting there =
+            sighting_in(is_deleted(known, host) ? api::VmList() : answer, *sighting.moved_to);
+        if (there.owner != Sighting::Owner::kDeniesIt) continue;
+        sighting.moved_to = there.moved_to;
+        if (there.moved_to) next[there.moved_to->host()].push_back(name);
+      }
+    }
+  }
+  for (auto& [name, sighting] : sightings) {
+    if (!sighting.moved_to) continue;
+    sighting.vm.set_state(api::Vm::UNKNOWN);
+    sighting.vm.set_note(
+        fmt::format("it has moved to {}, and etcd has forgotten that", sighting.moved_to->host()));
+  }
+  return ok();
 }
 
 // Nor is it lost while a host has a copy in quarantine, from a migration that etcd has forgotten.
@@ -232,6 +290,7 @@ Result<std::vector<Sighting>> look_for(const Client& client,
     }
     settled.emplace(name, sighting);
   }
+  RETURN_IF_ERROR(allow_for_moves(client, settled));
   RETURN_IF_ERROR(allow_for_quarantine(client, settled));
   if (!doubtful.empty()) {
     ASSIGN_OR_RETURN(sightings, look_for(client, doubtful, /*first_look=*/false));
@@ -495,15 +554,26 @@ Result<Names> delete_by_one_write(const Client& client, const Orders& orders,
   return lingering;
 }
 
-// A deleted host leaves its incarnation's number behind. One that has joined since the others were
-// `asked` is not accounted for.
+// The host that such a VM has moved to would otherwise record it again.
+Status tombstone_where_moved(const Client& client, const std::vector<Sighting>& deleted) {
+  Signatures signatures(client.security());
+  for (const Sighting& each : deleted) {
+    if (!each.moved_to) continue;
+    const records::Vm& vm = *each.moved_to;
+    const Write tombstone{keys::tombstone(vm.host(), std::to_string(vm.uid())),
+                          signatures.tombstone(vm)};
+    RETURN_IF_ERROR(client.store().transact({.writes = {tombstone}}).status());
+  }
+  return ok();
+}
+
+// A host that has joined since the others were `asked` is not accounted for.
 Result<Names> asked_or_deleted(const Client& client, const std::vector<HostEntry>& asked) {
   ASSIGN_OR_RETURN(const Snapshot all, client.store().read({KeyRange::under(keys::hosts())}));
   Names names;
   for (const HostEntry& each : asked) names.push_back(each.record.name());
   for (const std::string& name : names_under(all, keys::hosts())) {
-    if (all.has(keys::incarnation(name)) && !all.has(keys::host_record(name)))
-      names.push_back(name);
+    if (is_deleted(all, name)) names.push_back(name);
   }
   return names;
 }
@@ -566,6 +636,13 @@ Result<Names> delete_vms(const Client& client, const Names& names, bool force) {
   NamesByHost by_host;
   for (const Sighting& each : sightings) {
     RETURN_IF_ERROR(check_not_migrating(each.vm));
+    if (each.moved_to && !force) {
+      return error(
+          Code::kUnavailable,
+          "VM {0} has moved to host {1}, and etcd has forgotten that: restart the agent of "
+          "{1}, or if that host is gone for good, remove the VM's record with --force",
+          each.vm.name(), each.moved_to->host());
+    }
     if (!is_silent(each)) {
       by_host[each.record.host()].push_back(each.record.name());
     } else if (!force) {
@@ -582,6 +659,7 @@ Result<Names> delete_vms(const Client& client, const Names& names, bool force) {
   } else {
     ASSIGN_OR_RETURN(lingering, delete_by_one_write(client, orders, sightings, force));
   }
+  RETURN_IF_ERROR(with_doubt_about_deletion(tombstone_where_moved(client, sightings)));
   erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
   return lingering;
 }

@@ -275,12 +275,14 @@ Status add_unread_templates(const Client& client, const std::string& source, con
                unread.front());
 }
 
-// A VM is not lost while another host has a copy in quarantine, from a migration that etcd has
-// forgotten.
-void spare_the_quarantined(const Client& client, std::vector<std::string>& lost) {
+// A VM is not lost while another host may have it, from a migration that etcd has forgotten.
+void tell_unknown_from_lost(const Client& client, Remains& remains) {
+  std::vector<std::string>& lost = remains.lost_vms;
   if (lost.empty()) return;
   for (const api::Vm& vm : show_vms(client, lost).value_or(std::vector<api::Vm>())) {
-    if (vm.state() == api::Vm::UNKNOWN && vm.migration().empty()) std::erase(lost, vm.name());
+    if (vm.state() != api::Vm::UNKNOWN || !vm.migration().empty()) continue;
+    std::erase(lost, vm.name());
+    remains.unknown_vms.push_back(vm.name());
   }
 }
 
@@ -313,7 +315,7 @@ Result<std::optional<Remains>> look_once(const Client& client, const std::string
   for (const std::string& vm : recorded.value_or(std::vector<std::string>())) {
     if (std::ranges::count(remains.vms, vm) == 0) remains.lost_vms.push_back(vm);
   }
-  spare_the_quarantined(client, remains.lost_vms);
+  tell_unknown_from_lost(client, remains);
   if (const auto lost = lost_in_a_reboot(client, agent); lost.ok()) {
     remains.templates = *lost;
   } else {  // It has died just now, so its last word counts too.

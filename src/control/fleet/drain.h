@@ -42,10 +42,11 @@ Result<api::Migration> offer_drain(const Client& client, const DrainOrder& order
 
 // What a drain has left on its source.
 struct Remains {
-  std::vector<std::string> vms;         // That it runs, or has copies of.
-  std::vector<std::string> migrations;  // That may yet bring it others.
-  std::vector<std::string> lost_vms;    // That were its own, and gone before they could move.
-  std::vector<std::string> templates;   // Whose last copy is only in its memory.
+  std::vector<std::string> vms;          // That it runs, or has copies of.
+  std::vector<std::string> migrations;   // That may yet bring it others.
+  std::vector<std::string> lost_vms;     // That were its own, and gone before they could move.
+  std::vector<std::string> unknown_vms;  // That etcd gives it, and that only another host may have.
+  std::vector<std::string> templates;    // Whose last copy is only in its memory.
 
   bool empty() const { return vms.empty() && migrations.empty() && templates.empty(); }
 };

@@ -15,7 +15,7 @@ The tests are in `test_exhaustion.py`, unless they say otherwise.
 
 ## What it cost
 
-- A request to the API may have 4 MiB, where it could have 256, and may not be compressed. The command line's largest are pieces of a template, of 1 MiB.
+- A request to the API may have 4 MiB, where it could have 256, and may not be compressed. That [kept large scenarios from being applied](bug-large-scenario-refused.md) for a time.
 - A host refuses a group once the tables of all its VMs would pass the allowance. That is 512 times the cap in VMs' sizes, and at least 128 GiB.
 - What a viewer reads can be stale just after a member of etcd has stood still.
 - An existing etcd keeps the viewers' grant until `caravan etcd secure` is run again. After that, a viewer's earlier command line fails.

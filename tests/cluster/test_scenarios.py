@@ -60,6 +60,16 @@ def test_merged_fraction(cluster):
     assert any(len(set(merged)) < len(merged) for merged in maps)
 
 
+def test_a_set_may_have_more_merged_pages_than_one_message_holds(cluster, tmp_path):
+    template = {"name": "web", "size": "4GiB", "zero_fraction": 1}
+    guests = {"name": "big", "count": 1, "template": "web"}
+    guests |= {"merged_fraction": 0.9, "private_fraction": 0}
+    cluster.add_host("large", "1GiB")
+    scenario = write_scenario(tmp_path / "big.toml", [template], [guests])
+    cluster.apply(scenario, "--paused", source="large")
+    assert "big-0" in [vm["name"] for vm in cluster.cli("vm", "list")]
+
+
 def test_zero_fraction_and_on_destination(cluster, tmp_path):
     template = {"name": "web", "size": "8MiB", "zero_fraction": 0.5, "on_destination": True}
     cluster.apply(write_scenario(tmp_path / "zeros.toml", [template], []), "--scale", "1/2")

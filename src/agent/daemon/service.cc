@@ -9,6 +9,7 @@
 #include "agent/host/quarantine.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
+#include "base/units.h"
 #include "hypervisor/recount.h"
 #include "hypervisor/simulated/scenario/layout.h"
 #include "hypervisor/simulated/scenario/workload_spec.h"
@@ -45,6 +46,17 @@ Status check_bootable(const api::CreateVmsRequest& request, const Templates& tem
     }
   }
   return ok();
+}
+
+Status assemble(grpc::ServerReader<api::RequestPiece>& reader, api::CreateVmsRequest& request) {
+  constexpr size_t kMostBytes = 256 * kMiB;
+  std::string bytes;
+  for (api::RequestPiece piece; !piece.last(); bytes += piece.data()) {
+    if (!reader.Read(&piece)) return invalid("the request ends before its last piece");
+    if (bytes.size() + piece.data().size() > kMostBytes)
+      return invalid("the request has over {}: make fewer VMs at once", format_bytes(kMostBytes));
+  }
+  return request.ParseFromString(bytes) ? ok() : invalid("the pieces do not make a request");
 }
 
 // A dry run has its VMs for a second or so, and must make no command fail. `call` fails without
@@ -238,6 +250,14 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
     return describe_vms(*host_, *migrations_, names);
   });
   return record(context, {"create", listed(names.names())}, outcome);
+}
+
+grpc::Status Service::CreateVmsInPieces(Context* context,
+                                        grpc::ServerReader<api::RequestPiece>* reader,
+                                        api::VmList* reply) {
+  api::CreateVmsRequest request;
+  const grpc::Status read = serve(context, [&] { return assemble(*reader, request); });
+  return read.ok() ? CreateVms(context, &request, reply) : record(context, {"create", "VMs"}, read);
 }
 
 grpc::Status Service::ListVms(Context* context, const api::Names* request, api::VmList* reply) {

@@ -52,6 +52,8 @@ class Service final : public api::Agent::Service {
   grpc::Status DeleteTemplate(Context*, const api::DeleteTemplateRequest*, api::Empty*) override;
   grpc::Status CheckTemplates(Context*, const api::Names*, api::TemplateList*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
+  grpc::Status CreateVmsInPieces(Context*, grpc::ServerReader<api::RequestPiece>*,
+                                 api::VmList*) override;
   grpc::Status ListVms(Context*, const api::Names*, api::VmList*) override;
   grpc::Status GetWorkload(Context*, const api::Name*, api::Workload*) override;
   grpc::Status PauseVms(Context*, const api::VmOrder*, api::VmList*) override;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/units.h"
 #include "control/client/unsettled.h"
 #include "registry/deletion.h"
 #include "registry/validation.h"
@@ -253,6 +254,24 @@ Status AgentClient::delete_template(const std::string& name, bool force,
 }
 
 Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {
+  constexpr size_t kPieceBytes = kMiB;
+  if (request.ByteSizeLong() > kPieceBytes) {
+    const std::string bytes = request.SerializeAsString();
+    api::VmList reply;
+    const Status sent = order([&](grpc::ClientContext& context) {
+      const auto writer = stub_->CreateVmsInPieces(&context, &reply);
+      api::RequestPiece piece;
+      for (size_t done = 0; !piece.last(); done += kPieceBytes) {
+        piece.set_data(bytes.substr(done, kPieceBytes));
+        piece.set_last(done + kPieceBytes >= bytes.size());
+        if (!writer->Write(piece)) break;  // The call's status will say why.
+      }
+      writer->WritesDone();
+      return writer->Finish();
+    });
+    if (sent.ok()) return to_vms(sanitized(std::move(reply)));
+    if (!absl::IsUnimplemented(sent)) return sent;  // An agent of an earlier release lacks it.
+  }
   return to_vms(order(&Stub::CreateVms, request));
 }
 

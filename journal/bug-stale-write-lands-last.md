@@ -28,3 +28,12 @@ Before it serves anybody, it also accepts the connections that are waiting, sinc
 `Process.NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst` tries twelve orders, of which six fail without the fix. It takes the place of an expected failure that tried one. The scripts of both testers now find the later value in every trial.
 
 The kernel now stamps each packet that the host receives, which was not timed. The stamps are of the wall clock, so one that is set back between the two hang-ups of one freeze can still swap them.
+
+## Other clients that read slowly
+
+An independent tester of the clients found that a write that was given up still landed last on a lent VM, in 31 of 40 trials with no fault, if other clients had left 16 MiB of replies unread.
+A closed connection with any unsent reply then held nobody up, although its reply was only held for a checkpoint. And a write that had been overtaken in that way was executed afterwards.
+
+Now only a reply that could have left counts against a connection. If a write does overtake one that such a client has left behind, the rest of that client's requests are dropped, so the rule has no exception.
+`Guest.ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly` and `Guest.ALeftoverThatHasBeenOvertakenIsNeverExecuted` fail without that.
+The cost is that a client which closes its sending side, and then does not read, may get no reply to its last requests if another writes to one of their pages. They have not been executed.

@@ -44,6 +44,8 @@ class Connection {
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
+  // Drops every request that has not been answered, and takes no more.
+  void cut_short();
   // Drops every request and reply, so that the connection is finished.
   void abandon();
   // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.

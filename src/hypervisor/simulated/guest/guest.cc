@@ -82,7 +82,13 @@ Guest::Effects Guest::run(Instant now) {
 
   const uint64_t acknowledged = control_.checkpoints_acknowledged;
   discard_if_told();
-  for (auto& [id, client] : clients_) client.connection.release(acknowledged);
+  for (auto& [id, client] : clients_) {
+    const bool had_output = !client.connection.output().empty();
+    client.connection.release(acknowledged);
+    // Others may have waited for its leftovers, and it may now turn out to take no replies.
+    if (client.connection.hung_up() && !had_output && !client.connection.output().empty())
+      effects_.wake_at = now;
+  }
 
   if (moved_to == 0) turn_away_if_due();
 
@@ -226,10 +232,14 @@ void Guest::answer_requests(Answer answer) {
   for (const auto& [id, client] : clients_) unsent += client.connection.unsent_bytes();
 
   std::vector<Client*> line;
+  std::vector<Client*> deaf;  // They take no replies, and must hold nobody up for good.
   std::array<Client::Place, kClientPages> leftovers;  // The earliest for each page.
   leftovers.fill(Client::last_in(Client::kNotYet));
   for (auto& [id, client] : clients_) {
-    if (!has_room(client.connection, unsent)) continue;  // It can hold nobody up for good.
+    if (!has_room(client.connection, unsent) && !client.connection.output().empty()) {
+      if (client.connection.hung_up()) deaf.push_back(&client);
+      continue;
+    }
     if (client.connection.request() != nullptr) line.push_back(&client);
     for (uint32_t page = 0; client.connection.hung_up() && page < kClientPages; ++page) {
       if (client.connection.has_leftover(page))
@@ -251,12 +261,21 @@ void Guest::answer_requests(Answer answer) {
       }
       const size_t others = unsent - connection.unsent_bytes();
       if (!answer(connection)) break;
+      if (page) cut_short_if_overtaken(deaf, *client, *page);
       unsent = others + connection.unsent_bytes();
       client->waits_since = Client::kNotYet;
       ++answered;
     }
   }
   if (answered == kRequestsPerBatch || (held_back && answered > 0)) effects_.wake_at = now_;
+}
+
+void Guest::cut_short_if_overtaken(std::span<Client* const> others, const Client& writer,
+                                   uint32_t page) {
+  for (Client* const other : others) {
+    if (other->connection.has_leftover(page) && other->place() < writer.place())
+      other->connection.cut_short();
+  }
 }
 
 // If the line is busy the access is simply tried again, when the agent rings for the earlier fault.

@@ -366,6 +366,41 @@ TEST(Guest, LeftoversHoldUpNoReadAndNoWriteForGood) {
   EXPECT_EQ(rig.take_output(), "+OK\r\n");
 }
 
+TEST(Guest, ALeftoverThatHasBeenOvertakenIsNeverExecuted) {
+  Rig rig(kIdle);
+  rig.start();
+  std::string reads;
+  for (int i = 0; i < 3000; ++i) reads += "GET 1\r\n";
+  rig.send(reads + "SET 0 old\r\n", 1);
+  rig.guest->connection(1).end_input();
+  rig.run_for(0s);
+  EXPECT_EQ(rig.ask("SET 0 new"), "+OK\r\n");
+  while (!rig.take_output(1).empty()) rig.run_for(0s);
+  EXPECT_TRUE(rig.guest->connection(1).finished());
+  EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
+}
+
+TEST(Guest, ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly) {
+  Rig rig(kIdle);
+  rig.start();
+  for (int client = 2; client < 5; ++client) {
+    for (int i = 0; i < 3000; ++i) rig.send("GET 1\r\n", client);
+  }
+  rig.run_for(0s);
+  rig.control.checkpoints_acknowledged = rig.control.checkpoints_taken.load();
+  rig.send("GET 1\r\nSET 0 old\r\n", 1);
+  rig.guest->connection(1).end_input();
+  rig.send("SET 0 new\r\n");
+  rig.run_for(0s);
+  rig.control.checkpoints_acknowledged = ControlBlock::kUnlimited;
+  rig.run();
+  EXPECT_NE(rig.take_output(1), "");
+  rig.run_for(0s);
+  EXPECT_EQ(rig.take_output(1), "+OK\r\n");
+  EXPECT_EQ(rig.take_output(), "+OK\r\n");
+  EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
+}
+
 TEST(Guest, LeftoversHoldUpNoWriteToAnotherPage) {
   Rig rig(kIdle);
   rig.start();

@@ -297,3 +297,8 @@ Some finds were the same bug, and some held several. No random trial under load 
 
 What is not mended is in [open.md](open.md#defects). Every tester of a fix found something, so we do not think that the list is complete.
 Promises 47 to 52 and 54 were judged by scripted cases alone. Nothing ran at full size, and nothing ran under systemd.
+
+## Fresh seeds, from `3bd9e5b` on
+
+Seed 910002419 failed at `3bd9e5b`, and the judge was wrong. A VM's process had died on both hosts after leave, and the destination had said so, so the source's abort ended no copy.
+The judge now allows such an abort only if the source has heard that, and the copy there is really gone.

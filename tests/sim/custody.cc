@@ -145,7 +145,8 @@ void Custody::check_end(const Holding& holding) {
 void Custody::abort_won(const Move& move, const Move::Member& member, const Etcd::Caller& caller) {
   const Life& life = *member.life;
   if (!life.promised) return;
-  if (caller.host == move.source->name() && member.leave_stands &&
+  const bool gone_there = member.named_dead && !life.whole_on(*move.destination, caller.sent_at);
+  if (caller.host == move.source->name() && member.leave_stands && !gone_there &&
       !life.whole_on(*move.source, caller.sent_at)) {
     world_.chronicle.violation("P3: {} proposed abort, though it had lost {}, which has leave",
                                caller.host, life.spec.name);
@@ -223,6 +224,8 @@ void Custody::delivered(const Crossing& crossing) {
     const Agent& hearer = move.other_end(*word->speaker).agent();
     for (const std::string& name : word->alive) move.member(name).word_heard_by.insert(&hearer);
   }
+  for (const uint32_t guest : crossing.header.failing().dead())
+    move.members.at(guest).named_dead |= !crossing.forward;
   for (Move::Member& member : move.members) {
     if (voids_leave(crossing, member)) member.leave_stands = false;
   }

@@ -50,8 +50,9 @@ struct Move {
     bool leave_accepted = false;
     Fate fate = Fate::kOpen;
     Time won_at{};
-    bool ceded = false;    // It was the source that put it on the list.
-    bool refused = false;  // The destination has said that it will never take it over.
+    bool ceded = false;       // It was the source that put it on the list.
+    bool refused = false;     // The destination has said that it will never take it over.
+    bool named_dead = false;  // The source has heard that the copy on the destination has died.
     const Machine* taken_over_by = nullptr;  // After the commit.
     std::set<std::string> vouched_for_by;  // The hosts whose word for it the other can have heard.
     std::set<const Agent*> word_heard_by;  // Over the link.

@@ -171,7 +171,8 @@ bool Source::produce_more(Lane lane, Message& message) {
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
-  exporter_.set_waiting(report_.waits_for_etcd() || !report_.delay_of_destination().empty());
+  const bool waiting = report_.waits_for_etcd() || !report_.delay_of_destination().empty();
+  exporter_.set_waiting(waiting);
   exporter_.harvest(lender_.staging());
   exporter_.fill(heartbeat);
   for (const GuestIndex guest : exporter_.take_recalls()) tell(Wanted{guest});
@@ -184,7 +185,7 @@ void Source::on_tick(wire::Heartbeat& heartbeat) {
   if (new_bandwidth_) heartbeat.set_bandwidth_bits_per_s(*new_bandwidth_);
   report_.tick();
   tell(report_.excused() ? Event(Excused{}) : remaining());
-  if (exporter_.paused() && protocol_.state().facts.peer_present()) prove_link();
+  if ((waiting || exporter_.paused()) && protocol_.state().facts.peer_present()) prove_link();
   hand_over_due();
   if (is<source_copy::Freeing>(protocol_.state().copy)) wake(Duty::kWork);
 }

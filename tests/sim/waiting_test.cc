@@ -92,6 +92,19 @@ TEST_F(Waiting, APausedMigrationOutlastsEachOfTwoCuts) {
   EXPECT_EQ(finish(), Migration::COMMITTED) << move->ending->reason();
 }
 
+TEST_F(Waiting, OneThatWaitsForEtcdOutlastsManyShortCuts) {
+  start(vms, Options::PRECOPY);
+  AWAIT(count(Kind::kReady) > 0);
+  ++etcd_cuts(source);
+  world.scheduler.sleep(10s);
+  for (int resets = 0; resets < 12 && !move->ending; ++resets) {
+    circuit().reset();
+    world.scheduler.sleep(4s);
+  }
+  --etcd_cuts(source);
+  EXPECT_EQ(finish(), Migration::COMMITTED) << move->ending->reason();
+}
+
 TEST_F(Waiting, TheEndDoesNotWaitForADial) {
   start_cut_off();
   world.scheduler.sleep(100ms);

@@ -114,7 +114,7 @@ struct Cancelled {};                       // An operator will wait no longer fo
 // It was reset, or else it fell silent. The verdict is for when no other link comes.
 struct LinkLost { std::string reason; bool reset = false; Verdict verdict = Verdict::kAborted; };
 struct Reconnected {};                     // To the same peer, with what it had.
-struct Proven {};                          // This link has carried pages, or lasted, or is paused.
+struct Proven {};                          // This link has carried pages, or lasted, or need not.
 struct StallLimit { Duration max_stall; };  // The operator's.
 // On every tick: how much is left of this phase, and what is in the way if that does not fall. It is
 // excused while it waits for an operator or for etcd, and when an operator changes its terms.

@@ -12,10 +12,16 @@ A guest with leave that is overdue ends the migration, so that the source takes 
 
 **Cost.** If the destination stays without etcd, such a drain now waits for it, with its VMs running at home, as one with idle VMs always did.
 
-## Still open
+## That wait was not explained
 
 An independent tester found that this wait is not explained. With the link back and the destination still without etcd, the drain was `copying` with no reason for 58 s. It then aborted because it "came no nearer to its end",
 blamed a link that was idle, and advised pausing VMs or allowing more bandwidth. That happened in 2 runs of 2, and nothing was lost. Before the fix, the same drain aborted at once and named the destination.
 
-By reading, the destination does not give the recalled guests back until etcd has spoken, and the source's reason for a lack of progress knows only of the link and the guests' writes. It should say that the destination does not reach etcd. No fix has been tried.
-`Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo` shows the false reason, and is expected to fail.
+**Cause.** The destination does not give recalled guests back until etcd has spoken. The source said that the destination has not reached etcd only while it was in doubt itself.
+
+**Fix.** It also says so once a guest whose leave is void has not been returned for 2 s over a link that works. The same sentence is the reason if the drain then aborts.
+It is not said while the destination names a silent process, since that holds a return up too.
+
+**Tests.** `Retries.ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo` and the one that follows it.
+
+**Cost.** We know of none. No message has changed.

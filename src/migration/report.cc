@@ -97,7 +97,11 @@ void Report::hear_waits(const wire::Header& header) {
 void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
   if (is<Pausing>(loan)) stalls_.pause(guest, source_.now());
-  if (const auto* const lent = std::get_if<Lent>(&loan)) stalls_.hand_over(guest, lent->loan);
+  if (const auto* const lent = std::get_if<Lent>(&loan)) {
+    stalls_.hand_over(guest, lent->loan);
+    if (lent->has_leave) given_leave_.insert(guest);
+    if (!lent->has_leave) given_leave_.erase(guest);
+  }
   if ((at_end(loan) || is<Ahead>(loan)) && !source_.group()[guest]->metadata().quarantined)
     stalls_.settle(guest, source_.now());
 }
@@ -121,6 +125,7 @@ void Report::note(const wire::Capacity& capacity) {
 }
 
 void Report::note(const wire::Tally& tally) {
+  any_silent_ = !tally.guests_silent().empty();
   heard_.set_shared_frames_resent(tally.shared_frames_resent());
   heard_.set_faults(tally.faults());
   heard_.set_fault_requests(tally.fault_requests());
@@ -152,17 +157,29 @@ void Report::tick() {
   } else {
     asking_etcd_since_.reset();
   }
-  if (is<InDoubt>(state_.commit) && state_.facts.peer_present()) {
+  if (leave_stands_there() && state_.facts.peer_present()) {
     leave_stands_since_ = leave_stands_since_.value_or(source_.now());
   } else {
     leave_stands_since_.reset();
   }
 }
 
+// Only etcd can tell the destination that a leave is void. It then returns each guest at once,
+// unless the guest's process does not stop.
+bool Report::leave_stands_there() const {
+  const auto unreturned = [&](GuestIndex guest) { return is<Reconciling>(protocol_.loan(guest)); };
+  return is<InDoubt>(state_.commit) ||
+         (!any_silent_ && std::ranges::any_of(given_leave_, unreturned));
+}
+
 std::string Report::delay_of_destination() const {
-  if (!leave_stands_since_ || !is<InDoubt>(state_.commit) ||
+  if (!leave_stands_since_ || !leave_stands_there() ||
       source_.now() - *leave_stands_since_ < kRegistryWait + source_.latest_round_trip())
     return "";
+  if (!is<InDoubt>(state_.commit)) {
+    return fmt::format("{} has not reached etcd, and so does not know that its leave is void",
+                       source_.terms().destination);
+  }
   return fmt::format("{} has leave to commit, and has not reached etcd",
                      source_.terms().destination);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "base/meters.h"
 #include "migration/exporter.h"
@@ -57,6 +58,7 @@ class Report {
   void describe_stalls(api::Migration& status) const;
   void note(const wire::Tally& tally);
   uint32_t count_on_loan() const;
+  bool leave_stands_there() const;
 
   const Participant& source_;
   const protocol::SourceProtocol& protocol_;
@@ -69,6 +71,8 @@ class Report {
   std::optional<std::string> paused_by_;
   std::optional<Instant> asking_etcd_since_;
   std::optional<Instant> leave_stands_since_;  // With a link.
+  std::set<GuestIndex> given_leave_;           // In their latest loans.
+  bool any_silent_ = false;                    // On the destination.
   std::optional<Instant> ended_at_;
 };
 

@@ -1,7 +1,5 @@
 // A round that is aborted for want of a lease need not end its migration.
 
-#include <gtest/gtest-spi.h>
-
 #include "migration/protocol/timing.h"
 #include "sim/formats.h"
 #include "sim/stage.h"
@@ -145,17 +143,29 @@ TEST_F(Retries, ACheckpointOfAGuestThatIsHomeAgainIsNotOverdue) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
-// A known defect: see journal/bug-recalled-guest-overdue.md.
 TEST_F(Retries, ADrainThatWaitsInVainForTheDestinationsEtcdSaysSo) {
   ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
   cut_link(0);
+  world.scheduler.sleep(4s);
+  EXPECT_THAT(report().reason(), testing::HasSubstr("etcd"));
   EXPECT_TRUE(world.await([&] { return move->ending.has_value(); }, 2 * caravan::kPatience, 10ms));
 
   --etcd_cuts(destination);
   ASSERT_EQ(finish(), api::Migration::ABORTED);
   EXPECT_TRUE(read(vms[0], 0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(move->ending->reason(), testing::HasSubstr("etcd")),
-                          "no nearer");
+  EXPECT_THAT(move->ending->reason(), testing::HasSubstr("etcd"));
+}
+
+TEST_F(Retries, ButEtcdIsNotBlamedForAProcessThatWillNotStop) {
+  ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
+  Process& stopped = copy(vms[0], destination).process();
+  ++stopped.freezes;
+  --etcd_cuts(destination);
+  cut_link(0);
+  world.scheduler.sleep(4s);
+  EXPECT_THAT(report().reason(), testing::Not(testing::HasSubstr("etcd")));
+  world.scheduler.thaw(stopped);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
 }
 
 TEST_F(Retries, ANewAgentCannotCommitOnALeaveThatWasRetracted) {

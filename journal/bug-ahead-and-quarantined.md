@@ -18,8 +18,18 @@ The command line already called that state `unconfirmed`.
 The simulator took etcd's account of an open migration with a missing VM for a final report. It still checks that account each time that it reads it, but no longer requires it to stay true, since nobody is shown it as an end.
 
 **The cost.** There is one new key in etcd. An earlier version does not read it, and so calls the VM missing until the source has closed the record.
-If the VM is paused when the source's agent restarts, the new agent cannot tell it from one that an earlier version has lent anew, and does not reclaim it.
-`RunningAhead.APausedGuestStaysThoughBothAgentsAreNew` shows that, and is expected to fail.
+
+## If the VM is paused
+
+**How it showed.** The same tester's case still ended in quarantine if the VM was paused and the source's agent restarted too.
+
+**The cause.** An earlier version can leave the mark `runs_ahead` on a VM and lend it anew. So a new agent believed the mark only on a copy that it found running.
+
+**The fix.** The copy also notes the round in which it ran ahead. A new agent believes the mark if that is the round which the copy waits for.
+
+**The tests.** `RunningAhead.APausedGuestStaysThoughBothAgentsAreNew`. The one that follows it shows that a stale mark is still not believed.
+
+**The cost.** A guest's provenance has one more field, in room that was zeros. A paused VM that an agent of 3bd9e5b let run ahead has no such note, and goes into quarantine as before.
 
 ## If the destination is deleted first
 

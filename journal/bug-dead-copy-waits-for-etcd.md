@@ -40,6 +40,6 @@ The simulator's judge allows such an end only if the source has said so, truly a
 
 **The cost.** `Heartbeat` has a new field, and with an earlier agent at either end the VM waits as before. P3 names one more occasion on which a destination ends a copy.
 A source that dies just after it has given this word takes the VM with it, as it would just after its `abort`. Without the fix that VM would have been left on the destination, stopped.
-An independent tester of the commit found that a link which breaks just after the copy is ended now parts the group, as it does after a death. `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup` shows that, and is expected to fail.
+An independent tester of the commit found that a link which breaks just after the copy is ended now [parts the group](bug-redial-parts-a-group.md), as it does after a death.
 
 An independent tester found the simulator's judge laxer than P3 about a silent copy. It now demands that the copy's process has not run for 2 s, that it was not taken over, and that the source's word has in fact arrived. The 10,000 seeds pass, and 18 of them reach that rule.

@@ -29,10 +29,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A VM that the destination refuses only after a cancel stays in quarantine, and in `committed_vms`,** although it never ran there and the source's copy is current. To take it back would change a final report
    ([bug-committed-became-aborted.md](bug-committed-became-aborted.md)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
-1. **A paused VM that runs ahead goes into quarantine if both agents restart** before the destination has refused it in etcd. The source's new agent cannot tell it from one that an earlier version has lent anew
-   ([bug-ahead-and-quarantined.md](bug-ahead-and-quarantined.md)). The test is `RunningAhead.APausedGuestStaysThoughBothAgentsAreNew`.
-1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and the link must then break, if only for a redial
-   ([bug-dead-copy-waits-for-etcd.md](bug-dead-copy-waits-for-etcd.md#a-process-that-was-only-stopped-waited-too)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
+1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
+   ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
    The test is `Trickle.NorOnALinkThatIsSlowFromTheStart`.
    With real processes that also happens now and then **on a link that falls to a trickle later** (`endings:lease_grows_on_a_trickling_link`). With a way back of 160 kbit/s, an independent check on a busy machine saw silences of 1.02 to 1.45 s in 4 runs of 12.

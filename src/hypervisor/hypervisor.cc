@@ -63,9 +63,7 @@ void Hypervisor::finish_adoption() {
       vm->execution().enter_service();  // The last agent may have died just as it made the VM.
       vm->take_residence();
     }
-    // One that is stopped may have been lent anew, by an earlier version that left the mark on it.
-    if (vm->metadata().standing == Standing::kLent && vm->metadata().runs_ahead && !vm->stopped())
-      vm->start();
+    if (vm->was_let_run_ahead()) vm->start();
     if (vm->metadata().standing == Standing::kInDoubt) vm->execution().set_expiry(kNever);
     if (vm->metadata().standing == Standing::kArriving) destroy(*vm);
   }

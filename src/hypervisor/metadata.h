@@ -60,6 +60,8 @@ struct Provenance {
   FixedString<kSecretBytes> secret;
   // This copy had no tombstone then.
   std::atomic<int64_t> undeleted_at_unix_ms;
+  // The round in which this copy last ran ahead.
+  FixedString<kMaxNameBytes> ran_ahead_in;
 };
 
 inline uint32_t route_of(const std::string& source, const std::string& destination) {

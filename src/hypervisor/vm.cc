@@ -38,7 +38,15 @@ void Vm::run_ahead() {
   const bool was_away = is_away();
   metadata_.runs_ahead = true;
   end_loan(was_away);
+  provenance().ran_ahead_in = metadata_.migration.str();
   start();
+}
+
+// An earlier version may have left the mark on it and lent it anew. Then it is stopped, and in
+// another round. Some versions that set the mark note no round.
+bool Vm::was_let_run_ahead() const {
+  return metadata_.standing == Standing::kLent && metadata_.runs_ahead &&
+         (!stopped() || provenance().ran_ahead_in.str() == metadata_.migration.str());
 }
 
 void Vm::end_loan(bool was_away) {

@@ -77,6 +77,7 @@ class Vm {
   void take_residence();
   // Lets a lent copy run before its round is settled, since no other copy ever can.
   void run_ahead();
+  bool was_let_run_ahead() const;  // In its present round, for a new agent to ask.
   // Keeps it stopped for an operator's decision, also under a later agent.
   void quarantine();
   bool alive() const { return execution_.alive(); }

@@ -351,15 +351,18 @@ void Destination::release_list() {
   wake(Duty::kAttend);
 }
 
-// The list of arrivals is held back for a guest that has shown no life since its commit won, so
-// that the source takes it back. Without a link it is not, since this copy may be the only one.
+// The list of arrivals is held back for a guest that has shown no life since its commit won, or for
+// a whole group that has lost one, so that the source takes them back. That outlasts a redial, but
+// not a source that has gone silent, since the copies here may then be the only ones.
 std::optional<Request> Destination::registry_request() const {
   if (list_) return std::nullopt;
   std::optional<Request> request = protocol_.registry_request(look());
   const auto* const list = request ? std::get_if<List>(&*request) : nullptr;
   const Facts& facts = protocol_.state().facts;
-  if (list == nullptr || !facts.peer_present() ||
-      std::ranges::all_of(list->arrivals, [&](GuestIndex guest) { return has_answered(guest); }))
+  const bool in_touch = facts.peer_present() || (suspended() && now() - heard_at() < kSilenceLimit);
+  if (list == nullptr || list->arrivals.empty() || !in_touch) return request;
+  if (list->round.number == 0 && list->arrivals != list->round.guests) return Read{list->round};
+  if (std::ranges::all_of(list->arrivals, [&](GuestIndex guest) { return has_answered(guest); }))
     return request;
   if (facts.trouble) return Read{list->round};
   return std::nullopt;

@@ -52,6 +52,16 @@ class RunningAhead : public Stage {
     ASSERT_TRUE(copy(vms[0], source).metadata().paused || write(vms[0], 1));
   }
 
+  // The commit has won, and the source has no etcd with which to take the group back.
+  void end_a_stopped_copy() {
+    ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+    Process& stopped = copy(vms[0], destination).process();
+    ++stopped.freezes;
+    --etcd_cuts(destination);
+    ASSERT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
+    world.scheduler.thaw(stopped);
+  }
+
   void restart_destinations_agent() {
     destination.kill_agent();
     --etcd_cuts(destination);
@@ -161,7 +171,6 @@ TEST_F(RunningAhead, AndThoughTheOperatorGivesUpOnTheDestination) {
   destination.restart();
 }
 
-// A known defect: see journal/open.md.
 TEST_F(RunningAhead, APausedGuestStaysThoughBothAgentsAreNew) {
   ASSERT_TRUE(pause(source, vms[0], true).ok());
   ASSERT_NO_FATAL_FAILURE(kill_one_on_the_list());
@@ -172,8 +181,26 @@ TEST_F(RunningAhead, APausedGuestStaysThoughBothAgentsAreNew) {
   source.restart();
   finish();
   world.scheduler.sleep(5s);
-  const bool quarantined = copy(vms[0], source).metadata().quarantined;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(quarantined), "quarantined");
+  ASSERT_FALSE(copy(vms[0], source).metadata().quarantined);
+  EXPECT_FALSE(copy(vms[0], source).may_execute());
+  ASSERT_TRUE(pause(source, vms[0], false).ok());
+  expect_reclaimed();
+}
+
+// An earlier version knows of no such mark, so it leaves one on a guest that it lends anew.
+TEST_F(RunningAhead, ButAMarkFromAnotherMigrationLetsNoLentCopyRun) {
+  ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
+  source.kill_agent();
+  AgentArea& area = AgentArea::of(copy(vms[0], source).region());
+  area.metadata.runs_ahead = true;
+  area.provenance.ran_ahead_in = "m-earlier";
+  --etcd_cuts(destination);
+  ASSERT_TRUE(live_on(destination, vms, 10s));
+  source.restart();
+  world.scheduler.sleep(3s);
+  EXPECT_FALSE(copy(vms[0], source).may_execute());
+  --etcd_cuts(source);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
 TEST_F(RunningAhead, ADestinationThatHasEndedNamesTheDeadWhenTheLinkIsBack) {
@@ -258,14 +285,46 @@ TEST_F(RunningAhead, NorOneThatIsStoppedWhileTheListIsOnItsWay) {
   expect_all_at_home();
 }
 
-// A known defect: see journal/open.md.
-TEST_F(RunningAhead, AStoppedProcessAndAShortCutPartNoGroup) {
+TEST_F(RunningAhead, AStoppedProcessAndARedialPartNoGroup) {
+  ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
+  cut_link(1);
+  world.scheduler.sleep(2s);
+  cut_link(0);
+  world.scheduler.sleep(2 * kSilenceLimit);
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, NorDoesAReset) {
+  ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
+  world.network.circuit_of(move->id)->reset();
+  world.scheduler.sleep(2 * kSilenceLimit);
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, NorIsAStoppedProcessTakenOverAtAReset) {
   ASSERT_NO_FATAL_FAILURE(give_leave({&source, &destination}));
   Process& stopped = copy(vms[0], destination).process();
   ++stopped.freezes;
   --etcd_cuts(destination);
-  ASSERT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
+  ASSERT_TRUE(await_commit());
+  world.scheduler.sleep(100ms);
+  world.network.circuit_of(move->id)->reset();
+  EXPECT_TRUE(world.await([&] { return copy(vms[0], source).may_execute(); }, 5s, 10ms));
   world.scheduler.thaw(stopped);
+  expect_all_at_home();
+}
+
+TEST_F(RunningAhead, ButTheOthersRunInTimeIfTheSourcesAgentHasDied) {
+  ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
+  source.kill_agent();
+  EXPECT_TRUE(live_on(destination, {vms[1]}, kSilenceLimit + 500ms));
+  --etcd_cuts(source);
+  source.restart();
+}
+
+// A known defect: see journal/open.md.
+TEST_F(RunningAhead, AStoppedProcessAndAShortCutPartNoGroup) {
+  ASSERT_NO_FATAL_FAILURE(end_a_stopped_copy());
   cut_link(1);
   world.scheduler.sleep(2 * kSilenceLimit);
   cut_link(0);

@@ -111,8 +111,7 @@ Protocol Settlement<Protocol>::recover(bool leave) {
     vm->activity = Activity::kMigrating;
     vm->execution().set_expiry(kNever);
     kept.push_back(guest);
-    // One that is stopped may have been lent anew, by an earlier version that left the mark on it.
-    if (vm->metadata().runs_ahead && !vm->stopped()) ahead.push_back(guest);
+    if (vm->was_let_run_ahead()) ahead.push_back(guest);
     attempt = std::max<uint16_t>(attempt, vm->metadata().attempt);
   }
   quarantine_unsettled(host_, record_.status().id());

@@ -15,7 +15,7 @@ The write that takes such a VM back also leaves the key `reclaimed/VM`, so that 
 The command line already called that state `unconfirmed`.
 
 **The tests.** `RunningAhead.ItStaysThoughTheDestinationsNextAgentCannotRefuseIt` and the three that follow it. The exploration fails if a copy that runs is put in quarantine.
-The simulator took etcd's account of an open migration with a missing VM for a final report. It still checks that account each time that it reads it, but no longer requires it to stay true, since nobody is shown it as an end.
+The simulator took etcd's account of an open migration with a missing VM for a final report. Nobody is shown that as an end, so it now allows the source to reclaim that VM. In all else the account must stay true.
 
 **The cost.** There is one new key in etcd. An earlier version does not read it, and so calls the VM missing until the source has closed the record.
 

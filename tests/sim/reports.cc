@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/formats.h"
 #include "sim/world.h"
 
 namespace caravan::sim {
@@ -40,6 +41,19 @@ std::string_view find_falsehood(const api::Migration& status, const Move& move,
   return "";
 }
 
+// Nobody is shown it as an end while a guest is missing, since the source may yet reclaim that one.
+// Nothing else may make it untrue.
+constexpr const char* kOpenAccount = "the registry's account of the open migration";
+
+void strike_out_reclaimed(Etcd& etcd, const Move& move, api::Migration& status) {
+  for (const std::string& name : Names(status.missing_vms().begin(), status.missing_vms().end())) {
+    if (!is_reclaimed_in(etcd, move.member(name).round, name)) continue;
+    for (auto* const names : {status.mutable_missing_vms(), status.mutable_committed_vms()})
+      names->erase(std::remove(names->begin(), names->end(), name), names->end());
+    status.set_state(api::Migration::ABORTED);
+  }
+}
+
 }  // namespace
 
 void Reports::inspect_agents() {
@@ -63,7 +77,10 @@ void Reports::inspect_agents() {
 }
 
 void Reports::inspect_registry() {
-  for (const auto& [key, report] : endings_) check(*report.move, key.second, report.status);
+  for (auto& [key, report] : endings_) {
+    if (key.second == kOpenAccount) strike_out_reclaimed(world_.etcd, *report.move, report.status);
+    check(*report.move, key.second, report.status);
+  }
   for (Move& move : world_.oracle.moves()) {
     const Result<MigrationEntry> entry = world_.etcd.truth().migration(move.id);
     api::Migration status;
@@ -71,9 +88,9 @@ void Reports::inspect_registry() {
     if (entry.ok()) {
       status = entry->record.status();
       if (entry->open) entry->account.apply_to(status);
-      // Nobody is shown this as an end, since the source may yet reclaim the guest that is missing.
-      const bool provisional = entry->open && !entry->ending && !status.missing_vms().empty();
-      provisional ? check(move, "the registry", status) : hear(move, "the registry", status);
+      const bool provisional =
+          entry->open && !entry->ending && is_final(status) && !status.missing_vms().empty();
+      hear(move, provisional ? kOpenAccount : "the registry", status);
     }
 
     // An agent knows nothing of a migration that its predecessor closed.

@@ -113,6 +113,21 @@ TEST_F(Retries, ALeaveThatComesAfterItsRetractionCommitsNothing) {
   EXPECT_TRUE(read(vms[0], 0));
 }
 
+// The next leave has made etcd call that host the destination again.
+TEST_F(Retries, NorDoesACommitOfThatAttemptWhichLandsAfterTheNextLeave) {
+  start_and_hold_leave();
+  ASSERT_TRUE(live_on(source, vms, 1s));
+  held = [](const Crossing& crossing) { return crossing.header.leave().attempt() == 1; };
+  ASSERT_TRUE(world.await([&] { return count(Kind::kLeave) == 2; }, 10s, 1ms));
+  const records::Migration record = world.etcd.truth().migration(move->id).value().record;
+  const Result<std::optional<Outcome>> outcome =
+      Registry(world.etcd.connect(destination.name()))
+          .settle_attempt(destination.agent().host().self, record, Outcome::kCommit, "", 0);
+  ASSERT_TRUE(outcome.ok());
+  EXPECT_EQ(*outcome, std::nullopt);
+  EXPECT_EQ(finish(), api::Migration::COMMITTED) << move->ending->reason();
+}
+
 TEST_F(Retries, AGroupWhoseLeaveIsRetractedBehindTheDestinationsBackRunsThereNoMore) {
   ASSERT_NO_FATAL_FAILURE(retract_behind_the_destinations_back());
   cut_link(0);

@@ -15,7 +15,23 @@ And a VM whose copy the source has put in quarantine counts as moved, whatever t
 **The tests.** `LateWithdrawal.*`. The exploration's check of P9 is strict again: a VM that the source calls moved must be on the list that etcd has.
 
 **The cost.** Such a cancel needs a write to etcd, where it needed a read. A destination that finds its list sealed takes over a VM that is only stopped, as it does when it has lost the link.
-A VM that the destination refuses only after the cancel stays in quarantine until it is revived, as before.
+
+## If the refusal comes after the cancel
+
+**How it showed.** In the same tester's case, the VM that the destination then refused stayed in quarantine until an operator revived it, although it had never run anywhere else.
+
+**The cause.** A source with copies in quarantine read the destination's word only to see which of them it could free.
+
+**The fix.** It also takes back those that the word refuses, with the same write to etcd as before a cancel, and runs them (`take_back_refused` in `settlement.cc`).
+It first makes sure that etcd has the end which it reported, so that its next agent reports the same. The VM passes to `resolved_vms`, as after a revival.
+No state machine has changed, and no copy is ended. The simulator's operator no longer revives such a VM, so every seed that has one depends on the fix.
+
+**The tests.** `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHome` and the three that follow it.
+
+**The cost.** Such a VM resumes without an order, about a second after the refusal. A source of an earlier release keeps it in quarantine as before.
+
+**What cannot be mended.** The VM stays in `committed_vms`. A cancel must end the migration though the destination cannot be reached, and the source then cannot tell a destination that runs the VM from one that will refuse it.
+If the report names the VM, it is false in the second case. If it does not, it leaves out a VM that has moved in the first. To correct it later would change a final report.
 `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved` shows that, and is expected to fail.
 
 ## If the source is deleted

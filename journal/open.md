@@ -27,8 +27,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A VM is silent for too long, or a group is parted
 
-1. **A VM that the destination refuses only after a cancel stays in quarantine, and in `committed_vms`,** although it never ran there and the source's copy is current. To take it back would change a final report
-   ([bug-committed-became-aborted.md](bug-committed-became-aborted.md)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
 1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
@@ -52,6 +50,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### A report is untrue
 
+1. **A VM that the destination refuses only after a cancel stays in `committed_vms`,** although it never ran there. It runs on the source again, and `resolved_vms` names it. No protocol can mend it while a final report must stay final
+   ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#if-the-refusal-comes-after-the-cancel)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 1. **The deletion of a dead source can leave its migration's account wrong, or open for good,** if the destination has not given its word ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#what-a-deleted-source-still-leaves)).

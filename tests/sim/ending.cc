@@ -50,8 +50,7 @@ void resolve_quarantines(World& world) {
       const std::shared_ptr<Vm> vm = machine.agent().hypervisor().find(name);
       const Move::Member& member = holding.move->member(name);
       const Machine& other = holding.move->other_end(machine);
-      const bool stranded =
-          holding.move->runner(member) == &other || holding.move->left_to_operator(member);
+      const bool stranded = holding.move->runner(member) == &other;
       if (!vm || !is_quarantined(*vm) || life.deleted() || !stranded ||
           life.whole_on(other, world.scheduler.now()))
         continue;

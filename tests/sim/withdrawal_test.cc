@@ -109,7 +109,7 @@ TEST_F(Withdrawal, ACancelThatOvertakesItLeavesTheOthersRunning) {
 class LateWithdrawal : public Withdrawal {
  protected:
   // The source has not been told of the death, and puts every copy in quarantine.
-  void overtake_it() {
+  void cancel_first() {
     ASSERT_NO_FATAL_FAILURE(await_list(vms));
     Process& agent = destination.agent().process();
     ++agent.freezes;
@@ -122,10 +122,25 @@ class LateWithdrawal : public Withdrawal {
     ASSERT_TRUE(cancel(*move).ok());
     ASSERT_EQ(finish(), Migration::COMMITTED);
     ASSERT_EQ(move->ending->quarantined_vms_size(), 3);
+  }
+
+  void refuse_it() {
     --etcd_cuts(destination);
     ASSERT_TRUE(live_on(destination, others, 10s));
     cut_link(0);
     world.scheduler.sleep(5s);
+  }
+
+  void overtake_it() {
+    ASSERT_NO_FATAL_FAILURE(cancel_first());
+    refuse_it();
+  }
+
+  // The record is closed once no copy is left in quarantine.
+  api::Migration recorded() {
+    const MigrationEntry entry = world.etcd.truth().migration(move->id).value();
+    EXPECT_FALSE(entry.open);
+    return entry.record.status();
   }
 };
 
@@ -135,20 +150,71 @@ TEST_F(LateWithdrawal, AListOnWhichACancelHasActedStands) {
 }
 
 TEST_F(LateWithdrawal, TheSourcesNextAgentReportsTheSameEnd) {
-  ASSERT_NO_FATAL_FAILURE(overtake_it());
+  ASSERT_NO_FATAL_FAILURE(cancel_first());
+  world.scheduler.sleep(1s);
   source.kill_agent();
+  ASSERT_NO_FATAL_FAILURE(refuse_it());
   source.restart();
   world.scheduler.sleep(5s);
   EXPECT_EQ(report().state(), Migration::COMMITTED);
   EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(vms));
-  EXPECT_THAT(report().quarantined_vms(), testing::ElementsAre(vms[0]));
+  EXPECT_THAT(report().quarantined_vms(), testing::IsEmpty());
+  EXPECT_THAT(report().resolved_vms(), testing::ElementsAre(vms[0]));
+  EXPECT_TRUE(read(vms[0], 1));
+}
+
+TEST_F(LateWithdrawal, AGuestThatIsRefusedAfterTheCancelRunsAtHome) {
+  ASSERT_NO_FATAL_FAILURE(overtake_it());
+  EXPECT_TRUE(copy(vms[0], source).is(Standing::kResident));
+  EXPECT_TRUE(write(vms[0], 1));
+  EXPECT_EQ(world.etcd.truth().vm(vms[0]).value().host(), source.name());
+  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
+  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+}
+
+TEST_F(LateWithdrawal, ItDoesSoThoughTheAgentDiesAsItTakesItBack) {
+  ASSERT_NO_FATAL_FAILURE(cancel_first());
+  --etcd_cuts(destination);
+  const auto returned = [&] {
+    return world.oracle.lives().at(vms[0]).record->host() == source.name();
+  };
+  ASSERT_TRUE(world.await(returned, 10s, 10us));
+  ASSERT_TRUE(copy(vms[0], source).metadata().quarantined);
+  source.kill_agent();
+  cut_link(0);
+  source.restart();
+  EXPECT_TRUE(live_on(source, {vms[0]}, 5s));
+  EXPECT_TRUE(write(vms[0], 1));
+  world.scheduler.sleep(5s);
+  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
+  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+}
+
+TEST_F(LateWithdrawal, OrJustAfterwards) {
+  ASSERT_NO_FATAL_FAILURE(cancel_first());
+  --etcd_cuts(destination);
+  ASSERT_TRUE(world.await([&] { return copy(vms[0], source).is(Standing::kResident); }, 10s, 10us));
+  source.kill_agent();
+  cut_link(0);
+  source.restart();
+  world.scheduler.sleep(5s);
+  EXPECT_TRUE(write(vms[0], 1));
+  EXPECT_EQ(recorded().state(), Migration::COMMITTED);
+  EXPECT_THAT(recorded().resolved_vms(), testing::ElementsAre(vms[0]));
+}
+
+TEST_F(LateWithdrawal, ButNotIfTheOperatorHasDiscardedIt) {
+  ASSERT_NO_FATAL_FAILURE(cancel_first());
+  ASSERT_TRUE(discard(source, vms[0]).ok());
+  ASSERT_NO_FATAL_FAILURE(refuse_it());
+  EXPECT_EQ(source.agent().hypervisor().find(vms[0]), nullptr);
 }
 
 // A known defect: see journal/open.md. The destination never ran the guest, and has said so.
 TEST_F(LateWithdrawal, AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved) {
   ASSERT_NO_FATAL_FAILURE(overtake_it());
-  ASSERT_EQ(move->member(vms[0]).taken_over_by, nullptr);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(live_on(source, {vms[0]}, 10s)), "live_on");
+  ASSERT_NE(move->member(vms[0]).taken_over_by, &destination);
+  EXPECT_TRUE(live_on(source, {vms[0]}, 10s));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(report().committed_vms(), testing::ElementsAreArray(others)),
                           "committed_vms");
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "agent/host/quarantine.h"
 #include "agent/host/requests.h"
@@ -31,6 +32,44 @@ bool is_between_other_hosts(const Host& host, const api::Migration& status, cons
   return awaits_outcome(vm) && route != 0 &&
          migration_of(vm.metadata().migration.str()) == migration_of(status.id()) &&
          (own_end != host.name() || route != route_of(status.source(), status.destination()));
+}
+
+// A cancel puts a source's copies in quarantine because the destination may have run the guests.
+// One that it then refuses has never run there, so that copy is current, and is the only one.
+void take_back_refused(Host& host, const records::Migration& record, const Terms& terms,
+                       const Round& round, const Guests& refused) REQUIRES(host_lock) {
+  std::map<GuestIndex, std::shared_ptr<Vm>> copies;
+  TakeBack take{round};
+  for (const GuestIndex guest : refused) {
+    const std::shared_ptr<Vm> vm = host.hypervisor.find(terms.name(guest));
+    if (!vm || !is_quarantined(*vm) || !vm->alive() || vm->metadata().standing != Standing::kLent ||
+        !vm->metadata().committed ||
+        vm->metadata().migration.str() != round_id(record.status().id(), round.number) ||
+        !is_record_of(host, record, *vm))
+      continue;
+    vm->activity = Activity::kReviving;  // No operator can revive or discard it meanwhile.
+    copies[guest] = vm;
+    take.guests.push_back(guest);
+  }
+  if (copies.empty()) return;
+  Result<Event> answered = Reachable{};
+  host.lock.unlocked([&] {
+    // Without the copies, a later agent can tell what end was reported only if that is on record.
+    const Result<MigrationEntry> whole =
+        host.registry.migration(migration_of(record.status().id()));
+    if (whole.ok() && whole->ending) answered = answer(take, host, record, terms);
+  });
+  const auto* const back = answered.ok() ? std::get_if<TakenBack>(&*answered) : nullptr;
+  for (const auto& [guest, vm] : copies) {
+    if (vm->metadata().standing != Standing::kLent) continue;
+    vm->activity = Activity::kQuarantined;
+    if (back == nullptr || !back->epochs.contains(guest)) continue;
+    spdlog::info("migration={} VM {} leaves quarantine, since {} has refused it",
+                 record.status().id(), vm->name(), terms.destination);
+    vm->metadata().epoch = back->epochs.at(guest);
+    vm->take_residence();
+    vm->leave_migration();
+  }
 }
 
 }  // namespace
@@ -158,6 +197,12 @@ bool Settlement<Protocol>::advance() {
       spdlog::warn("migration={} {}", record_.status().id(), message_of(event.status()));
     locked.lock();
     if (event.ok()) tell(*event);
+    const auto* const read = std::get_if<protocol::Read>(&*request);
+    const auto* const listed = event.ok() ? std::get_if<Listed>(&*event) : nullptr;
+    if (finished && read != nullptr && listed != nullptr && listed->peers_word) {
+      take_back_refused(host_, record_, terms_, read->round,
+                        without(listed->peers_word->refused, with(listed->gone, listed->missing)));
+    }
     // If etcd has forgotten the migration, it can settle nothing, now or under a later agent.
     if (absl::IsDataLoss(event.status()) || absl::IsAborted(event.status())) let_go_of_copies();
     hopeless_ = !event.ok() && event.status().code() != Code::kUnavailable && !holds_copies();

@@ -19,6 +19,6 @@ The secret now only adds to what is believed: it lets a claim count that nobody 
 A revival writes the new mark in place of the proof. It is never erased, and a host reads all such marks whenever etcd does not list one of its VMs. An agent of an earlier release neither writes nor reads it.
 An agent of 2409efd or soon after still demands the proof, and so passes over the marks of later ones.
 
-**What it does not mend.** `test_and_though_it_has_got_there` still fails. Its forger shows each host a list in which the VM is its own, so neither looks for a mark, and if they did the forger could erase it. Only a word between the hosts can end that.
+**What it does not mend.** `test_and_though_it_has_got_there` still failed. Its forger shows each host a list in which the VM is its own, so neither looks for a mark, and if they did the forger could erase it. Only a word between the hosts can end that, as one [now does](bug-second-copies.md#a-copy-that-had-moved-on-was-not-found).
 
 **A limit that had been loosened.** 2409efd gave `test_a_second_copy_is_stopped_though_a_forger_hides_the_other_host_too` 60 s in which to stop the copy, where it had had 8 s. It has 8 s again.

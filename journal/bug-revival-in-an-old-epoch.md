@@ -14,7 +14,16 @@ No VM moves that often, so only another revival can have got so far. A recorded 
 
 **Cost.** A revival takes two more reads of etcd, and a few dozen if the last one was far ahead of the clock. No format has changed.
 
-**What is left.** If etcd has lost the mark of an earlier revival, only the clocks order the two. An agent of an earlier release still adds 2.
+An agent of an earlier release still adds 2.
+
+## Only clocks ordered two revivals
+
+We knew of this by reading. If etcd had lost the mark of a revival whose host's clock was ahead, a later revival got a lower epoch. The copy that it had passed over then came back and stopped the revived VM.
+
+A revival now also goes past every epoch that a host which answers has in a copy or in the VM's [trail](bug-revival-past-a-forgotten-host.md#and-past-a-third-host). Without `--force`, every host that has had the VM must answer or have been deleted.
+`test_a_revival_outranks_an_earlier_one_whose_clock_was_ahead` fails without that. It costs one more field in the request.
+
+If `--force` passes over every host that knows of the earlier revival, and etcd has lost it, nothing that can be reached has any trace of it. No protocol can then order the two but by clocks. One copy is stopped when they meet, and neither is freed.
 
 ## A revival by an earlier agent fell below the new tombstones
 

@@ -11,5 +11,20 @@
 
 **Cost.** The request has one more field, which 411e67d neither sends nor reads. A copy that 411e67d left does not know its peer, and is revived as before.
 
-**What is left.** If the VM has moved on to a third host, and etcd has forgotten that host too, nothing on the first host can know of it. So the guide still says to wait until all agents are back.
-`test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten` does not wait, and is expected to fail.
+## And past a third host
+
+We knew of this, as what the first fix had left open.
+
+**How it showed.** The VM had moved on to a third host, which had not rejoined. `vm revive` without `--force` ran it a second time.
+
+**Cause.** Only etcd knew where a VM had gone.
+
+**Fix.** Both ends of a migration note the other in the VM's *trail*, in the state folder (`agent/host/trails.h`). Every host that the command asks gives its trail, and each host that any of them names must have answered or been deleted.
+A host that has been deleted, has lost its state folder or runs an earlier release cannot say where it sent the VM. The command then refuses too, unless etcd still has the copy's migration, and so has forgotten no host since.
+
+**Tests.** `test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten`, in which the host between is restarted, rebooted, wiped or deleted. All four failed before the fix. `TrailsTest.*` covers the file.
+`test_a_copy_is_not_revived_past_a_host_that_etcd_has_forgotten` used to expect a revival past a host that was deleted after the loss. That is the fourth case, so it now expects a refusal.
+
+**Cost.** More revivals take `--force`: those above, and any of a VM that was once on a host which etcd has forgotten for good. So does a copy that was stopped as a second copy, if one of the VM's hosts cannot say where it sent it.
+The state folder has one more file, `HOST.trails`, which keeps the latest 50,000 entries. Older ones are kept only as hosts that may have had any VM. `VmList` and `ReviveVmRequest` have new fields, and a command line of an earlier release does not check.
+A migration does not wait for the disk, because a host with a bad disk must be drained. So a host that cannot write the file, loses power before the kernel has, or gets an older folder back from a backup can forget a VM's last move and still remember an earlier one. It logs a failure to write, and tries again every 10 s.

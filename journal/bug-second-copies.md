@@ -43,8 +43,24 @@ A migration that has not given leave for a second copy is aborted, and the copy 
 
 **Cost.** There is one more port, one small file, and a new field in the greeting, which earlier agents ignore. A host whose VMs are all migrating now also reads its list every 1.5 s.
 
-**Still open.** If a copy moves on to a third host before the two can talk, and the forger shows each host a record of its own, no host knows where the other copy is (`test_and_though_it_has_got_there`).
-Hosts would have to pass on whom they have yet to hear from. To refuse that move instead would pin every VM whose last host has been switched off.
+## A copy that had moved on was not found
+
+We knew of this, as what the last fix had left open.
+
+**How it showed.** One copy moved to a third host before the first two could talk, and the forger showed each host a record of its own. Both ran for good.
+
+**Cause.** A host answered only for the VMs that it ran, so no host knew where the other copy was.
+
+**Fix.** An answer now names the hosts on each VM's [trail](bug-revival-past-a-forgotten-host.md#and-past-a-third-host) that have not answered for it: the one that it was sent to, and any that has yet to be heard from. The caller adds them to its own trail and asks them.
+So the duty to compare goes with the VM, and a host that calls late is sent after it. A claim that is not believed makes its hearer ask along the trail. Of two copies with the same epoch, the one whose host's name sorts first stops.
+
+**Tests.** `test_and_though_it_has_got_there` and `test_and_though_it_has_gone_further_and_the_hosts_between_are_off`.
+
+**Cost.** The answer has one more field, which earlier agents neither send nor read. If a source is switched off for good before it has answered, each later host of its VMs goes on calling it, at last every five minutes.
+
+**Still open.** If the host between dies as it hands its copy on, before the third host has asked it, the two copies run until it has an agent again (`test_and_though_the_host_between_dies_as_it_hands_the_copy_on`).
+Leads in the offer would mend that case, but not the one in which both copies move on and both first hosts die. The new hosts have then never heard of each other, and the forger can hide each from the other.
+Only refusing such a move would prevent it, which would pin every VM whose last host has been switched off.
 
 ## A host that lied could stop any VM that had moved
 

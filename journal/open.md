@@ -7,11 +7,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
-1. **After etcd has lost its data, `vm revive` can run a VM on two hosts.** The VM must have moved on to a third host while its first host had no agent, and that third host must not have rejoined
-   ([bug-revival-past-a-forgotten-host.md](bug-revival-past-a-forgotten-host.md)). The test is `test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten`.
-   By reading, if etcd has also lost the mark of an earlier revival, only the hosts' clocks order the two, so the earlier copy can outrank the later ([bug-revival-in-an-old-epoch.md](bug-revival-in-an-old-epoch.md)). That has no test of its own.
-1. **Somebody who can write to etcd can make a VM run on two hosts.** They must show each end of a migration another outcome, one copy must move on to a third host before those two can talk,
-   and they must go on showing each host a record of its own ([bug-second-copies.md](bug-second-copies.md#a-forger-could-hide-the-other-host)). The test is `test_and_though_it_has_got_there`.
+1. **Somebody who can write to etcd can make a VM run on two hosts, while a host between them has no agent.** They must show each end of a migration another outcome, and go on showing each host a record of its own. One end must hand its copy on before the two can talk,
+   and die before the third host has asked it ([bug-second-copies.md](bug-second-copies.md#a-copy-that-had-moved-on-was-not-found)). The test is `test_and_though_the_host_between_dies_as_it_hands_the_copy_on`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **After a restore of etcd, a new roll can begin a hook beside one of the old roll that has wiped the host's state folder and still runs.** Neither etcd nor the host knows of that hook then
@@ -23,7 +20,7 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A host that lies in its own name can have a VM that was once migrated stopped and put in quarantine.** Nothing is lost. To demand a proof of it let VMs run twice with no liar at all
    ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)). The tests are `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` and the two that follow it.
 1. **A revoked operator who can still write to etcd can have a VM put in quarantine,** on a host that has not looked since the revocation. Whoever can write to etcd can do so too, by replaying a true tombstone of a VM that was revived after its deletion.
-   Nothing is lost ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md#three-more-ways-back)). The test of the first is `test_nor_does_one_that_was_revoked_while_the_host_was_away`, and the second has none of its own.
+   Nothing is lost ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md#three-more-ways-back)). The test of the first is `test_nor_does_one_that_was_revoked_while_the_host_was_away`, and that of the second `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.
 
 ### A VM is silent for too long, or a group is parted
 
@@ -86,6 +83,7 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 - A record stays open for as long as a source that wrote the list of arrivals has not given its word, even when an operator has dealt with every copy. That source needs the record to settle its own copies if it returns, and `host delete --force` closes it if it does not.
 - `quarantined_vms` does not name the destination's quarantined copies. The reason and `host show` do. The field is [documented](../docs/api.md) as the source's.
 - After `vm revive --force` past a host that was only frozen, both copies run until that host's agent next reaches etcd. With `--force` the operator has said that the host is gone, and nothing can stop a host that nobody reaches.
+- If `vm revive --force` passes over every host that knows of an earlier revival, and etcd has lost that too, only clocks order the two ([bug-revival-in-an-old-epoch.md](bug-revival-in-an-old-epoch.md#only-clocks-ordered-two-revivals)). Nothing else is left to go by, and neither copy is freed.
 - A destination that cannot reach etcd does not learn that a round was aborted, so that round's guests cannot go again until it can. They run at home meanwhile, and the drain could not commit without etcd anyway.
 - The answer to an offer has a minute in all, and so has the survey of any one VM. P10 says so.
 - A process that is stopped on the destination just after its last answer is committed ([bug-parted-at-the-list.md](bug-parted-at-the-list.md)). That cannot be told from one that is stopped just after the commit, when the VM is a resident there.

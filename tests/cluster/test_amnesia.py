@@ -138,7 +138,9 @@ def test_a_copy_is_not_revived_past_a_host_that_etcd_has_forgotten(cluster, herd
     cluster.cli("vm", "revive", herd[1], "--host", "a")
     b.kill_agent(signal.SIGTERM)
     cluster.cli("host", "delete", "b", "--force")
-    cluster.cli("vm", "revive", herd[2], "--host", "a")
+    # It may have sent the VM on, and can no longer be asked where.
+    assert "--force" in cluster.cli.error("vm", "revive", herd[2], "--host", "a", expect=FAILED)
+    cluster.cli("vm", "revive", herd[2], "--host", "a", "--force")
 
 
 def test_a_copy_in_quarantine_is_revived_unless_a_host_is_silent(cluster, herd):
@@ -435,8 +437,8 @@ class ItIsUntrue(AssertionError):
     """A defect of journal/open.md."""
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="no host that is asked knows of it")
-def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster):
+@pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted"])
+def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster, middle):
     a, _ = cluster.add_hosts("a", "c")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     create(cluster, "vm", "a")
@@ -449,12 +451,19 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
     cluster.cli("migrate", "vm", "--to", "c")
     on_c = GuestClient(cluster.vms()["vm"]["address"])
     assert on_c("SET", 0, "on c")
+    if middle != "restarted":
+        b.kill()
+    if middle == "wiped":
+        shutil.rmtree(b.state_dir)
     restore(cluster)
     a.start()
     b.start()
+    if middle == "deleted":
+        b.kill_agent(signal.SIGTERM)
+        cluster.cli("host", "delete", "b", "--force")
     assert a.show()["vms_set_aside"] == ["vm"]
 
-    cluster.cli("vm", "revive", "vm", "--host", "a", expect=None)
+    refusal = cluster.cli.error("vm", "revive", "vm", "--host", "a", expect=FAILED)
+    assert ("forgotten host c" if middle.startswith("re") else "host b cannot say") in refusal
     assert on_c("GETRANGE", 0, 0, 3) == b"on c"
-    if not a.show()["vms_set_aside"]:
-        raise ItIsUntrue
+    assert a.show()["vms_set_aside"] == ["vm"]

@@ -133,6 +133,27 @@ def test_no_earlier_tombstone_ends_a_revived_vm(cluster, hosts, vm, epoch):
     assert cluster.placement() == {("c", "running")}
 
 
+def test_a_revival_outranks_an_earlier_one_whose_clock_was_ahead(cluster, hosts, vm):
+    """etcd has lost the mark of that one, and the host that has its copy is passed over."""
+    a, b = hosts
+    c = cluster.add_host("c")
+    give_up_on_b(cluster, drain_until(cluster, "confirmed"))
+    record = test_forged_endings.value_of(cluster, f"vms/{vm}")[:-1] + b"\x20"
+    assert put(cluster, f"/caravan/vms/{vm}", record + FORGED_EPOCHS["ahead"], identity="operator")
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    cluster.cli("drain", "a", "--to", "c")
+    b.thaw()
+    wait_for_quarantine(b, vm)
+    restore(cluster)
+    a.start()
+    b.start()
+    assert "host c" in cluster.cli.error("vm", "revive", vm, "--host", "b", expect=FAILED)
+    cluster.cli("vm", "revive", vm, "--host", "b", "--force")
+    c.start()
+    wait_for_quarantine(c, vm)
+    assert cluster.placement() == {("b", "running")}
+
+
 def test_a_copy_is_not_revived_while_another_host_has_a_later_one(cluster, hosts, vm):
     a, b = hosts
     c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
@@ -249,14 +270,56 @@ def test_and_though_it_is_on_its_way_to_a_third_host(cluster, hosts, vm):
     assert "must not move" in cluster.outcome(id)["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="neither host knows of the other")
+def show_as_owner(cluster, host, vm):
+    owned = test_forged_endings.value_of(cluster, f"vms-on/{host}/{vm}")[:-1]
+    assert put(cluster, f"/caravan/vms/{vm}", owned, identity="operator")
+
+
 def test_and_though_it_has_got_there(cluster, hosts, vm):
     a, _ = hosts
     c = cluster.add_host("c")
     run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    owned = test_forged_endings.value_of(cluster, f"vms-on/b/{vm}")[:-1]
-    assert put(cluster, f"/caravan/vms/{vm}", owned, identity="operator")
+    show_as_owner(cluster, "b", vm)
     cluster.cli("drain", "b", "--to", "c")
+    a.start()
+    wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
+    assert (a.show()["vms_set_aside"], c.show()["vms_set_aside"]) == ([], [vm])
+
+
+def test_and_though_it_has_gone_further_and_the_hosts_between_are_off(cluster, hosts, vm):
+    a, b = hosts
+    c, d = cluster.add_hosts("c", "d")
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    show_as_owner(cluster, "b", vm)
+    for source, destination in ((b, c), (c, d)):
+        cluster.cli("drain", source.name, "--to", destination.name)
+        trails = destination.state_dir / f"{destination.name}.trails"
+        wait_until(lambda: f" {source.name} " in answered(trails), "the two to compare")
+        source.kill()
+    d.kill_agent()
+    a.start()
+    hide(cluster, "a")
+    d.start()
+    wait_for_quarantine(d, vm)
+    assert not a.show()["vms_set_aside"]
+
+
+def answered(trails):
+    return str([line for line in trails.read_text().splitlines() if line.endswith("answered")])
+
+
+@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="only b knows of both")
+def test_and_though_the_host_between_dies_as_it_hands_the_copy_on(cluster, hosts, vm):
+    a, b = hosts
+    c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    show_as_owner(cluster, "b", vm)
+    (c.directory / "confirmed").touch()
+    id = cluster.begin("drain", "b", "--to", "c")
+    wait_until(lambda: process_state(c.pid) == "T", "the commit")
+    b.kill()
+    c.thaw()
+    wait_until(lambda: f"migration={id} state=committed" in c.log(), "c to run its copy")
     a.start()
     try:
         wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)

@@ -18,6 +18,7 @@
 #include "agent/host/departures.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
+#include "agent/host/trails.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
@@ -293,6 +294,9 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   }).detach();
   Cached<api::Census> census = census_of(host);
   uptime.note_running();
+  host.platform.spawn("trails", [&] {
+    while (true) host.trails->make_durable();
+  });
   ports.open(host, templates, migrations, census);
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
@@ -363,6 +367,7 @@ Status run_agent(const AgentOptions& options) {
     self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
   if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
   DepartureLog departures(options.state_dir / (options.name + ".departures"));
+  Trails trails(options.state_dir / (options.name + ".trails"));
   Host host{platform,
             lock,
             hypervisor,
@@ -371,7 +376,8 @@ Status run_agent(const AgentOptions& options) {
             options.labels,
             guest_log(options),
             options.security,
-            &departures};
+            &departures,
+            &trails};
   if (!self.ok()) {
     if (!notices.look().ok()) quit(self.status());  // Nobody who is revoked may be obeyed.
     Reconciler reconciler(host);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "agent/daemon/rivals.h"
 #include "base/threads.h"
 #include "migration/transport/greeting.h"
 
@@ -31,6 +32,7 @@ Status DataPort::admit_caller(Fd socket) {
     MutexLock lock(mutex_);
     caller.stream->draw_on(allowance_of(caller.hello.source()));
     lock.unlock();
+    if (is_comparison(caller.hello)) return answer_comparison(host_, peers_, caller);
     return exchange_.serve(std::move(caller));
   }
   ASSIGN_OR_RETURN(const std::shared_ptr<Link> link, link_for(caller.hello));

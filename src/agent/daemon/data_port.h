@@ -18,8 +18,13 @@ namespace caravan {
 // Hosts that fetch a template or compare their VMs come here too.
 class DataPort {
  public:
-  DataPort(Migrations& migrations, TemplateExchange& exchange, Peers& peers, TlsContext tls)
-      : migrations_(migrations), exchange_(exchange), peers_(peers), tls_(std::move(tls)) {}
+  DataPort(Host& host, Migrations& migrations, TemplateExchange& exchange, Peers& peers,
+           TlsContext tls)
+      : host_(host),
+        migrations_(migrations),
+        exchange_(exchange),
+        peers_(peers),
+        tls_(std::move(tls)) {}
 
   [[noreturn]] void serve(const Fd& listener);
 
@@ -28,6 +33,7 @@ class DataPort {
   Result<std::shared_ptr<Link>> link_for(const wire::Hello& hello);
   std::shared_ptr<Allowance> allowance_of(const std::string& source) REQUIRES(mutex_);
 
+  Host& host_;
   Migrations& migrations_;
   TemplateExchange& exchange_;
   Peers& peers_;

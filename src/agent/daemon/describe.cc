@@ -5,6 +5,7 @@
 #include <set>
 
 #include "agent/host/quarantine.h"
+#include "agent/host/trails.h"
 
 namespace caravan {
 namespace {
@@ -43,6 +44,7 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
   copy.set_epoch(raw(metadata.epoch) - (copy.arrived() ? 1 : 0));
   copy.set_migration(metadata.migration.str());
   copy.set_alive(vm.alive());
+  copy.set_never_moved(metadata.route == 0);
   return copy;
 }
 
@@ -92,8 +94,8 @@ api::Host describe_host(const Host& host, const Templates& templates) {
 }
 
 api::VmList describe_vms(const Host& host, const Migrations& migrations, const api::Names& names) {
-  const Locked locked(host.lock);
   api::VmList list;
+  Locked locked(host.lock);
   const auto add = [&](const std::string& name) REQUIRES(host_lock) {
     if (const auto vm = host.owned(name); vm.ok())
       *list.add_vms() = describe(host, migrations, **vm);
@@ -118,6 +120,11 @@ api::VmList describe_vms(const Host& host, const Migrations& migrations, const a
   }
   if (names.names_size() == 1 && list.vms_size() == 1)
     *list.mutable_copy() = describe_copy(*host.hypervisor.find(names.names(0)));
+  locked.unlock();
+  // These come last, since a VM that has left has been noted before.
+  if (names.names_size() == 1 && host.trails != nullptr) {
+    for (const auto& lead : host.trails->leads(names.names(0))) *list.add_leads() = lead;
+  }
   return list;
 }
 

@@ -41,6 +41,16 @@ void Peers::note(const std::string& peer, const std::string& address) {
   if (std::exchange(addresses_[peer], text) != text || !known) write();
 }
 
+void Peers::introduce(const std::string& peer, const std::string& address) {
+  const Result<Endpoint> said = Endpoint::parse(address);
+  const MutexLock lock(mutex_);
+  if (addresses_.size() > kMostPeers) return;
+  const auto [entry, added] = addresses_.try_emplace(peer);
+  const bool news = entry->second.empty() && said.ok();
+  if (news) entry->second = said->to_string();
+  if (added || news) write();
+}
+
 void Peers::forget(const std::string& peer) {
   const MutexLock lock(mutex_);
   if (peer != host_ && !callers_.contains(peer) && addresses_.erase(peer) > 0) write();

@@ -27,6 +27,8 @@ class Peers {
 
   // What a peer has said of itself. An earlier release says no address.
   void note(const std::string& peer, const std::string& address);
+  // What another host has said of it, which counts only if nothing else is known.
+  void introduce(const std::string& peer, const std::string& address);
   // Unless it has called this agent, which may be about to get VMs from it.
   void forget(const std::string& peer);
   std::set<std::string> names() const;

@@ -37,7 +37,7 @@ void Ports::open(Host& host, Templates& templates, Migrations& migrations,
                  Cached<api::Census>& census) {
   TemplateExchange& exchange = exchange_.emplace(host, templates, tls_);
   peers_.save();
-  const auto data_port = std::make_shared<DataPort>(migrations, exchange, peers_, tls_);
+  const auto data_port = std::make_shared<DataPort>(host, migrations, exchange, peers_, tls_);
   for (const Fd* const listener : {&data_listener_, &comparison_listener_})
     std::thread([data_port, listener] { data_port->serve(*listener); }).detach();
   std::thread([this, &host, &migrations] {

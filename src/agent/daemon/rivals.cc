@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "agent/host/quarantine.h"
+#include "agent/host/trails.h"
 #include "base/threads.h"
 #include "migration/protocol/timing.h"
 #include "registry/access.h"
@@ -19,6 +20,7 @@ namespace {
 
 constexpr Duration kPause = 2s;
 constexpr size_t kMostCallsAtOnce = 16;
+constexpr int kMostLeads = 1000;
 
 // Those of the named VMs that run here.
 records::Migration claim_to(const Host& host, const auto& names) {
@@ -57,15 +59,51 @@ std::optional<uint64_t> claimed_epoch(const Host& host, const std::string& peer,
 
 // Returns whether that has settled it. A copy that is busy may yet run.
 bool give_way(Host& host, const std::string& peer, const records::Migration& claim, bool asked) {
-  const Locked locked(host.lock);
+  Locked locked(host.lock);
   bool settled = true;
+  std::vector<records::Vm> unproven;
   for (const records::Vm& theirs : claim.vms()) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(theirs.name());
     if (!vm || is_quarantined(*vm) || !may_have_rival(*vm)) continue;
-    if (claimed_epoch(host, peer, claim, *vm, asked) > raw(vm->metadata().epoch))
+    const std::optional<uint64_t> epoch = claimed_epoch(host, peer, claim, *vm, asked);
+    // Copies that have both moved on can reach the same epoch.
+    if (epoch && std::pair(*epoch, peer) > std::pair(raw(vm->metadata().epoch), host.name()))
       settled &= put_aside(*vm, peer + " runs it too, and got it later");
+    if (!epoch && runs_as_own(*vm)) unproven.push_back(host.record_of(*vm));
   }
+  locked.unlock();
+  // If such a claim is true, the trails lead to its host, which is then asked.
+  for (const records::Vm& vm : unproven) host.trails->retrace(vm);
   return settled;
+}
+
+void add_leads(const Host& host, const Peers& peers, const std::string& caller,
+               const records::Migration& claim, records::Migration& answer) {
+  std::map<std::string, std::vector<std::string>> by_host;
+  for (const records::Vm& vm : claim.vms()) {
+    for (const std::string& other : host.trails->unanswered(vm))
+      by_host[other].push_back(vm.name());
+  }
+  by_host.erase(caller);
+  for (const auto& [other, names] : by_host) {
+    if (answer.leads_size() == kMostLeads) break;
+    records::Migration::Lead& lead = *answer.add_leads();
+    lead.set_host(other);
+    lead.set_address(peers.address_of(other));
+    lead.mutable_vms()->Assign(names.begin(), names.end());
+  }
+}
+
+void follow_leads(Host& host, Peers& peers, const records::Migration& claim,
+                  const records::Migration& answer) {
+  for (const records::Migration::Lead& lead : answer.leads()) {
+    if (lead.host() == host.name() || !check_name("host", lead.host()).ok()) continue;
+    const std::set<std::string> names(lead.vms().begin(), lead.vms().end());
+    for (const records::Vm& vm : claim.vms()) {
+      if (names.contains(vm.name()) && host.trails->follow(lead.host(), vm))
+        peers.introduce(lead.host(), lead.address());
+    }
+  }
 }
 
 Status say(Stream& stream, const records::Migration& claim) {
@@ -79,6 +117,7 @@ Result<records::Migration> hear(Stream& stream) {
   RETURN_IF_ERROR(stream.read(claim, &unused));
   if (claim.vms_size() > static_cast<int>(Registry::kMaxGroup))
     return protocol_error("a claim to more VMs than a group has");
+  if (claim.leads_size() > kMostLeads) return protocol_error("too many leads");
   return claim;
 }
 
@@ -98,12 +137,18 @@ Result<std::unique_ptr<Stream>> call(Host& host, const Peers& peers, const std::
   return greet({peer, recorded}, hello, tls, kSilenceLimit);
 }
 
-Result<records::Migration> exchange_claims(Host& host, const Peers& peers, const std::string& peer,
-                                           std::span<const std::string> names,
-                                           const TlsContext& tls) {
+struct Claims {
+  records::Migration ours;
+  records::Migration theirs;
+};
+
+Result<Claims> exchange_claims(Host& host, const Peers& peers, const std::string& peer,
+                               std::span<const std::string> names, const TlsContext& tls) {
   ASSIGN_OR_RETURN(const std::unique_ptr<Stream> stream, call(host, peers, peer, tls));
-  RETURN_IF_ERROR(say(*stream, claim_to(host, names)));
-  return hear(*stream);
+  Claims claims{.ours = claim_to(host, names)};
+  RETURN_IF_ERROR(say(*stream, claims.ours));
+  ASSIGN_OR_RETURN(claims.theirs, hear(*stream));
+  return claims;
 }
 
 // Returns whether there is no need to ask again. Any VM may have been the peer's, since a later
@@ -122,9 +167,11 @@ Result<bool> compare(Host& host, Peers& peers, const std::string& peer, const Tl
   // The call also tells a source without etcd where to dial a destination that has rebooted.
   if (names.empty()) RETURN_IF_ERROR(exchange_claims(host, peers, peer, {}, tls).status());
   for (const auto some : batches_of<std::string>(names, Registry::kMaxGroup)) {
-    ASSIGN_OR_RETURN(const records::Migration theirs,
-                     exchange_claims(host, peers, peer, some, tls));
+    ASSIGN_OR_RETURN(const Claims claims, exchange_claims(host, peers, peer, some, tls));
+    const auto& [ours, theirs] = claims;
     settled &= give_way(host, peer, theirs, /*asked=*/true) && !theirs.status().in_doubt();
+    follow_leads(host, peers, ours, theirs);
+    if (settled) host.trails->note_answer(peer, ours);
   }
   if (settled && !any_of_peer) peers.forget(peer);
   return settled;
@@ -137,17 +184,17 @@ void challenge(Host& host, const Peers& peers, const std::string& owner,
                const std::vector<records::Vm>& recorded, const TlsContext& tls) {
   std::vector<std::string> names;
   for (const records::Vm& vm : recorded) names.push_back(vm.name());
-  const Result<records::Migration> theirs = exchange_claims(host, peers, owner, names, tls);
-  const bool alive = !theirs.ok() && host.registry.host(owner).value_or(HostEntry()).alive;
+  const Result<Claims> claims = exchange_claims(host, peers, owner, names, tls);
+  const bool alive = !claims.ok() && host.registry.host(owner).value_or(HostEntry()).alive;
   const Locked locked(host.lock);
   for (const records::Vm& record : recorded) {
     const std::shared_ptr<Vm> vm = host.hypervisor.find(record.name());
     if (!vm || !runs_as_own(*vm) || raw(vm->metadata().id) != record.uid()) continue;
     const uint64_t epoch = raw(vm->metadata().epoch);
     if (record.epoch() < epoch) continue;
-    if (theirs.ok() && claimed_epoch(host, owner, *theirs, *vm, /*asked=*/true) >= epoch) {
+    if (claims.ok() && claimed_epoch(host, owner, claims->theirs, *vm, /*asked=*/true) >= epoch) {
       put_aside(*vm, owner + " runs it too, and etcd gives it to that host");
-    } else if (!theirs.ok() && (alive || last_moved(*vm, host.name(), owner))) {
+    } else if (!claims.ok() && (alive || last_moved(*vm, host.name(), owner))) {
       put_aside(*vm, owner + " does not answer, and etcd gives it to that host");
     } else {
       spdlog::warn("VM {} runs on: etcd gives it to {}, which has not shown that it runs it",
@@ -214,6 +261,8 @@ void compare_with_peers(Host& host, const Migrations& migrations, Peers& peers,
   for (Occasions occasions;; std::this_thread::sleep_for(kPause)) {
     for (const std::string& peer : occasions.since_last_look(host, migrations, peers))
       due[peer] = {Clock::now(), {}};
+    for (const std::string& peer : host.trails->take_due())
+      due.try_emplace(peer, Due{Clock::now(), {}});
     std::vector<Task> calls;
     for (auto& each : due) {
       if (Clock::now() < each.second.next) continue;
@@ -246,12 +295,13 @@ Reconciler::Challenge challenger(Host& host, const Peers& peers, const TlsContex
   };
 }
 
-Status answer_comparison(Host& host, Caller& caller) {
+Status answer_comparison(Host& host, const Peers& peers, Caller& caller) {
   ASSIGN_OR_RETURN(const records::Migration theirs, hear(*caller.stream));
   const bool settled = give_way(host, caller.hello.source(), theirs, /*asked=*/false);
   std::vector<std::string> names;
   for (const records::Vm& vm : theirs.vms()) names.push_back(vm.name());
   records::Migration ours = claim_to(host, names);
+  add_leads(host, peers, caller.hello.source(), theirs, ours);
   ours.mutable_status()->set_in_doubt(!settled);
   return say(*caller.stream, ours);
 }

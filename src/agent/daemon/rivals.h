@@ -9,6 +9,9 @@
 // of the host that is called always counts. The caller's claim counts if it proves that its host
 // knows the VM's secret (hypervisor/metadata.h), or comes from the other end of the VM's last
 // migration.
+//
+// Either copy may have moved on before the two can talk. So an answer also has *leads*: the hosts
+// on each VM's trail (agent/host/trails.h) that have not answered for it. The caller asks them too.
 
 #include "agent/daemon/peers.h"
 #include "agent/host/migrations.h"
@@ -28,6 +31,6 @@ Reconciler::Challenge challenger(Host& host, const Peers& peers, const TlsContex
 inline bool is_comparison(const wire::Hello& hello) {
   return hello.stream() == wire::Hello::TEMPLATE && !hello.migration().empty();
 }
-Status answer_comparison(Host& host, Caller& caller);
+Status answer_comparison(Host& host, const Peers& peers, Caller& caller);
 
 }  // namespace caravan

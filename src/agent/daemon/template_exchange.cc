@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <random>
 
-#include "agent/daemon/rivals.h"
 #include "agent/host/name_claim.h"
 
 namespace caravan {
@@ -150,7 +149,6 @@ Result<Fetched> TemplateExchange::fetch_from(const records::Host& holder, Templa
 }
 
 Status TemplateExchange::serve(Caller caller) {
-  if (is_comparison(caller.hello)) return answer_comparison(host_, caller);
   if (!take_place(caller.hello.source()))
     return send_template(templates_, *caller.stream, /*busy=*/true);
   host_.platform.spawn("template", [this, fetcher = std::make_shared<Caller>(std::move(caller))] {

@@ -15,6 +15,7 @@
 namespace caravan {
 
 class DepartureLog;
+class Trails;
 
 // What every part of a running agent works with. It lasts as long as the process.
 struct Host {
@@ -27,6 +28,7 @@ struct Host {
   const std::filesystem::path guest_log;
   const Security security;
   DepartureLog* const departures = nullptr;  // A simulated host has none.
+  Trails* const trails = nullptr;  // Nor has it these.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

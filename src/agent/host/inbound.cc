@@ -7,6 +7,7 @@
 
 #include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
+#include "agent/host/trails.h"
 #include "base/json/json.h"
 #include "migration/codec.h"
 #include "registry/signatures.h"
@@ -83,6 +84,7 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   }
   Destination::Ticket ticket =
       ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
+  if (record_ && host_.trails != nullptr) host_.trails->note_arrival(*record_);
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)

@@ -8,6 +8,7 @@
 #include "agent/host/departures.h"
 #include "agent/host/fault_points.h"
 #include "agent/host/quarantine.h"
+#include "agent/host/trails.h"
 #include "base/json/json.h"
 #include "migration/custody.h"
 #include "registry/signatures.h"
@@ -131,6 +132,8 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
     if (at_end(source_->rules().state().commit))
       return error(Code::kCancelled, "the migration has ended");
   }
+  if (link->ok() && !had_link_ && !options_.dry_run() && host_.trails != nullptr)
+    host_.trails->note_departure(record_);
   had_link_ |= link->ok();
   if (link->ok()) return *link;
   const Locked locked(host_.lock);

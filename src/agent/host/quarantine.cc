@@ -39,11 +39,14 @@ Status check_peer_accounted_for(const Host& host, const Vm& vm,
 // A revival's epoch is above all that the VM has had, so that no earlier tombstone holds for it and
 // no other copy outranks it. etcd may have forgotten them, but the clock's microseconds outrun any
 // VM's moves. Clocks may differ, so it also leaps past whatever is remembered.
-Result<uint64_t> epoch_of_revival(Host& host, records::Vm copy, uint64_t recorded) {
+Result<uint64_t> epoch_of_revival(Host& host, records::Vm copy,
+                                  const api::ReviveVmRequest& request) {
   constexpr uint64_t kLeap = 1'000'000;            // More moves than a VM makes.
   constexpr uint64_t kForged = uint64_t{1} << 62;  // To follow such an epoch could overflow.
-  copy.set_epoch(std::max(
-      {copy.epoch(), recorded < kForged ? recorded : 0, static_cast<uint64_t>(unix_ms()) * 1000}));
+  copy.set_epoch(std::max(copy.epoch(), static_cast<uint64_t>(unix_ms()) * 1000));
+  for (const uint64_t remembered : {request.recorded_epoch(), request.known_epoch()}) {
+    if (remembered < kForged) copy.set_epoch(std::max(copy.epoch(), remembered));
+  }
   // The mark of the last revival outlasts the VM's record.
   for (uint64_t leap = kLeap; copy.epoch() < kForged; leap *= 2) {
     ASSIGN_OR_RETURN(const auto marked, host.registry.superseded_vms(host.name(), {&copy, 1}));
@@ -83,8 +86,7 @@ Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   const std::string round = vm->metadata().migration.str();
   const auto write_record = [&]() -> Status {
     host.platform.sleep(kLeaseWait);  // The last agent may have only just renewed a loan.
-    ASSIGN_OR_RETURN(const uint64_t epoch,
-                     epoch_of_revival(host, record, request.recorded_epoch()));
+    ASSIGN_OR_RETURN(const uint64_t epoch, epoch_of_revival(host, record, request));
     record.set_epoch(epoch);
     return host.registry.revive_vm(host.self, record, Epoch{request.recorded_epoch()}, round);
   };

@@ -578,6 +578,15 @@ Result<Names> asked_or_deleted(const Client& client, const std::vector<HostEntry
   return names;
 }
 
+// A restore leaves etcd no migration. So if it has the one that left the copy, it has lost no host
+// that has joined since.
+Result<bool> may_have_forgotten_hosts(const Client& client, const api::VmList::Copy& copy) {
+  if (copy.migration().empty()) return true;
+  const Status read = client.registry().migration(migration_of(copy.migration())).status();
+  if (absl::IsUnavailable(read)) return read;
+  return !read.ok();
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -681,7 +690,9 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     return other.find_copy(name);
   };
   ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, find_copy));
+  Answers heard{{host, chosen}};
   for (const auto& [other, found] : answers) {
+    if (found.ok()) heard.emplace(other, *found);
     if (!found.ok() && !force) {
       return error(
           Code::kUnavailable,
@@ -704,8 +715,11 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
   api::ReviveVmRequest request;
   request.set_name(name);
   request.set_recorded_epoch(record.ok() ? record->epoch() : 0);
+  request.set_known_epoch(known_epoch(heard, host));
   if (!force) {
     ASSIGN_OR_RETURN(const Names accounted, asked_or_deleted(client, hosts));
+    ASSIGN_OR_RETURN(const bool forgetful, may_have_forgotten_hosts(client, chosen.copy()));
+    RETURN_IF_ERROR(check_trails(heard, host, {accounted.begin(), accounted.end()}, forgetful));
     request.mutable_accounted_hosts()->Assign(accounted.begin(), accounted.end());
   }
   return agent.revive_vm(request);

@@ -1,0 +1,85 @@
+#include "agent/host/trails.h"
+
+#include <fstream>
+
+#include "base/file.h"
+#include "base/testing.h"
+
+namespace caravan {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+records::Migration move_of(const std::string& name, const std::string& source,
+                           const std::string& destination, uint64_t epoch = 1) {
+  records::Migration move;
+  move.mutable_status()->set_source(source);
+  move.mutable_status()->set_destination(destination);
+  records::Vm& vm = *move.add_vms();
+  vm.set_name(name);
+  vm.set_uid(7);
+  vm.set_epoch(epoch);
+  return move;
+}
+
+std::vector<std::string> hosts_of(const Trails& trails, const std::string& name) {
+  std::vector<std::string> hosts;
+  for (const api::VmList::Lead& lead : trails.leads(name)) hosts.push_back(lead.host());
+  return hosts;
+}
+
+class TrailsTest : public testing::Test {
+ protected:
+  const ScratchFolder folder_;
+  const std::filesystem::path file_ = folder_.path() / "b.trails";
+  const records::Migration arrival_ = move_of("x", "a", "b");
+  const records::Migration departure_ = move_of("x", "b", "c", 2);
+  const records::Vm& vm_ = departure_.vms(0);
+};
+
+TEST_F(TrailsTest, AHostThatMayYetGetTheVmHasNotAnsweredForIt) {
+  Trails trails(file_);
+  trails.note_arrival(arrival_);
+  trails.note_departure(departure_);
+  for (const char* host : {"a", "c"}) trails.note_answer(host, departure_);
+  EXPECT_THAT(Trails(file_).unanswered(vm_), ElementsAre("c"));
+  EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("a", "c"));
+}
+
+TEST_F(TrailsTest, ALeadIsFollowedOnceInAnEpoch) {
+  Trails trails(file_);
+  EXPECT_TRUE(trails.follow("d", vm_));
+  EXPECT_THAT(trails.take_due(), ElementsAre("d"));
+  trails.note_answer("d", departure_);
+  EXPECT_FALSE(trails.follow("d", vm_));
+  EXPECT_THAT(trails.take_due(), IsEmpty());
+  EXPECT_TRUE(trails.follow("d", move_of("x", "b", "c", 9).vms(0)));
+}
+
+TEST_F(TrailsTest, ALineThatWasCutShortSpoilsNoOther) {
+  std::ofstream(file_) << "x 7 z 1 op";
+  Trails(file_).note_arrival(arrival_);
+  EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("a"));
+}
+
+TEST_F(TrailsTest, WhatCouldNotBeWrittenIsWrittenLater) {
+  const std::filesystem::path file = folder_.path() / "missing" / "b.trails";
+  Trails trails(file);
+  trails.note_arrival(arrival_);
+  must(make_folder(file.parent_path()));
+  trails.make_durable();
+  EXPECT_THAT(hosts_of(Trails(file), "x"), ElementsAre("a"));
+}
+
+TEST_F(TrailsTest, TheHostOfAnEntryThatIsDroppedMayHaveHadAnyVm) {
+  Trails trails(file_, /*most=*/1);
+  trails.note_departure(departure_);
+  trails.note_departure(move_of("later", "b", "d"));
+  trails.make_durable();
+  EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("c"));
+  EXPECT_THAT(hosts_of(Trails(file_), "later"), ElementsAre("d", "c"));
+}
+
+}  // namespace
+}  // namespace caravan

@@ -1,0 +1,189 @@
+#include "agent/host/trails.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/file.h"
+#include "base/ids.h"
+
+namespace caravan {
+namespace {
+
+constexpr const char* kAnyVm = "*";
+// One of these ends each line, so a line that was cut short does not count.
+constexpr const char* kAnswered = "answered";
+constexpr const char* kOpen = "open";
+
+Status sync(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const Fd file, open_file(path, O_RDONLY | O_NONBLOCK));
+  return ::fsync(file.get()) == 0 ? ok() : os_error("cannot sync {}", path.string());
+}
+
+}  // namespace
+
+Trails::Trails(std::filesystem::path file, size_t most) : file_(std::move(file)), most_(most) {
+  const MutexLock lock(mutex_);
+  std::ifstream lines(file_);
+  for (std::string line; std::getline(lines, line);) {
+    Key key;
+    uint64_t epoch = 0;
+    std::string state;
+    if (std::istringstream(line) >> key.name >> key.uid >> key.host >> epoch >> state &&
+        (state == kAnswered || state == kOpen) && check_name("host", key.host).ok())
+      set(key, epoch, state == kAnswered);
+  }
+  synced_ = changes_;
+}
+
+void Trails::note_departure(const records::Migration& move) {
+  note(move.status().destination(), move, 1);
+}
+
+void Trails::note_arrival(const records::Migration& move) { note(move.status().source(), move, 0); }
+
+void Trails::note(const std::string& host, const records::Migration& move, uint64_t moves) {
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : move.vms()) {
+    if (check_name("VM", vm.name()).ok())
+      lines += set({vm.name(), vm.uid(), host}, vm.epoch() + moves, /*answered=*/false);
+  }
+  append(lines);
+}
+
+std::vector<api::VmList::Lead> Trails::leads(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  std::vector<api::VmList::Lead> leads;
+  for (const std::string& each : {name, std::string(kAnyVm)}) {
+    for (const auto& [key, entry] : trail_of(each)) {
+      api::VmList::Lead& lead = leads.emplace_back();
+      lead.set_uid(key.uid);
+      lead.set_host(key.host);
+      lead.set_epoch(entry.epoch);
+    }
+  }
+  return leads;
+}
+
+void Trails::note_answer(const std::string& host, const records::Migration& claim) {
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : claim.vms()) {
+    const auto found = entries_.find({vm.name(), vm.uid(), host});
+    if (found == entries_.end()) continue;
+    Entry& entry = found->second;
+    entry.asked_in_epoch = vm.epoch();
+    // A host that has been offered a later epoch may yet get the VM.
+    if (!entry.answered && entry.epoch < vm.epoch())
+      lines += set(found->first, entry.epoch, /*answered=*/true);
+  }
+  append(lines);
+}
+
+std::vector<std::string> Trails::unanswered(const records::Vm& vm) const {
+  const MutexLock lock(mutex_);
+  std::vector<std::string> hosts;
+  for (const auto& [key, entry] : trail_of(vm.name())) {
+    if (key.uid == vm.uid() && !entry.answered) hosts.push_back(key.host);
+  }
+  return hosts;
+}
+
+bool Trails::follow(const std::string& host, const records::Vm& vm) {
+  const MutexLock lock(mutex_);
+  const Key key{vm.name(), vm.uid(), host};
+  const auto found = entries_.find(key);
+  if (found != entries_.end() && found->second.asked_in_epoch == vm.epoch()) return false;
+  if (found == entries_.end() || found->second.answered) append(set(key, 0, /*answered=*/false));
+  due_.insert(host);
+  return true;
+}
+
+void Trails::retrace(const records::Vm& vm) {
+  const MutexLock lock(mutex_);
+  for (const auto& [key, entry] : trail_of(vm.name())) {
+    if (key.uid == vm.uid()) due_.insert(key.host);
+  }
+}
+
+std::set<std::string> Trails::take_due() {
+  const MutexLock lock(mutex_);
+  return std::exchange(due_, {});
+}
+
+void Trails::make_durable() {
+  changed_.wait(10s);
+  MutexLock lock(mutex_);
+  const uint64_t changes = changes_;
+  if (changes == synced_ && !incomplete_) return;
+  const bool anew = incomplete_ || changes - compacted_ > most_;
+  const std::string text = anew ? compact() : "";
+  const uint64_t written = changes_;
+  lock.unlock();
+  Status status = anew ? replace_file(file_, text, 0600) : sync(file_);
+  if (status.ok() && !anew) status = sync(std::filesystem::absolute(file_).parent_path());
+  lock.lock();
+  if (status.ok()) {
+    synced_ = written;
+    // What was appended meanwhile may have gone with the old file.
+    if (anew) incomplete_ = changes_ != written;
+  } else {
+    if (!anew) spdlog::warn("{}; it will be written anew", message_of(status));
+    incomplete_ = true;
+  }
+}
+
+std::string Trails::set(const Key& key, uint64_t epoch, bool answered) {
+  Entry& entry = entries_[key];
+  entry.epoch = std::max(entry.epoch, epoch);
+  entry.answered = answered;
+  entry.serial = ++changes_;
+  return fmt::format("{} {} {} {} {}\n", key.name, key.uid, key.host, entry.epoch,
+                     answered ? kAnswered : kOpen);
+}
+
+void Trails::append(const std::string& lines) {
+  if (lines.empty()) return;
+  const std::string text = '\n' + lines;  // The last write may have been cut short.
+  const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK);
+  const bool whole =
+      file.ok() && ::write(file->get(), text.data(), text.size()) == std::ssize(text);
+  if (!whole && !std::exchange(incomplete_, true)) {
+    spdlog::warn("cannot write {}, so the next agent may not know where VMs have gone",
+                 file_.string());
+  }
+  changed_.signal();
+}
+
+std::string Trails::compact() {
+  std::vector<std::pair<Key, Entry>> all(entries_.begin(), entries_.end());
+  std::erase_if(all, [](const auto& each) { return each.first.name == kAnyVm; });
+  std::ranges::sort(all, {}, [](const auto& each) { return each.second.serial; });
+  std::string text;
+  for (size_t left = all.size(); const auto& [key, entry] : all) {
+    if (left-- <= most_) {
+      text += set(key, entry.epoch, entry.answered);
+    } else {
+      entries_.erase(key);
+      set({kAnyVm, 0, key.host}, 0, /*answered=*/true);
+    }
+  }
+  for (const auto& [key, entry] : trail_of(kAnyVm)) text += set(key, 0, /*answered=*/true);
+  compacted_ = changes_;
+  return text;
+}
+
+std::vector<std::pair<Trails::Key, Trails::Entry>> Trails::trail_of(const std::string& name) const {
+  std::vector<std::pair<Key, Entry>> trail;
+  for (auto each = entries_.lower_bound({name}); each != entries_.end() && each->first.name == name;
+       ++each)
+    trail.emplace_back(*each);
+  return trail;
+}
+
+}  // namespace caravan

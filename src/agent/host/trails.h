@@ -1,0 +1,82 @@
+#pragma once
+
+// A VM's *trail* on this host names the other hosts that may have had a copy of it: the other end
+// of each of its migrations, and those that such a host has named in turn. It stays when the VM has
+// left. Both ends note a migration before any of it is sent, so from any copy the trails lead to
+// every other, whatever etcd has forgotten or has been made to say.
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/notifier.h"
+#include "proto/agent.pb.h"
+#include "proto/records.pb.h"
+
+namespace caravan {
+
+// Thread-safe. What is noted is in the file at once, and on the disk a moment later. A host whose
+// disk has failed must still be drained, so nothing waits for that.
+class Trails {
+ public:
+  // Beyond `most` entries, the oldest are remembered only as hosts that may have had any VM.
+  explicit Trails(std::filesystem::path file, size_t most = 50'000);
+
+  void note_departure(const records::Migration& move);
+  void note_arrival(const records::Migration& move);
+  // Of every VM that has had the name.
+  std::vector<api::VmList::Lead> leads(const std::string& name) const;
+
+  // The rest is for hosts that compare their VMs (agent/daemon/rivals.h).
+
+  // `host` has answered for the VMs of `claim`, which ran here, and has no second copy.
+  void note_answer(const std::string& host, const records::Migration& claim);
+  // The hosts on the VM's trail that have not answered for it since they may have got it.
+  std::vector<std::string> unanswered(const records::Vm& vm) const;
+  // Makes `host` due, unless it has answered for the VM in this epoch. Returns whether it is.
+  bool follow(const std::string& host, const records::Vm& vm);
+  // Makes every host on the VM's trail due.
+  void retrace(const records::Vm& vm);
+  std::set<std::string> take_due();
+
+  // One thread calls this over and over. It waits a while for something to do.
+  void make_durable();
+
+ private:
+  struct Entry {
+    uint64_t epoch = 0;  // The latest that the host is known to have had, or been offered.
+    bool answered = false;
+    uint64_t asked_in_epoch = 0;  // It is not in the file.
+    uint64_t serial = 0;          // Gives their order.
+  };
+  struct Key {
+    std::string name;
+    uint64_t uid = 0;
+    std::string host;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  void note(const std::string& host, const records::Migration& move, uint64_t moves);
+  // Returns its line of the file.
+  std::string set(const Key& key, uint64_t epoch, bool answered) REQUIRES(mutex_);
+  void append(const std::string& lines) REQUIRES(mutex_);
+  std::string compact() REQUIRES(mutex_);
+  std::vector<std::pair<Key, Entry>> trail_of(const std::string& name) const REQUIRES(mutex_);
+
+  const std::filesystem::path file_;
+  const size_t most_;
+  Notifier changed_;
+  mutable Mutex mutex_;
+  std::map<Key, Entry> entries_ GUARDED_BY(mutex_);
+  std::set<std::string> due_ GUARDED_BY(mutex_);
+  uint64_t changes_ GUARDED_BY(mutex_) = 0;
+  uint64_t synced_ GUARDED_BY(mutex_) = 0;      // The changes that are on the disk.
+  uint64_t compacted_ GUARDED_BY(mutex_) = 0;   // Those that there were at the last compaction.
+  bool incomplete_ GUARDED_BY(mutex_) = false;  // The file must be written anew.
+};
+
+}  // namespace caravan

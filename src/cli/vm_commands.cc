@@ -38,6 +38,7 @@ struct QuarantineFlags {
   std::string name;
   std::string host;
   bool force = false;
+  bool ignore_rules = false;
 };
 
 Result<Report> report_list(const Result<std::vector<api::Vm>>& vms) {
@@ -166,7 +167,31 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   return Report{json, text};
 }
 
+// A revival brings the VM to the copy's host, unless it is recorded there already.
+Result<Clearance> clearance_to_revive(const Client& client, const QuarantineFlags& flags) {
+  ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
+  if (rules.empty()) return Clearance();
+  Result<records::Vm> vm = client.registry().vm(flags.name);
+  if (absl::IsNotFound(vm.status())) {
+    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(flags.host));
+    ASSIGN_OR_RETURN(const api::VmList found, agent.find_copy(flags.name));
+    vm = records::Vm();
+    vm->set_name(flags.name);
+    vm->set_uid(found.copy().uid());
+  }
+  RETURN_IF_ERROR(vm.status());
+  if (vm->host() == flags.host) return Clearance();
+  ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), {&*vm, 1}));
+  return ask_clearance(client, bindings_of(flags.name, labels.at(flags.name), rules), flags.host);
+}
+
 Result<Report> revive(const Client& client, const QuarantineFlags& flags) {
+  ASSIGN_OR_RETURN(const Clearance clearance,
+                   flags.ignore_rules ? Clearance() : clearance_to_revive(client, flags));
+  if (!clearance.obstacle.empty()) {
+    return error(Code::kFailedPrecondition, "{}; move that VM away, or add --ignore-rules",
+                 clearance.obstacle);
+  }
   RETURN_IF_ERROR(revive_vm(client, flags.name, flags.host, flags.force));
   return report_one(show_vms(client, {flags.name}));
 }
@@ -246,11 +271,15 @@ void add_revive_and_discard(Program& program, CLI::App& group) {
   CLI::App& revival =
       add_command(group, "revive", "Run a copy that was quarantined when etcd lost data",
                   "caravan vm revive web-0 --host h1");
+  QuarantineFlags& flags = bind(revival, revive);
   // This runs a VM whose other host is silent; the gain was not measured. It is off because the VM
   // runs twice if that host is only frozen or cut off. Turn it on only when you know that the host
   // is gone. See journal/bug-second-copies.md.
-  revival.add_flag("--force", bind(revival, revive).force,
-                   "Take the hosts that do not answer to be gone for good");
+  revival.add_flag("--force", flags.force, "Take the hosts that do not answer to be gone for good");
+  // This runs a copy that a rule would keep stopped; the gain was not measured. It is off because
+  // it breaks what an operator asked for. Turn it on when the VM matters more than the rule. See
+  // journal/bug-what-a-revival-overlooked.md.
+  revival.add_flag("--ignore-rules", flags.ignore_rules, "Run it even if a rule forbids it");
   bind(add_command(group, "discard", "Free a copy that was quarantined when etcd lost data",
                    "caravan vm discard web-0 --host h1"),
        discard);

@@ -179,6 +179,8 @@ class Registry {
   // look.
   Status renew_bequests(const std::string& host, std::span<const records::Vm> vms,
                         const Looks& looks);
+  // Likewise on the marks of revivals that have passed over `vms`.
+  Status renew_marks(const std::string& host, std::span<const records::Vm> vms, const Looks& looks);
   // Signs anew the valid tombstones of these operators, before they are revoked. Gives their VMs.
   Result<std::vector<records::Vm>> countersign_tombstones(const std::set<std::string>& operators);
   // A machine that takes over a name cannot tell whether the tombstones that it finds have been

@@ -117,6 +117,19 @@ bool Signatures::is_revival_by(const std::string& host, const std::string& id,
   return signed_by(host, Operators::kNot, text_of_revival(id, vm), signature);
 }
 
+// As with a tombstone, the reader's own key gets no grace once it is revoked.
+int64_t Signatures::term_of_revival(const std::string& host, const std::string& id,
+                                    const records::Vm& vm, std::string_view signature,
+                                    const std::string& reader) {
+  const std::string text = text_of_revival(id, vm);
+  if (!notary_) return term_of(host, text, signature);
+  const Result<Certificate> signer = notary_->any_signer_of(text, signature);
+  if (!signer.ok() || signer->holder != Principal{Principal::Role::kHost, host}) return 0;
+  const std::optional<int64_t> revoked = notary_->revoked_by_unix_ms(*signer);
+  if (revoked && host == reader) return 0;
+  return std::min(signer->expires_unix_ms, revoked.value_or(signer->expires_unix_ms));
+}
+
 std::string Signatures::abort(const records::Migration& move) { return sign(text_of_abort(move)); }
 
 bool Signatures::is_abort(std::string_view signature, const records::Migration& move) {

@@ -53,6 +53,9 @@ class Signatures {
   std::string revival(const std::string& id, const records::Vm& vm);
   bool is_revival_by(const std::string& host, const std::string& id, const records::Vm& vm,
                      std::string_view signature);
+  // When its term ends, for `reader`. It is 0 for a forgery.
+  int64_t term_of_revival(const std::string& host, const std::string& id, const records::Vm& vm,
+                          std::string_view signature, const std::string& reader);
 
   std::string abort(const records::Migration& move);
   bool is_abort(std::string_view signature, const records::Migration& move);

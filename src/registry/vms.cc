@@ -100,16 +100,30 @@ Write mark_displaced(const std::string& host, uint64_t epoch, const records::Vm&
           fmt::format("{} {} {}", epoch, reviver, signatures.revival(taken_from(host, epoch), vm))};
 }
 
-bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
-  const auto is_marked_for = [&](const std::string& host) {
-    const std::vector<std::string> mark =
+struct Mark {
+  std::string reviver;
+  std::string order;  // What is signed.
+  std::string signature;
+};
+
+// Those that would stop this copy, if they are genuine.
+std::vector<Mark> marks_against(const Snapshot& snapshot, const records::Vm& vm) {
+  std::vector<Mark> marks;
+  for (const std::string& host : {vm.host(), kAnyHost}) {
+    const std::vector<std::string> words =
         absl::StrSplit(snapshot.value_of(keys::displaced(host, std::to_string(vm.uid()))),
                        absl::MaxSplits(' ', 2));
     uint64_t epoch = 0;
-    return mark.size() == 3 && absl::SimpleAtoi(mark[0], &epoch) && epoch >= vm.epoch() &&
-           signatures.is_revival_by(mark[1], taken_from(host, epoch), vm, mark[2]);
-  };
-  return is_marked_for(vm.host()) || is_marked_for(kAnyHost);
+    if (words.size() == 3 && absl::SimpleAtoi(words[0], &epoch) && epoch >= vm.epoch())
+      marks.push_back({words[1], taken_from(host, epoch), words[2]});
+  }
+  return marks;
+}
+
+bool is_displaced(const Snapshot& snapshot, const records::Vm& vm, Signatures& signatures) {
+  return std::ranges::any_of(marks_against(snapshot, vm), [&](const Mark& mark) {
+    return signatures.is_revival_by(mark.reviver, mark.order, vm, mark.signature);
+  });
 }
 
 // Fails if `owner` has said that it runs the VM and may still be doing so. Otherwise it gives the
@@ -311,6 +325,30 @@ Status Registry::renew_bequests(const std::string& host, std::span<const records
       continue;
     RETURN_IF_ERROR(try_write(*store_, {.conditions = {Condition::equals(key, value)},
                                         .writes = {{key, signatures.bequest(vm)}}})
+                        .status());
+  }
+  return ok();
+}
+
+Status Registry::renew_marks(const std::string& host, std::span<const records::Vm> vms,
+                             const Looks& looks) {
+  if (vms.empty() || !security_) return ok();
+  ASSIGN_OR_RETURN(const Snapshot marks,
+                   store_->read({KeyRange::under(keys::displaced(host)),
+                                 KeyRange::under(keys::displaced(kAnyHost))}));
+  Signatures signatures(security_);
+  for (const records::Vm& vm : vms) {
+    const auto was_in_term = [&](const Mark& mark) {
+      return signatures.term_of_revival(mark.reviver, mark.order, vm, mark.signature, host) >
+             looks.at(vm.uid());
+    };
+    if (is_displaced(marks, vm, signatures) ||
+        std::ranges::none_of(marks_against(marks, vm), was_in_term))
+      continue;
+    const Write own = mark_displaced(host, vm.epoch(), vm, host, signatures);
+    RETURN_IF_ERROR(try_write(*store_, {.conditions = {Condition::not_written_since(
+                                            KeyRange::only(own.key), marks.revision)},
+                                        .writes = {own}})
                         .status());
   }
   return ok();

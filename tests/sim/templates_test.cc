@@ -79,5 +79,27 @@ TEST_F(TemplatesOnDisk, OneThatEtcdHasForgottenIsRecordedAgain) {
   EXPECT_TRUE(in_memory() && recorded());
 }
 
+TEST_F(TemplatesOnDisk, AFileIsNotRefusedBeforeItsDisputeIsNoted) {
+  violation_expected = true;  // The judge does not expect etcd to forget a template.
+  ASSERT_TRUE(create_template(source, image).ok());
+  const Incarnation self = source.agent().host().self;
+  source.crash();
+  ASSERT_TRUE(world.etcd.truth().drop_template(self, image.name).ok());
+  Image other = image;
+  ++other.seed;
+  ASSERT_TRUE(create_template(destination, other).ok());
+
+  std::optional<bool> disputed;
+  source.holds_thread = [&](std::string_view, Gap) {
+    if (!disputed && source.disk.files.contains(image.name + "~refused"))
+      disputed = source.disk.files.contains(image.name + "~disputed");
+    return false;
+  };
+  source.restart();
+  await_agent();
+  release();
+  EXPECT_EQ(disputed, true);
+}
+
 }  // namespace
 }  // namespace caravan::sim

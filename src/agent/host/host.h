@@ -28,7 +28,7 @@ struct Host {
   const std::filesystem::path guest_log;
   const Security security;
   DepartureLog* const departures = nullptr;  // A simulated host has none.
-  Trails* const trails = nullptr;  // Nor has it these.
+  Trails* const trails = nullptr;            // Nor has it these.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

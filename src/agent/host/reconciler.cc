@@ -114,12 +114,14 @@ Status Reconciler::end_deleted(Look look) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> doubtful,
                    host_.registry.perhaps_deleted_on(host_.name(), named, looks));
   RETURN_IF_ERROR(host_.registry.renew_bequests(host_.name(), all, looks));
+  RETURN_IF_ERROR(host_.registry.renew_marks(host_.name(), all, looks));
 
   locked.lock();
   for (const auto& vm : vms) {
     const VmId id = vm->metadata().id;
     if (host_.hypervisor.find(vm->name()) != vm) continue;
-    const bool signed_now = std::ranges::count(deleted, raw(id), &records::Vm::uid) > 0;
+    const auto order = std::ranges::find(deleted, raw(id), &records::Vm::uid);
+    const bool signed_now = order != deleted.end();
     // The order may be a true one, or a forgery or a replay. So the copy is kept, and does not run.
     const bool signed_once = std::ranges::any_of(doubtful, [&](const records::Vm& each) {
       return each.uid() == raw(id) && each.epoch() == raw(vm->metadata().epoch);
@@ -132,11 +134,12 @@ Status Reconciler::end_deleted(Look look) {
                      vm->name());
     } else if (!signed_now && (vm->idle() || is_quarantined(*vm))) {
       if (vm->idle()) put_aside(*vm, "it has been deleted, by an order that is out of date");
-    } else if (vm->idle() || is_quarantined(*vm)) {
+    } else if ((vm->idle() || is_quarantined(*vm)) && order->epoch() == raw(vm->metadata().epoch)) {
       spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
       host_.hypervisor.destroy(*vm);
     } else {
-      std::erase(tombstones, id);  // Its migration, or whatever has it, ends first.
+      // Its migration, or whatever has it, ends first. Or it has just been revived.
+      std::erase(tombstones, id);
       next_look_ = host_.lock.now();
     }
   }

@@ -395,11 +395,13 @@ Status Templates::load(const std::string& name, bool name_recorded) {
     recorded = record(host_, identity);
   }
   if (recorded.code() == Code::kAlreadyExists) {
+    open_dispute(name);
     refuse(name);
-    if (name_recorded) RETURN_IF_ERROR(unrecord(host_, name));
+    if (!name_recorded) return ok();
+    RETURN_IF_ERROR(unrecord(host_, name));
     // If this host's own record was the only one, there is nobody to ask.
-    if (!name_recorded || unlocked(host_, [&] { return host_.registry.find_template(name); }).ok())
-      open_dispute(name);
+    const auto other = unlocked(host_, [&] { return host_.registry.find_template(name); });
+    if (absl::IsNotFound(other.status())) close_dispute(name).IgnoreError();
     return ok();
   }
   RETURN_IF_ERROR(recorded);

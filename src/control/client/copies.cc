@@ -17,6 +17,14 @@ bool are_twins(const Copy& one, const Copy& other) {
          one.migration() == other.migration();
 }
 
+// Whether the VM that runs as `other` has all that `copy` holds. Not so if the copy ran beside it,
+// or if it has been revived since, perhaps from an earlier copy.
+bool has_followed(const Copy& other, const Copy& copy) {
+  constexpr uint64_t kLeapOfRevival = 1'000'000;  // As in agent/host/quarantine.cc.
+  return !copy.migration().empty() && other.epoch() >= copy.epoch() &&
+         other.epoch() - copy.epoch() < kLeapOfRevival;
+}
+
 bool is_about(const api::VmList::Lead& lead, const Copy& copy) {
   return lead.uid() == copy.uid() || lead.uid() == 0;
 }
@@ -46,7 +54,7 @@ Status check_revivable_beside(const api::VmList& other, const api::VmList& chose
                    "revived only once that VM has been deleted",
                    name, there, here);
     }
-    if (!known || other.copy().epoch() < chosen.copy().epoch()) {
+    if (!known || !has_followed(other.copy(), chosen.copy())) {
       return error(Code::kFailedPrecondition,
                    "host {0} has VM {1}, which may lack what the copy on {2} holds; see `caravan "
                    "vm show {1}`",

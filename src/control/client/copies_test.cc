@@ -70,6 +70,9 @@ TEST(Copies, ItTakesForceIfNothingShowsWhichIsTheLater) {
 TEST(Copies, OnlyOneThatTheRunningVmHasSupersededIsToBeDiscarded) {
   EXPECT_THAT(revive({}, {.epoch = 2, .state = api::Vm::RUNNING}), IsRefused("vm discard"));
   EXPECT_THAT(revive({.epoch = 2}, {.state = api::Vm::RUNNING}), IsRefused("may lack"));
+  EXPECT_THAT(revive({.migration = ""}, {.epoch = 2, .state = api::Vm::RUNNING}),
+              IsRefused("may lack"));
+  EXPECT_THAT(revive({}, {.epoch = 1'000'001, .state = api::Vm::RUNNING}), IsRefused("may lack"));
   EXPECT_THAT(revive({}, {.uid = 8, .state = api::Vm::RUNNING}), IsRefused("another VM"));
 }
 

@@ -1,0 +1,20 @@
+# Five things that a revival, or a refusal, overlooked
+
+Independent testers found these by reading the code. We reproduced each, and each test failed before its fix.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A VM was ended just after `vm revive` had run it. | The agent read the VM's tombstone before the revival, and acted on it afterwards without looking at the epoch again. | If a copy's epoch has changed during a look, the look is repeated. | `Revival.IsNotEndedByATombstoneThatWasReadBeforeIt` |
+| A VM that was revived and then deleted came back with the host that had been passed over. | The reviving host's certificate had been revoked, so its mark no longer counted. The same held for one that had expired. | A mark counts on the [same terms](bug-deletion-outlives-its-signer.md#three-more-ways-back) as a bequest. If its signature was good when the host last looked, the host signs it itself. | `test_a_revival_holds_though_its_host_has_been_revoked_since` |
+| `vm revive` advised discarding a copy that had run beside the VM, and so had writes of its own. | It took a later epoch to mean that the VM had all that the copy had. | It advises that only for a copy that a migration left, of a VM that has not been revived since. | `test_nobody_is_told_to_discard_a_copy_that_has_writes_of_its_own`, `Copies.OnlyOneThatTheRunningVmHasSupersededIsToBeDiscarded` |
+| `vm revive` brought together two VMs of an `--apart` rule. | It did not read the rules. | It takes the host's turn and asks as `vm create` does, unless the VM is recorded on that host already or it is given `--ignore-rules`. | `test_a_revival_keeps_vms_apart` |
+| A template's file was refused for good, if its agent died or lost etcd just after renaming it. | The [dispute](bug-template-refused-after-a-restore.md) was noted after the refusal. | It is noted first. | `TemplatesOnDisk.AFileIsNotRefusedBeforeItsDisputeIsNoted` |
+
+**Cost.** Each look at the tombstones reads the marks of revivals too. A revoked host that can still write to etcd can have a VM put in quarantine on a host that has not looked since the revocation, as it could have before it.
+A revival that a rule forbids needs one more flag. An agent that dies as it refuses a file on the strength of its own record alone may give that file the name, which is then free. No format has changed.
+
+## Still open
+
+Whoever can write to etcd can erase the record of a VM that was revived after its deletion, and replay the true tombstone. The VM goes into quarantine, and nothing is lost.
+A `vm delete --force` after a restore of an etcd from before the revival leaves just the same keys, and must stop the VM. A tombstone would have to say when it was signed, and clocks would then decide.
+The test is `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.

@@ -55,7 +55,8 @@ TEST_F(Revival, IsNotEndedByATombstoneThatWasReadBeforeIt) {
   bool revived = false;
   bool looked = false;
   Registry registry(std::make_shared<SlowStore>(store, [&] {
-    for (reading = true; !revived;) host.platform.sleep(1ms);
+    reading = true;
+    while (!revived) host.platform.sleep(1ms);
   }));
   Host view{host.platform, host.lock, destination.agent().hypervisor(), registry, host.self};
   host.platform.spawn("look", [&] {

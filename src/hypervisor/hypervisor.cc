@@ -105,15 +105,20 @@ void Hypervisor::guest_signalled(Vm& vm) {
 }
 
 void Hypervisor::guest_exited(Vm& vm) {
+  if (vm.execution().booted()) vm.relaunches = 0;
+  // A process that never booted has left the copy as whole as it found it.
+  vm.awaits_process |= vm.relaunches > 0 && vm.metadata().standing != Standing::kGone;
   if (vm.observer != nullptr) vm.observer->guest_exited(vm);
-  if (!vm.outlives_process()) return;
-  vm.failed_boots = vm.execution().booted() ? 0 : vm.failed_boots + 1;
-  if (!vm.outlives_process()) return;
-  const std::shared_ptr<Vm> whole = find(vm.name());
+  if (vm.outlives_process()) relaunch_if_due(find(vm.name()));
+}
+
+void Hypervisor::relaunch_if_due(const std::shared_ptr<Vm>& vm) {
+  constexpr uint32_t kQuickRelaunches = 5;
+  if (vm->alive() || !vm->outlives_process() || environment_.now() < vm->relaunch_at) return;
+  if (++vm->relaunches >= kQuickRelaunches) vm->relaunch_at = environment_.now() + 1s;
   // It may come home meanwhile, and is still whole if the new process dies before it is let go.
-  const Vm::Stop stop(*whole);
-  if (!launch(whole).ok()) whole->failed_boots = Vm::kMostFailedBoots;
-  whole->awaits_process &= whole->execution().dying();
+  const Vm::Stop stop(*vm);
+  if (launch(vm).ok()) vm->awaits_process &= vm->execution().dying();
 }
 
 void Hypervisor::serve_faults(Vm& vm) {
@@ -166,15 +171,12 @@ void Hypervisor::tick() {
   }
   for (const auto& [name, vm] : vms_) vm->sample(environment_.now());
   merger_.take_on(select(TemplateMerger::is_due));
-  // A lent copy in quarantine is whole even if it can get no process, so that is left to an
-  // operator. One that has run ahead is not.
   const auto is_lost = [](const Vm& vm) {
-    const bool spare = vm.activity == Activity::kQuarantined &&
-                       (vm.metadata().standing != Standing::kLent || vm.metadata().runs_ahead);
-    return !vm.alive() && !vm.outlives_process() && (vm.idle() || spare);
+    return !vm.whole() && (vm.idle() || vm.activity == Activity::kQuarantined);
   };
   for (const auto& vm : select(is_lost)) destroy(*vm);
   serve_starved();
+  for (const auto& vm : select(&Vm::outlives_process)) relaunch_if_due(vm);
 }
 
 void Hypervisor::serve_starved() {

@@ -75,8 +75,8 @@ class Hypervisor {
 
   void guest_signalled(Vm& vm);
   void guest_exited(Vm& vm);  // It may release the lock.
-  // Samples rates, retries guests that wait for memory, and ends the VMs whose processes have
-  // died, unless they are busy.
+  // Samples rates, retries guests that wait for memory or a process, and ends the VMs whose
+  // processes have died, unless they are busy. It may release the lock.
   void tick();
   // Does a slice of housekeeping, and returns whether more can be done right now.
   bool tidy_some();
@@ -96,6 +96,7 @@ class Hypervisor {
   void finish_noting_leave();
   void serve_faults(Vm& vm);
   void serve_starved();
+  void relaunch_if_due(const std::shared_ptr<Vm>& vm);
   bool make_room();
 
   Environment& environment_;

@@ -83,12 +83,10 @@ class Vm {
   bool alive() const { return execution_.alive(); }
   // It has a process that nothing has killed, or is whole without one and will be given another.
   bool runnable() const { return (alive() && !execution_.dying()) || outlives_process(); }
-  // A copy that was not executing when its process died is whole. Only processes that keep dying
-  // before they have booted are not replaced for ever.
-  static constexpr uint32_t kMostFailedBoots = 5;
-  bool outlives_process() const {
-    return (is_away() || awaits_process) && failed_boots < kMostFailedBoots;
-  }
+  // A copy that was not executing when its process died is whole, however long it takes to start
+  // another.
+  bool outlives_process() const { return is_away() || awaits_process; }
+  bool whole() const { return alive() || outlives_process(); }
   int pid() const { return alive() ? execution_.pid() : 0; }
   bool stopped() const { return execution_.run_state() == Execution::RunState::kPaused; }
   // It cannot touch memory, though if it was killed, it may have left a page half written.
@@ -118,8 +116,9 @@ class Vm {
   // The migration that it is in, while that is under way.
   GuestObserver* observer = nullptr;
   void leave_migration();
-  uint32_t failed_boots = 0;    // In a row.
-  bool awaits_process = false;  // It came home while its last one was dying.
+  uint32_t relaunches = 0;  // Since one of its processes last died that had booted.
+  Instant relaunch_at{};
+  bool awaits_process = false;  // It has come home, and no process has run it since.
   uint32_t pages_merged = 0;    // None below this has a frame that is only claimed for a template.
   // Called when nothing stops it any longer, since its faults may have been waiting.
   std::function<void(Vm&)> on_resume;

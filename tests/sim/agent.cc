@@ -172,6 +172,7 @@ void Agent::serve_guests() {
 }
 
 Result<std::unique_ptr<GuestProcess>> Agent::start_process(const std::shared_ptr<Vm>& vm) {
+  if (machine_.starts_no_process) return error(Code::kInternal, "cannot start a process");
   Copy* copy = nullptr;
   unlocked([&] {
     copy =

@@ -192,6 +192,40 @@ TEST_F(Loan, ALentCopyOutlivesAProcessThatIsKilledBeforeItHasBooted) {
   EXPECT_TRUE(home_within(1s));
 }
 
+TEST_F(Loan, AndATimeInWhichNoProcessCanBeStarted) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  source.starts_no_process = true;
+  world.kill(copy(vms[0], source));
+  world.scheduler.sleep(1s);
+  ASSERT_TRUE(cancel(*move).ok());
+  world.scheduler.sleep(3s);
+  const auto find = [&](Agent& agent) {
+    const Locked locked(agent.host().lock);
+    return agent.host().owned(vms[0]).status();
+  };
+  EXPECT_TRUE(source.call(find).ok());
+  source.starts_no_process = false;
+  EXPECT_TRUE(home_within(2s));
+}
+
+TEST_F(Loan, AndAnyNumberOfProcessesThatDieBeforeTheyHaveBooted) {
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  source.freezes_new_copies = true;
+  for (int kills = 0; kills < 8; ++kills) {
+    world.kill(copy(vms[0], source));
+    AWAIT(copy(vms[0], source).alive());
+  }
+  ASSERT_TRUE(cancel(*move).ok());
+  world.scheduler.sleep(2s);
+  source.freezes_new_copies = false;
+  world.kill(copy(vms[0], source));
+  EXPECT_TRUE(home_within(2s));
+}
+
 // The tables are held back until the new processes have been frozen, as if before their boot.
 class SlowBoot : public Stage {
  protected:

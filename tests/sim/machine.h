@@ -44,6 +44,7 @@ class Machine {
   void restart();
 
   MemoryFolder disk;
+  bool starts_no_process = false;
   bool freezes_new_copies = false;  // Before they have booted.
   std::function<void()> on_unlock;  // As the agent lets go of the host's lock.
   // Keeps a thread of the agent in a gap for as long as this says so.

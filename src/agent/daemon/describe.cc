@@ -20,6 +20,10 @@ api::Vm describe(const Host& host, const Migrations& migrations, const Vm& vm) R
   description.set_steps(vm.execution().steps());
   description.set_pages(vm.memory().pages());
   description.set_waiting_for_memory(vm.waiting_for_memory());
+  if (!vm.alive() && vm.awaits_process) {
+    description.set_state(api::Vm::UNKNOWN);
+    description.set_note("its memory is whole, and it waits for a process; see its agent's log");
+  }
   if (is_quarantined(vm)) {
     description.set_state(api::Vm::UNKNOWN);
     description.set_note(vm.describe_activity());
@@ -43,7 +47,7 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
                    metadata.standing == Standing::kInDoubt);
   copy.set_epoch(raw(metadata.epoch) - (copy.arrived() ? 1 : 0));
   copy.set_migration(metadata.migration.str());
-  copy.set_alive(vm.alive());
+  copy.set_alive(vm.whole());
   copy.set_never_moved(metadata.route == 0);
   return copy;
 }

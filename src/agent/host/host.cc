@@ -19,7 +19,7 @@ Status Host::check_open() const {
 Result<std::shared_ptr<Vm>> Host::owned(const std::string& vm) const {
   const std::shared_ptr<Vm> found = hypervisor.find(vm);
   if (found && found->metadata().standing != Standing::kCreating &&
-      (found->alive() || !found->idle()))
+      (found->whole() || !found->idle()))
     return found;
   return error(Code::kNotFound, "no VM named '{}' is alive on host {}; see `caravan vm list`", vm,
                name());

@@ -95,7 +95,7 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
     const std::set<std::string> staying = std::exchange(names, {});
     for (const std::string& name : staying) RETURN_IF_ERROR(host_.owned(name).status());
     for (const auto& [name, vm] : host_.hypervisor.vms()) {
-      if (!staying.contains(name) && (vm->alive() || !vm->idle())) names.insert(name);
+      if (!staying.contains(name) && (vm->whole() || !vm->idle())) names.insert(name);
     }
   } else if (names.empty()) {
     return invalid("name at least one VM to migrate");

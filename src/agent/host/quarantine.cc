@@ -76,7 +76,7 @@ bool is_quarantined(const Vm& vm) { return vm.activity == Activity::kQuarantined
 Status revive_vm(Host& host, const api::ReviveVmRequest& request) {
   const Locked locked(host.lock);
   ASSIGN_OR_RETURN(const std::shared_ptr<Vm> vm, find_quarantined(host, request.name()));
-  if (!vm->alive()) {
+  if (!vm->whole()) {
     return error(Code::kFailedPrecondition,
                  "the process of that copy of {} has died; see `caravan vm discard`", vm->name());
   }

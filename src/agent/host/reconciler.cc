@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kLookInterval = 30s;
 
 bool at_rest(const Vm& vm) {
-  return vm.metadata().standing == Standing::kResident && vm.alive() && vm.idle();
+  return vm.metadata().standing == Standing::kResident && vm.whole() && vm.idle();
 }
 
 // It is in a migration that cannot have committed it.
@@ -36,7 +36,7 @@ bool may_have_rival(const Vm& vm) {
 }
 
 bool runs_as_own(const Vm& vm) {
-  return is_setting_out(vm) || (vm.metadata().standing == Standing::kResident && vm.alive());
+  return is_setting_out(vm) || (vm.metadata().standing == Standing::kResident && vm.whole());
 }
 
 bool put_aside(Vm& vm, const std::string& why) {
@@ -45,7 +45,7 @@ bool put_aside(Vm& vm, const std::string& why) {
     return false;
   }
   if (!vm.idle() && vm.activity != Activity::kReinstating) return false;
-  if (!vm.alive()) return true;
+  if (!vm.whole()) return true;
   quarantine_resident(vm);
   spdlog::warn(
       "VM {0} is stopped and put in quarantine, because {1}; see `caravan vm show {0}`, and then "

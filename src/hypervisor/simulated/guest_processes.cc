@@ -52,6 +52,8 @@ Result<std::unique_ptr<GuestProcess>> GuestProcesses::start_process(const std::s
   lock_.unlocked([&, id = vm->metadata().id, port = vm->output().address().port()] {
     listener = port == 0 ? ports_.listen(id) : ports_.listen_again(port);
     handles = listener.ok() ? spawn(*vm, listener->socket) : listener.status();
+    if (!handles.ok() && port != 0)
+      spdlog::warn("VM {} gets no new process yet: {}", vm->name(), message_of(handles.status()));
   });
   RETURN_IF_ERROR(handles.status());
   return watch(vm, *std::move(handles), Endpoint::of_socket(listener->socket), listener->lease);

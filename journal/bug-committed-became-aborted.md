@@ -48,10 +48,4 @@ An independent tester of the commit found this hole in the fix.
 
 **The cost.** We know of none. The command line of an earlier release still closes the record as before.
 
-## What a deleted source still leaves
-
-Another independent tester found three more cases, for which no fix has been tried yet. None harms a VM. Their tests are in [open.md](open.md#a-report-is-untrue).
-
-- A VM that was deleted in quarantine is in neither list that `given_up` reads, so a `committed` becomes `aborted` when both hosts are deleted.
-- If the destination runs the VMs but its word has not reached etcd, the deletion closes the migration as `aborted`. It should refuse for as long as that lasts.
-- If the destination comes back without a VM after the source has been deleted, the account waits for that source for good.
+Another independent tester found [three more cases](bug-deleted-source.md), and their fix has replaced this one.

@@ -76,6 +76,20 @@ Result<MigrationEntry> migration_in(const Snapshot& snapshot, const std::string&
   return entry;
 }
 
+// A deleted host leaves only its incarnation's number behind, and an etcd that has lost data
+// neither. No other host can write these keys.
+Status look_for_source(Store& store, MigrationEntry& entry) {
+  const Account& account = entry.account;
+  if (!entry.open || (!entry.ending && account.at_risk.empty() && !account.awaits_source))
+    return ok();
+  const std::string& source = entry.record.status().source();
+  ASSIGN_OR_RETURN(const Snapshot host, store.read({KeyRange::only(keys::incarnation(source)),
+                                                    KeyRange::only(keys::host_record(source))}));
+  entry.source_deleted =
+      host.has(keys::incarnation(source)) && !host.has(keys::host_record(source));
+  return ok();
+}
+
 Result<Snapshot> read_with_rounds(Store& store, const std::string& id) {
   return store.read({keys_of(id), KeyRange::under(keys::rounds(id))});
 }
@@ -98,7 +112,9 @@ Result<std::vector<MigrationEntry>> read_migrations(Store& store, Revision revis
     snapshot.entries.merge(rounds.entries);
     for (const std::string& id : some) {
       Result<MigrationEntry> entry = migration_in(snapshot, id);
-      if (entry.ok()) entries.push_back(*std::move(entry));
+      if (!entry.ok()) continue;
+      RETURN_IF_ERROR(look_for_source(store, *entry));
+      entries.push_back(*std::move(entry));
     }
   }
   std::ranges::stable_sort(entries, {}, [](const MigrationEntry& entry) {
@@ -219,6 +235,28 @@ Result<Condition> confirm_owner(Store& store, const std::string& host,
 }
 
 }  // namespace
+
+bool MigrationEntry::is_over_without_source() const {
+  return source_deleted && account.state && is_final(*account.state) &&
+         (account.keeper != record.status().destination() || account.at_risk.empty());
+}
+
+api::Migration MigrationEntry::end_without_source() const {
+  api::Migration status = ending.value_or(record.status());
+  if (!ending) {
+    account.apply_to(status);
+    return status;
+  }
+  // Any host may have written it.
+  status.set_id(record.status().id());
+  status.set_source(record.status().source());
+  status.set_destination(record.status().destination());
+  for (const std::string& vm : std::exchange(*status.mutable_quarantined_vms(), {})) {
+    const auto among = [&](const auto& names) { return std::ranges::count(names, vm) > 0; };
+    if (!among(account.confirmed) || among(account.at_risk)) status.add_resolved_vms(vm);
+  }
+  return status;
+}
 
 Status Registry::open_migration(const Incarnation& source, const records::Migration& record,
                                 const Provisos& provisos) {
@@ -416,7 +454,9 @@ Status Registry::close_migration(const api::Migration& status, bool overwrite) {
 
 Result<MigrationEntry> Registry::migration(const std::string& id) {
   ASSIGN_OR_RETURN(const Snapshot snapshot, read_with_rounds(*store_, id));
-  return migration_in(snapshot, id);
+  ASSIGN_OR_RETURN(MigrationEntry entry, migration_in(snapshot, id));
+  RETURN_IF_ERROR(look_for_source(*store_, entry));
+  return entry;
 }
 
 Result<std::vector<std::string>> Registry::migration_ids(const std::string& prefix) {

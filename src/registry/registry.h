@@ -59,6 +59,14 @@ struct MigrationEntry : Decision {
   std::optional<api::Migration> ending;
   // If the destination has put copies in quarantine, the only ones that it may still have.
   std::optional<std::vector<std::string>> kept;
+  // Looked up only while the record may be open for its source's sake.
+  bool source_deleted = false;
+
+  // Nobody waits for a source that has been deleted. So it has ended, whoever closes its record, as
+  // soon as the destination has had its say and keeps no copy.
+  bool is_over_without_source() const;
+  // Its final status if the source says no more. No copy is left in quarantine there.
+  api::Migration end_without_source() const;
 };
 
 // What some keys must hold, by their names for keys::proviso. An empty value means no key.

@@ -282,6 +282,7 @@ void Inbound::close(const std::string& id, const std::string& reason) {
   std::optional<MigrationEntry> entry = read(id);
   const auto keeps = [&] { return entry->account.keeper == host_.name(); };
   const auto awaits_source = [&] {
+    if (entry->source_deleted) return false;
     if (keeps()) return entry->account.awaits_source;
     return id == id_ && !entry->ending && entry->account.has_missing();
   };
@@ -302,7 +303,11 @@ void Inbound::close(const std::string& id, const std::string& reason) {
     status_ = last;
     if (refused) status_->set_state(api::Migration::ABORTED);  // As this end counts it.
   }
-  if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) return;
+  if (entry->source_deleted) {
+    if (entry->ending) last = entry->end_without_source();
+  } else if (!entry->open || (!entry->account.at_risk.empty() && !keeps())) {
+    return;
+  }
   driver_.insist([&] { return host_.registry.close_migration(last, /*overwrite=*/false); })
       .IgnoreError();
 }

@@ -3,7 +3,6 @@
 #include "control/client/client.h"
 
 #include <grpcpp/server_builder.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <climits>
@@ -425,8 +424,6 @@ TEST_F(ClientTest, DeletingADeadSourceDoesNotChangeTheEndThatItReported) {
   EXPECT_THAT(closed.resolved_vms(), testing::ElementsAre("web"));
 }
 
-// The next three show known defects: see journal/open.md.
-
 TEST_F(ClientTest, NorDoesItIfAVmInQuarantineHasBeenDeleted) {
   api::Migration status = open_migration();
   must(registry_.decide(b_.self, "m1", Outcome::kCommit));
@@ -439,8 +436,9 @@ TEST_F(ClientTest, NorDoesItIfAVmInQuarantineHasBeenDeleted) {
 
   must(delete_host(client_, "a", /*force=*/true));
   must(delete_host(client_, "b", /*force=*/true));
-  const api::Migration::State state = must(show_migration(client_, "m1")).state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Migration::ABORTED), "ABORTED");
+  const api::Migration closed = must(show_migration(client_, "m1"));
+  EXPECT_EQ(closed.state(), api::Migration::COMMITTED);
+  EXPECT_THAT(closed.committed_vms(), testing::ElementsAre("web"));
 }
 
 TEST_F(ClientTest, DeletingADeadSourceAbortsNoMigrationWhoseVmsRunOnTheDestination) {
@@ -450,9 +448,12 @@ TEST_F(ClientTest, DeletingADeadSourceAbortsNoMigrationWhoseVmsRunOnTheDestinati
   b_.script()->vms = {"web"};  // Its word has not reached etcd.
   switch_off(a_);
 
-  delete_host(client_, "a", /*force=*/true).IgnoreError();  // To refuse would be right.
-  const api::Migration::State state = must(show_migration(client_, "m1")).state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Migration::ABORTED), "ABORTED");
+  must(delete_host(client_, "a", /*force=*/true));
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::UNCONFIRMED);
+  records::Word word;
+  word.add_alive("web");
+  must(registry_.give_word(b_.self, "m1", word));
+  EXPECT_EQ(must(show_migration(client_, "m1")).state(), api::Migration::COMMITTED);
 }
 
 TEST_F(ClientTest, AVmIsLostIfItsSourceIsDeletedAndItsDestinationComesBackWithoutIt) {
@@ -463,10 +464,18 @@ TEST_F(ClientTest, AVmIsLostIfItsSourceIsDeletedAndItsDestinationComesBackWithou
   switch_off(b_);
   must(delete_host(client_, "a", /*force=*/true));
 
-  const ScriptedAgent again("b", registry_);
+  ScriptedAgent again("b", registry_);
   must(registry_.give_word(again.self, "m1", records::Word()));
-  const api::Vm::State state = must(list_vms(client_)).at(0).state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, api::Vm::UNKNOWN), "UNKNOWN");
+  EXPECT_EQ(must(list_vms(client_)).at(0).state(), api::Vm::LOST);
+  const api::Migration end = must(show_migration(client_, "m1"));
+  EXPECT_EQ(end.state(), api::Migration::COMMITTED);
+  EXPECT_THAT(end.missing_vms(), testing::ElementsAre("web"));
+
+  // An agent of an earlier release leaves the record open, and that holds nothing up.
+  switch_off(again);
+  must(delete_vms(client_, {"web"}, /*force=*/true));
+  must(delete_host(client_, "b", /*force=*/false));
+  EXPECT_EQ(must(show_migration(client_, "m1")).DebugString(), end.DebugString());
 }
 
 TEST_F(ClientTest, DoesNotBlameAHostForTheSilenceOfEtcd) {

@@ -30,6 +30,8 @@ std::string silence_of(const api::Migration& status) {
 api::Migration as_recorded(api::Migration status, const MigrationEntry& entry) {
   if (!entry.open && (has_figures(entry.record.status()) || status.seconds() == 0))
     return entry.record.status();
+  if (entry.is_over_without_source() || (entry.source_deleted && entry.ending))
+    return entry.end_without_source();
   if (entry.ending) return *entry.ending;
   // The source's last figures are not those of the end.
   if (entry.account.state && is_final(*entry.account.state)) disown_figures(status);

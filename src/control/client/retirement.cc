@@ -33,7 +33,7 @@ Result<bool> agent_runs(const Client& client, const std::string& name) {
 struct Estate {
   std::vector<records::Vm> vms;
   std::vector<std::string> templates;
-  std::vector<MigrationEntry> to_close;
+  std::vector<std::string> to_close;  // Migrations.
   // By uid: a host that cannot be asked, and may have the only copy.
   std::map<uint64_t, std::string> heirs;
   Losses losses;
@@ -69,6 +69,10 @@ std::vector<records::Vm> entrusted_to(const std::string& host, const MigrationEn
 Status add_migration(const Client& client, const std::string& name, const MigrationEntry& entry,
                      Estate& estate) {
   const api::Migration& status = entry.record.status();
+  if (entry.is_over_without_source()) {
+    estate.to_close.push_back(status.id());
+    return ok();
+  }
   const bool is_source = status.source() == name;
   const std::string& other = is_source ? status.destination() : status.source();
   const Result<bool> peer_runs = agent_runs(client, other);
@@ -79,7 +83,7 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
   const std::vector<records::Vm> entrusted = entrusted_to(other, entry);
   if (peer_deleted || (*peer_runs ? !may_hold_copies(client, other, status)
                                   : is_source && ended && entrusted.empty())) {
-    estate.to_close.push_back(entry);
+    estate.to_close.push_back(status.id());
   } else if (!*peer_runs) {
     for (const records::Vm& vm : entrusted) estate.heirs[vm.uid()] = other;
   } else {
@@ -141,24 +145,16 @@ Status check_nothing_lost(const std::string& name, const Losses& losses) {
                name, absl::StrJoin(parts, ", and "));
 }
 
-// Those that the source's final report counts as moved, though the destination never vouched for
-// them. No copy is left in quarantine once the record is closed.
-std::vector<std::string> given_up(const MigrationEntry& entry) {
-  std::vector<std::string> names;
-  if (!entry.ending) return names;
-  for (const records::Vm& vm : entry.record.vms()) {
-    const auto among = [&](const auto& some) { return std::ranges::count(some, vm.name()) > 0; };
-    if ((among(entry.ending->quarantined_vms()) || among(entry.ending->resolved_vms())) &&
-        !among(entry.account.confirmed))
-      names.push_back(vm.name());
+// Only the destination can say which VMs it has taken over, so the record waits for one that is
+// still in the fleet. It may have done so since the estate was appraised.
+Status close(Registry& registry, const std::string& id, const std::string& deleted) {
+  ASSIGN_OR_RETURN(const MigrationEntry entry, registry.migration(id));
+  const std::string& destination = entry.record.status().destination();
+  if (!entry.account.unconfirmed.empty() && destination != deleted) {
+    const Status known = registry.host(destination).status();
+    if (!absl::IsNotFound(known)) return known;
   }
-  return names;
-}
-
-Status close(Registry& registry, const MigrationEntry& entry, const std::string& deleted) {
-  api::Migration status = entry.record.status();
-  for (const std::string& name : given_up(entry)) status.add_resolved_vms(name);
-  entry.account.apply_to(status);
+  api::Migration status = entry.end_without_source();
   if (!is_final(status)) {
     status.set_state(api::Migration::ABORTED);
     status.set_reason(fmt::format("host {} was deleted", deleted));
@@ -224,7 +220,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   }
   RETURN_IF_ERROR(registry.tombstone_vms(estate.vms));
   erase_labels(client.store(), estate.vms).IgnoreError();  // They bind no later VM.
-  for (const MigrationEntry& entry : estate.to_close) RETURN_IF_ERROR(close(registry, entry, name));
+  for (const std::string& id : estate.to_close) RETURN_IF_ERROR(close(registry, id, name));
   for (const std::string& held : estate.templates)
     RETURN_IF_ERROR(drop_template(client, seized, held, force));
   RETURN_IF_ERROR(registry.remove_host(seized));

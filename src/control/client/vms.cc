@@ -180,6 +180,7 @@ void allow_for_copies(Sighting& sighting, const std::vector<MigrationEntry>& ope
         !among(account.at_risk))
       continue;
     const bool at_source = sighting.record.host() == status.source();
+    if (!at_source && entry.source_deleted) continue;
     // The source has said that its copy has left the quarantine, though others keep the record
     // open.
     if (!at_source && entry.ending && among(entry.ending->resolved_vms())) continue;

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import ABORTED, DONE, FAILED, PAGE, SPLITTER, UNSETTLED, wait_until
+from harness.intruder import etcdctl
 
 from .catalogue import DESTINATION, FAULTS, MOMENTS, NO_RESUMING, OUTAGES, SOURCE
 from .drain import CROWD, FEW, STREAMS, Drain
@@ -131,6 +132,21 @@ def test_unconfirmed_copies_are_freed_if_their_guests_are_deleted(drain):
     for name in drain.movers:
         drain.witnesses.pop(name).stop()
     drain.finish()
+
+
+def test_a_destination_that_comes_back_empty_does_not_wait_for_a_deleted_source(drain):
+    strike(drain, "confirmed", "kill-destination")
+    source, destination = drain.hosts[SOURCE], drain.hosts[DESTINATION]
+    source.kill()
+    cli = drain.rig.cli
+    cli("host", "delete", source.name, "--force")
+    destination.start()
+    id = cli("migration", "list")[-1]["id"]
+    key = f"/caravan/migrations/{id}/final"
+    wait_until(lambda: etcdctl(drain.rig, "operator", "get", key).stdout, "its record to close")
+    status = cli("migration", "show", id)
+    assert (status["state"], status["missing_vms"]) == ("committed", drain.movers)
+    assert {drain.rig.vms()[name]["state"] for name in drain.movers} == {"lost"}
 
 
 def test_a_group_comes_back_whole_if_a_guest_dies_as_its_commit_wins(drain):

@@ -10,5 +10,4 @@ An independent check found these with real processes. The tests are in `test_los
 
 **Cost.** An agent's report that etcd does not answer reaches the operator 100 ms later.
 
-**What is left.** An order whose answer is lost cannot be made to change nothing, since the agent cannot know that its answer was lost. If the agent of the third row also ends before etcd is back, the record stays, and `vm delete` removes it.
-`test_nor_if_its_agent_ends_before_etcd_is_back` shows that, and is expected to fail.
+**What is left.** An order whose answer is lost cannot be made to change nothing, since the agent cannot know that its answer was lost. The third row had [a second half](bug-unmade-vm-was-lost.md).

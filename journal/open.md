@@ -55,8 +55,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    The test is `test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none`. By reading, so can one with `--force` whose VM has just moved from a silent host, since that takes a second step.
 1. **A `template copy` to several hosts that fails on one keeps the new copies on the others.** Our fix deleted copies that another command had confirmed, so it was undone
    ([bug-commands-against-their-guides.md](bug-commands-against-their-guides.md)). The test is `test_nor_does_a_copy_that_fails_on_another_host`.
-1. **A `vm create` that has failed leaves a `lost` VM,** if etcd took its record without a reply and the agent ends before etcd is back ([bug-lost-answers.md](bug-lost-answers.md)).
-   The test is `test_nor_if_its_agent_ends_before_etcd_is_back`.
 
 ### In earlier releases
 

@@ -65,16 +65,18 @@ def test_a_creation_whose_record_has_no_reply_leaves_no_lost_vm(cluster):
         assert cluster.cli(*CREATION)["state"] == "running"
 
 
-@known_defect("only the agent that wrote the record knows that it should go")
-def test_nor_if_its_agent_ends_before_etcd_is_back(cluster):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_nor_if_its_agent_ends_before_etcd_is_back(cluster, reboots):
     with Gate(cluster) as gate:
         host = add_gated_host(cluster, gate)
+        cluster.cli("vm", "create", "made", "--host", "a", "--template", "t")
         gate.close_after(b"/caravan/vms-on/a/x")
         assert "did not answer" in cluster.cli.error(*CREATION, expect=FAILED)
-        host.kill_agent()
+        host.kill() if reboots else host.kill_agent()
         host.command[host.command.index(gate.url)] = cluster.etcd.url
         host.start()
-        promise(not cluster.vms(), "a creation that failed has left a VM")
+        states = {name: vm["state"] for name, vm in cluster.vms().items()}
+        assert states == {"made": "lost" if reboots else "running"}
 
 
 def plant_vms(cluster, count):

@@ -19,6 +19,7 @@
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "agent/host/trails.h"
+#include "agent/host/unmade_vms.h"
 #include "base/process.h"
 #include "base/random.h"
 #include "base/signals.h"
@@ -274,6 +275,7 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   };
   catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
   catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return take_back_noted_records(host); });
   catch_up([&] { return reconciler.note_inheritance(); });
   catch_up([&] {
     const Status reconciled = reconciler.reconcile();
@@ -368,6 +370,7 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
   DepartureLog departures(options.state_dir / (options.name + ".departures"));
   Trails trails(options.state_dir / (options.name + ".trails"));
+  NativeFolder unmade(options.state_dir / (options.name + ".unmade"));
   Host host{platform,
             lock,
             hypervisor,
@@ -377,7 +380,8 @@ Status run_agent(const AgentOptions& options) {
             guest_log(options),
             options.security,
             &departures,
-            &trails};
+            &trails,
+            &unmade};
   if (!self.ok()) {
     if (!notices.look().ok()) quit(self.status());  // Nobody who is revoked may be obeyed.
     Reconciler reconciler(host);

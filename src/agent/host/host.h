@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "agent/host/folder.h"
 #include "agent/host/platform.h"
 #include "hypervisor/host_lock.h"
 #include "hypervisor/hypervisor.h"
@@ -29,6 +30,7 @@ struct Host {
   const Security security;
   DepartureLog* const departures = nullptr;  // A simulated host has none.
   Trails* const trails = nullptr;            // Nor has it these.
+  Folder* const unmade = nullptr;            // For the notes of unmade_vms.h, if it keeps any.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

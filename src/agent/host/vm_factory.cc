@@ -2,20 +2,12 @@
 
 #include <algorithm>
 
+#include "agent/host/unmade_vms.h"
 #include "agent/host/vms.h"
 #include "base/random.h"
 
 namespace caravan {
 namespace {
-
-// A write that failed may have been made all the same. Its records would keep the names, and show
-// VMs that were never made as lost.
-void take_back_records(Host& host, const std::vector<records::Vm>& records) {
-  if (!absl::IsUnavailable(host.registry.remove_vms(records))) return;
-  host.platform.spawn("unrecord", [&host, records] {
-    while (absl::IsUnavailable(host.registry.remove_vms(records))) host.platform.sleep(250ms);
-  });
-}
 
 // The VMs of one request, until they are delivered.  It is destroyed with the lock.
 class VmBatch {
@@ -180,7 +172,12 @@ class VmBatch {
       added = host_.check_open();
       if (!added.ok()) return;
       added = host_.registry.add_vms(host_.self, records);
-      if (added.code() == Code::kUnavailable) take_back_records(host_, records);
+      if (added.code() != Code::kUnavailable) return;
+      if (const Status taken = take_back_records(host_, records); !taken.ok()) {
+        added = error(Code::kUnavailable,
+                      "{}; no VM was made, but if one is listed as lost later, delete it ({})",
+                      message_of(added), message_of(taken));
+      }
     });
     return added;
   }

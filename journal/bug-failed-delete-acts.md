@@ -43,6 +43,15 @@ It names the VMs that may run until their host reads the tombstones. `vm pause` 
 
 **The cost.** A deletion on several hosts takes one more write, and one more read for each VM, and its tombstones have the operator's signature. A VM whose resumption is undone has run for a moment.
 
-**What is left, and is said in the error.** A call or a write that gets no reply may or may not have been served, and no protocol can tell while the other end is silent. Over 1,000 VMs take several writes.
-A VM whose migration commits between the command's look and its write is deleted in a second step, which can fail.
-`test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none` shows the several writes, and is expected to fail.
+**What is left, and is said in the error.** A call or a write that gets no reply may or may not have been served, and no protocol can tell while the other end is silent.
+
+## A deletion that took two writes
+
+We knew of this too. Over 1,000 VMs took several writes, and a VM that had just moved from a silent host was deleted after the others, in a second step. If the later step failed, so did the command, which had deleted some.
+
+**The fix.** A deletion is one write. That is void if any of the VMs has moved, and the command then starts again with all of them. etcd limits the size of a write, so the command refuses over 1,000 VMs,
+as a creation and a migration do. The contracts promise that an error changes nothing, and do not promise a deletion of any size.
+
+**Tests.** `ClientTest.AndDeletesNothingIfItsNewHostRefuses`, and `test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none`. The second used to expect an error about etcd, and now requires that no VM has gone.
+
+**The cost.** Over 1,000 VMs take several commands. The command no longer reads each VM's record after its write. An agent's `DeleteVms` still takes any number, and says so if its outcome is not known.

@@ -165,10 +165,13 @@ class Registry {
   // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. It holds
   // for that uid up to that epoch, and so is true however late it is read.
   Status tombstone_vms(std::span<const records::Vm> vms);
-  // The same, for one who has asked `hosts` after `since` whether the VMs are moving. False if one
-  // of those has opened a migration meanwhile, and must be asked again.
+  // The same, for all or none of up to kMaxGroup, and for one who has asked `hosts` after `since`
+  // whether the VMs are moving. False if one of those has opened a migration meanwhile, or a VM has
+  // moved, so that it must look again. The same write leaves tombstones `elsewhere`, for copies
+  // that etcd has forgotten.
   Result<bool> tombstone_unless_moving(std::span<const records::Vm> vms,
-                                       const std::vector<std::string>& hosts, Revision since);
+                                       const std::vector<std::string>& hosts, Revision since,
+                                       std::span<const records::Vm> elsewhere = {});
   // Forgeries among them.
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
   // Those of `vms` for which `host` has a tombstone that is duly signed. Without a signature, one

@@ -171,19 +171,17 @@ Transaction plan_reinstatement(const Snapshot& snapshot, std::span<const records
   return all;
 }
 
-// With `signatures`, it leaves tombstones.
+// It is void if any of the keys that must stay `unwritten` has been written since the read. With
+// `signatures`, it leaves tombstones.
 Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm> vms,
-                         Signatures* signatures) {
+                         std::vector<KeyRange> unwritten, Signatures* signatures) {
   std::set<std::string> hosts;
-  std::vector<KeyRange> absent_keys;
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     hosts.insert(vm.host());
     const std::string key = keys::vm(vm.name());
     const auto current = ownership.vms().find(vm.name());
-    if (current == ownership.vms().end()) {
-      absent_keys.push_back(KeyRange::only(key));
-    } else if (same_place(current->second, vm)) {
+    if (current != ownership.vms().end() && same_place(current->second, vm)) {
       parts.push_back(
           {.conditions = {Condition::equals(key, current->second.SerializeAsString())},
            .writes = {Write::erase(key), Write::erase(keys::vm_on(vm.host(), vm.name()))}});
@@ -197,7 +195,7 @@ Transaction plan_removal(const Ownership& ownership, std::span<const records::Vm
 
   // Since the read, an addition that was in flight may have landed, or a commit may have given a VM
   // away without touching its key.
-  Transaction removal{.conditions = none_written_since(std::move(absent_keys), ownership.revision(),
+  Transaction removal{.conditions = none_written_since(std::move(unwritten), ownership.revision(),
                                                        kMaxConditions / 2)};
   removal.conditions.push_back(
       Condition::not_written_since(KeyRange::under(keys::moving()), ownership.revision()));
@@ -210,30 +208,26 @@ bool is_in_place(const Ownership& ownership, const records::Vm& vm) {
   return current != ownership.vms().end() && same_place(current->second, vm);
 }
 
-// False if the `provisos` have ceased to hold while there was something left to remove.
-Result<bool> remove_in_groups(Store& store, std::span<const records::Vm> vms,
-                              Signatures* signatures, const std::vector<Condition>& provisos = {}) {
+bool has_moved(const Ownership& ownership, const records::Vm& vm) {
+  const auto current = ownership.vms().find(vm.name());
+  return current != ownership.vms().end() && current->second.uid() == vm.uid() &&
+         !same_place(current->second, vm);
+}
+
+Status remove_in_groups(Store& store, std::span<const records::Vm> vms, Signatures* signatures) {
   for (const auto group : batches_of(vms, Registry::kMaxGroup)) {
-    bool allowed = true;
     RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(store, own_keys(group)));
-      // A write that was not applied may have been the second run of one that was.
-      const bool left =
-          std::ranges::any_of(group, [&](const auto& vm) { return is_in_place(ownership, vm); });
-      if (!left) allowed = true;
-      if (!allowed) return true;
       RETURN_IF_ERROR(ownership.settle(store, group));
-      Transaction removal = plan_removal(ownership, group, signatures);
-      if (left) std::ranges::copy(provisos, std::back_inserter(removal.conditions));
-      ASSIGN_OR_RETURN(const bool removed, try_write(store, removal));
-      if (!removed && !provisos.empty()) {
-        ASSIGN_OR_RETURN(allowed, try_write(store, {.conditions = provisos, .ordered = true}));
+      std::vector<KeyRange> absent;
+      for (const records::Vm& vm : group) {
+        if (!ownership.vms().contains(vm.name()))
+          absent.push_back(KeyRange::only(keys::vm(vm.name())));
       }
-      return removed;
+      return try_write(store, plan_removal(ownership, group, std::move(absent), signatures));
     }));
-    if (!allowed) return false;
   }
-  return true;
+  return ok();
 }
 
 }  // namespace
@@ -245,24 +239,50 @@ Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> v
 }
 
 Status Registry::remove_vms(std::span<const records::Vm> vms) {
-  return remove_in_groups(*store_, vms, /*signatures=*/nullptr).status();
+  return remove_in_groups(*store_, vms, /*signatures=*/nullptr);
 }
 
 Status Registry::tombstone_vms(std::span<const records::Vm> vms) {
   Signatures signatures(security_);
-  return remove_in_groups(*store_, vms, &signatures).status();
+  return remove_in_groups(*store_, vms, &signatures);
 }
 
 // A migration's claims are written as it is opened, and outlast it.
 Result<bool> Registry::tombstone_unless_moving(std::span<const records::Vm> vms,
                                                const std::vector<std::string>& hosts,
-                                               Revision since) {
+                                               Revision since,
+                                               std::span<const records::Vm> elsewhere) {
   std::vector<KeyRange> claims;
   claims.reserve(hosts.size());
   for (const std::string& host : hosts) claims.push_back(KeyRange::under(keys::claim(host)));
   Signatures signatures(security_);
-  return remove_in_groups(*store_, vms, &signatures,
-                          none_written_since(std::move(claims), since, kMaxConditions / 2));
+  const std::vector<Condition> provisos =
+      none_written_since(std::move(claims), since, kMaxConditions / 2);
+  std::vector<Transaction> others;
+  for (const records::Vm& vm : elsewhere) {
+    others.push_back({.writes = {{keys::tombstone(vm.host(), std::to_string(vm.uid())),
+                                  signatures.tombstone(vm)}}});
+  }
+  bool allowed = true;
+  RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const Ownership ownership, Ownership::read(*store_, own_keys(vms)));
+    // A write that was not applied may have been the second run of one that was.
+    const bool left =
+        std::ranges::any_of(vms, [&](const auto& vm) { return is_in_place(ownership, vm); });
+    allowed = (allowed || !left) &&
+              std::ranges::none_of(vms, [&](const auto& vm) { return has_moved(ownership, vm); });
+    if (!allowed) return true;
+    RETURN_IF_ERROR(ownership.settle(*store_, vms));
+    Transaction removal = plan_removal(ownership, vms, own_keys(vms), &signatures);
+    removal.add_parts(others);
+    if (left) std::ranges::copy(provisos, std::back_inserter(removal.conditions));
+    ASSIGN_OR_RETURN(const bool removed, try_write(*store_, removal));
+    if (!removed && !provisos.empty()) {
+      ASSIGN_OR_RETURN(allowed, try_write(*store_, {.conditions = provisos, .ordered = true}));
+    }
+    return removed;
+  }));
+  return allowed;
 }
 
 Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {

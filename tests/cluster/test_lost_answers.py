@@ -7,7 +7,7 @@ import pytest
 from harness import FAILED, REFUSED, UNSETTLED, wait_until
 from harness.gate import Gate
 from harness.intruder import etcdctl
-from test_known_defects import field, known_defect, promise
+from test_known_defects import field
 
 CREATION = ("vm", "create", "x", "--host", "a", "--template", "t")
 
@@ -94,15 +94,16 @@ def plant_vms(cluster, count):
     return names
 
 
-@known_defect("one write deletes at most 1,000 VMs")
 def test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none(cluster):
     cluster.add_host("a").kill_agent()
     names = plant_vms(cluster, 1001)
     with Gate(cluster) as gate:
         gate.close_at(b"/caravan/hosts/a/struck/%d" % (127 + len(names)))
-        deletion = ("vm", "delete", *names, "--force", "--etcd", gate.url)
-        assert "did not answer" in cluster.cli.error(*deletion, expect=FAILED)
-        promise(len(cluster.vms()) in (0, len(names)), "it has failed, and deleted some")
+        said = cluster.cli.error("vm", "delete", *names, "--force", "--etcd", gate.url)
+    assert len(cluster.vms()) == len(names)
+    assert "at most 1000 VMs" in said
+    cluster.cli("vm", "delete", *names[1:], "--force")
+    assert list(cluster.vms()) == names[:1]
 
 
 @pytest.mark.parametrize("held_up", ["outcome", "final"])

@@ -329,6 +329,24 @@ TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {
   EXPECT_EQ(b_.vms_left(), 0);
 }
 
+TEST_F(ClientTest, AndDeletesNothingIfItsNewHostRefuses) {
+  open_migration();
+  add_vm(a_, "db");
+  a_.script()->silent = true;
+  const grpc::Status busy(grpc::FAILED_PRECONDITION, "VM web is being dumped");
+  b_.script()->check_of_deletion = busy;
+  b_.script()->deletion = busy;
+  std::atomic<int> looks = 0;
+  a_.script()->before_listing = [&] {
+    if (++looks != 2) return;
+    must(registry_.decide(b_.self, "m1", Outcome::kCommit));
+    b_.script()->vms = {"web"};
+  };
+  EXPECT_THAT(delete_vms(client_, {"web", "db"}, true),
+              FailsWith(Code::kFailedPrecondition, "dumped"));
+  EXPECT_EQ(must(registry_.vms()).size(), 2);
+}
+
 TEST_F(ClientTest, AnAgentsWordsCannotSteerATerminal) {
   const AgentClient agent = must(client_.agent("a"));
   a_.script()->vms = {"\x1b[2J"};

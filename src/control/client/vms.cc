@@ -13,7 +13,6 @@
 #include "registry/deletion.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
-#include "registry/signatures.h"
 
 namespace caravan {
 namespace {
@@ -454,18 +453,6 @@ Result<Vms> set_paused(const Client& client, const Names& names, bool paused) {
   return after;
 }
 
-// A record is removed only as it was read, so one that a commit has changed since is still there.
-Result<Names> still_recorded(const Client& client, const std::vector<records::Vm>& removed) {
-  Names names;
-  for (const records::Vm& before : removed) {
-    const Result<records::Vm> now = client.registry().vm(before.name());
-    if (absl::IsNotFound(now.status())) continue;
-    RETURN_IF_ERROR(now.status());
-    if (now->uid() == before.uid()) names.push_back(before.name());
-  }
-  return names;
-}
-
 // As each host's agent would have recorded them, had it answered.
 std::vector<Deed> deletions_of(const std::vector<records::Vm>& vms) {
   NamesByHost by_host;
@@ -516,56 +503,58 @@ Status check_none_is_moving(const Orders& orders) {
   return ok();
 }
 
-// A host's consent reserves nothing, so it holds only until that host opens another migration.
-Status tombstone_with_consent(const Client& client, const Orders& orders,
-                              const std::vector<Sighting>& sightings) {
+// One write decides for all hosts, once those that answer have agreed. A host's consent reserves
+// nothing, so it holds only until that host opens another migration. False if nothing was written.
+Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
+                                    const std::vector<Sighting>& sightings) {
   std::set<std::string> asked;
+  std::vector<records::Vm> elsewhere;  // Their new hosts would otherwise record them again.
   for (const Sighting& each : sightings) {
+    if (each.moved_to) elsewhere.push_back(*each.moved_to);
     if (!is_silent(each)) asked.insert(each.record.host());
   }
-  return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot before, client.store().read({KeyRange::only(keys::unused())}));
-    RETURN_IF_ERROR(check_none_is_moving(orders));
-    RETURN_IF_ERROR(check_willing(orders));
-    Result<bool> written = client.registry().tombstone_unless_moving(
-        records_of(sightings), {asked.begin(), asked.end()}, before.revision);
-    RETURN_IF_ERROR(with_doubt_about_deletion(written.status()));
-    return written;
-  });
+  ASSIGN_OR_RETURN(const Snapshot before, client.store().read({KeyRange::only(keys::unused())}));
+  RETURN_IF_ERROR(check_none_is_moving(orders));
+  RETURN_IF_ERROR(check_willing(orders));
+  Result<bool> written = client.registry().tombstone_unless_moving(
+      records_of(sightings), {asked.begin(), asked.end()}, before.revision, elsewhere);
+  RETURN_IF_ERROR(with_doubt_about_deletion(written.status()));
+  return written;
 }
 
-// One write decides for all hosts, once those that answer have agreed.
-Result<Names> delete_by_one_write(const Client& client, const Orders& orders,
-                                  std::vector<Sighting> sightings, bool force) {
-  RETURN_IF_ERROR(tombstone_with_consent(client, orders, sightings));
-  const Result<Names> moved = still_recorded(client, records_of(sightings));
-  if (!moved.ok()) return with_doubt_about_deletion(moved.status());
-  std::erase_if(sightings, [&](const Sighting& each) {
-    return std::ranges::count(*moved, each.record.name()) > 0;
-  });
-  Names lingering = end_deleted(client, orders, sightings);
-  if (moved->empty()) return lingering;
-  const Result<Names> followed = delete_vms(client, *moved, force);
-  if (!followed.ok()) {
-    if (sightings.empty()) return followed.status();
-    return error(Code::kAborted, "all but {} have been deleted; that has just moved, and: {}",
-                 absl::StrJoin(*moved, ", "), message_of(followed.status()));
+// False if a VM may have moved since it was looked for, and so none has been deleted.
+Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Names& lingering) {
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
+  NamesByHost by_host;
+  for (const Sighting& each : sightings) {
+    RETURN_IF_ERROR(check_not_migrating(each.vm));
+    if (each.moved_to && !force) {
+      return error(
+          Code::kUnavailable,
+          "VM {0} has moved to host {1}, and etcd has forgotten that: restart the agent of "
+          "{1}, or if that host is gone for good, remove the VM's record with --force",
+          each.vm.name(), each.moved_to->host());
+    }
+    if (!is_silent(each)) {
+      by_host[each.record.host()].push_back(each.record.name());
+    } else if (!force) {
+      return error(Code::kUnavailable,
+                   "VM {} is on host {}, which does not answer: if the host is gone for good, "
+                   "remove the VM's record with --force",
+                   each.vm.name(), each.vm.host());
+    }
   }
-  lingering.insert(lingering.end(), followed->begin(), followed->end());
-  return lingering;
-}
-
-// The host that such a VM has moved to would otherwise record it again.
-Status tombstone_where_moved(const Client& client, const std::vector<Sighting>& deleted) {
-  Signatures signatures(client.security());
-  for (const Sighting& each : deleted) {
-    if (!each.moved_to) continue;
-    const records::Vm& vm = *each.moved_to;
-    const Write tombstone{keys::tombstone(vm.host(), std::to_string(vm.uid())),
-                          signatures.tombstone(vm)};
-    RETURN_IF_ERROR(client.store().transact({.writes = {tombstone}}).status());
+  ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
+  const auto needs_force = [](const Sighting& each) { return is_silent(each) || each.moved_to; };
+  if (orders.size() == 1 && std::ranges::none_of(sightings, needs_force)) {
+    RETURN_IF_ERROR(orders.front().first.delete_vms(orders.front().second));
+  } else {
+    ASSIGN_OR_RETURN(const bool written, tombstone_with_consent(client, orders, sightings));
+    if (!written) return false;
+    lingering = end_deleted(client, orders, sightings);
   }
-  return ok();
+  erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
+  return true;
 }
 
 // A host that has joined since the others were `asked` is not accounted for.
@@ -642,35 +631,13 @@ Result<Vms> resume_vms(const Client& client, const Names& names) {
 }
 
 Result<Names> delete_vms(const Client& client, const Names& names, bool force) {
-  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
-  NamesByHost by_host;
-  for (const Sighting& each : sightings) {
-    RETURN_IF_ERROR(check_not_migrating(each.vm));
-    if (each.moved_to && !force) {
-      return error(
-          Code::kUnavailable,
-          "VM {0} has moved to host {1}, and etcd has forgotten that: restart the agent of "
-          "{1}, or if that host is gone for good, remove the VM's record with --force",
-          each.vm.name(), each.moved_to->host());
-    }
-    if (!is_silent(each)) {
-      by_host[each.record.host()].push_back(each.record.name());
-    } else if (!force) {
-      return error(Code::kUnavailable,
-                   "VM {} is on host {}, which does not answer: if the host is gone for good, "
-                   "remove the VM's record with --force",
-                   each.vm.name(), each.vm.host());
-    }
+  if (const size_t count = std::set(names.begin(), names.end()).size();
+      count > Registry::kMaxGroup) {
+    return invalid("at most {} VMs can be deleted at a time, not {}; split them",
+                   Registry::kMaxGroup, count);
   }
-  ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
   Names lingering;
-  if (orders.size() == 1 && std::ranges::none_of(sightings, is_silent)) {
-    RETURN_IF_ERROR(orders.front().first.delete_vms(orders.front().second));
-  } else {
-    ASSIGN_OR_RETURN(lingering, delete_by_one_write(client, orders, sightings, force));
-  }
-  RETURN_IF_ERROR(with_doubt_about_deletion(tombstone_where_moved(client, sightings)));
-  erase_labels(client.store(), records_of(sightings)).IgnoreError();  // They bind no later VM.
+  RETURN_IF_ERROR(until_applied([&] { return try_to_delete(client, names, force, lingering); }));
   return lingering;
 }
 

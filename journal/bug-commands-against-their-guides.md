@@ -9,7 +9,6 @@ It now takes the authority's folder as an argument, as `certs revoke` does. The 
 A retry now notes that the host is half serviced, and such a host stays cordoned until it is done. The test is `RollTest.AHostWhoseHookHasFailedStaysCordonedThoughItsRetryNeverGetsToTheHook`.
 The roll's record has a new field, which a runner of an earlier release ignores.
 
-**A `template copy` to several hosts that fails on one keeps the other copies. This is still open.** We had it take back those on hosts that had none at its start.
+**A `template copy` to several hosts that failed on one kept the other copies.** We had it take back those on hosts that had none at its start.
 An independent tester then showed that it deleted a copy which another command had confirmed while it waited for a slow host. That is worse than a spare copy, so the fix was undone.
-`test_a_copy_that_fails_leaves_what_another_command_has_confirmed` guards against it, and `test_nor_does_a_copy_that_fails_on_another_host` shows what is left.
-A safe fix needs a new kind of request, which has the agent delete a copy only if nothing but that one fetch has asked for it.
+[A second fix](bug-failed-copy-kept-copies.md) leaves that decision to the agent.

@@ -51,8 +51,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#if-the-refusal-comes-after-the-cancel)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
-1. **A `template copy` to several hosts that fails on one keeps the new copies on the others.** Our fix deleted copies that another command had confirmed, so it was undone
-   ([bug-commands-against-their-guides.md](bug-commands-against-their-guides.md)). The test is `test_nor_does_a_copy_that_fails_on_another_host`.
 
 ### In earlier releases
 

@@ -8,7 +8,6 @@ import subprocess
 import pytest
 from harness import FAILED, MIB, PAGE, frames_of, wait_until
 from harness.intruder import WireStream, connect, data_address
-from test_known_defects import known_defect, promise
 
 pytestmark = pytest.mark.sanitize
 
@@ -145,25 +144,37 @@ def test_a_command_that_fails_leaves_no_copy(cluster, image):
     assert holders(cluster) == ["a", "b"]
 
 
-@known_defect("no agent can tell whether another command has confirmed the copy since")
 def test_nor_does_a_copy_that_fails_on_another_host(cluster, image):
+    cluster.add_host("c")
     cluster.add_host("small", "2MiB")
-    assert "1 of 2 hosts" in cluster.cli.error(*copy("b", "small"), expect=FAILED)
-    promise(holders(cluster) == ["a"], "the new copy has stayed")
+    said = cluster.cli.error(*copy("a", "b", "c", "small"), expect=FAILED)
+    assert holders(cluster) == ["a"]
+    assert "3 of 4 hosts" in said and "stays on a; it was taken back from b, c" in said
+    cluster.assert_no_leaks()
 
 
-def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, image):
+@pytest.mark.parametrize(
+    "other",
+    [
+        copy("b"),
+        create("user", "b"),
+        ("host", "show", "b"),
+        ("template", "delete", "web", "--host", "a"),
+    ],
+    ids=["copy", "create", "show", "delete"],
+)
+def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, image, other):
     c = cluster.add_host("c")
     c.freeze_agent()
     command = cluster.cli.command(*copy("b", "c"))
     with subprocess.Popen(command, env=cluster.cli.environment) as failing:
         try:
             wait_until(lambda: "fetched from" in cluster.hosts["b"].log(), "the copy on b")
-            cluster.cli(*copy("b"))
+            cluster.cli(*other)
         finally:
             c.kill_agent()
     assert failing.returncode == FAILED
-    assert holders(cluster) == ["a", "b"]
+    assert holders(cluster) == (["b"] if "delete" in other else ["a", "b"])
 
 
 def test_a_holder_that_dies_halfway_costs_nothing(cluster, image):

@@ -151,7 +151,11 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
       host_->lock.wait_until([&]() REQUIRES(host_lock) { return !host_->hypervisor.dismantling(); },
                              1s);
     }
-    return describe_host(*host_, *templates_);
+    api::Host host = describe_host(*host_, *templates_);
+    for (const api::Template& shown : host.templates()) {
+      if (shown.held()) templates_->note_request(shown.name());
+    }
+    return host;
   });
 }
 
@@ -214,6 +218,14 @@ grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRe
   return record(context, {"copy-template", "template " + request->name()}, outcome);
 }
 
+grpc::Status Service::UndoFetch(Context* context, const api::FetchTemplateRequest* request,
+                                api::Empty*) {
+  grpc::Status outcome =
+      serve(context, [&] { return templates_->undo_fetch(request->name(), request->id()); });
+  if (!outcome.ok()) return outcome;  // Most often there was nothing to undo.
+  return record(context, {"delete-template", "template " + request->name()}, outcome);
+}
+
 grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplateRequest* request,
                                      api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
@@ -227,7 +239,11 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplate
 grpc::Status Service::CheckTemplates(Context* context, const api::Names* request,
                                      api::TemplateList* reply) {
   return serve(context, reply, [&] {
-    return templates_->check({request->names().begin(), request->names().end()});
+    api::TemplateList list = templates_->check({request->names().begin(), request->names().end()});
+    for (const api::Template& shown : list.templates()) {
+      if (shown.held()) templates_->note_request(shown.name());
+    }
+    return list;
   });
 }
 

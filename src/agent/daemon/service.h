@@ -50,6 +50,7 @@ class Service final : public api::Agent::Service {
                               api::Template*) override;
   grpc::Status FetchTemplate(Context*, const api::FetchTemplateRequest*, api::Template*) override;
   grpc::Status DeleteTemplate(Context*, const api::DeleteTemplateRequest*, api::Empty*) override;
+  grpc::Status UndoFetch(Context*, const api::FetchTemplateRequest*, api::Empty*) override;
   grpc::Status CheckTemplates(Context*, const api::Names*, api::TemplateList*) override;
   grpc::Status CreateVms(Context*, const api::CreateVmsRequest*, api::VmList*) override;
   grpc::Status CreateVmsInPieces(Context*, grpc::ServerReader<api::RequestPiece>*,

@@ -33,6 +33,7 @@ Result<api::Template> TemplateExchange::fetch(const api::FetchTemplateRequest& r
 
 Result<api::Template> TemplateExchange::fetch_unless_held(const api::FetchTemplateRequest& request,
                                                           const CalledOff& called_off) {
+  templates_.note_request(request.name(), request.id());
   RETURN_IF_ERROR(templates_.confirm_name(request.name()));
   const api::TemplateList checked = templates_.check({request.name()});
   for (const api::Template& own : checked.templates()) {

@@ -171,6 +171,10 @@ Status Templates::remove(const std::string& name, bool force) {
 Status Templates::remove_if_unused(const std::string& name, bool force) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
+  return remove_unused(name, force);
+}
+
+Status Templates::remove_unused(const std::string& name, bool force) {
   const NameClaim no_new_users(host_.lock, pruning_, name);
   if (in_use_.contains(name) || is_mapped(name)) {
     return error(Code::kFailedPrecondition, "host {} keeps template {}, which has come into use",
@@ -186,6 +190,7 @@ Status Templates::while_in_use(const std::string& name, const std::function<Stat
   const auto use = in_use_.insert(name);
   Status done = unlocked(host_, work);
   in_use_.erase(use);
+  if (done.ok()) undoable_.erase(name);
   return done;
 }
 
@@ -193,6 +198,24 @@ void Templates::undo_import(const std::string& name) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
   if (only_fetched_.contains(name)) remove_claimed(name, /*force=*/false).IgnoreError();
+}
+
+void Templates::note_request(const std::string& name, uint64_t id) {
+  const Locked locked(host_.lock);
+  undoable_.erase(name);
+  if (id != 0 && !copy_named(name)) undoable_[name] = id;
+}
+
+Status Templates::undo_fetch(const std::string& name, uint64_t id) {
+  const Locked locked(host_.lock);
+  const NameClaim claim(host_.lock, claimed_, name);
+  const auto fetch = undoable_.find(name);
+  if (fetch == undoable_.end() || fetch->second != id || !only_fetched_.contains(name)) {
+    return error(Code::kFailedPrecondition, "host {} keeps template {}, which others may count on",
+                 host_.name(), name);
+  }
+  undoable_.erase(fetch);
+  return remove_unused(name, /*force=*/false);
 }
 
 Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {

@@ -46,6 +46,11 @@ class Templates {
   // Takes back a fetch, unless somebody else has given the host that template too, or it is the
   // last.
   void undo_import(const std::string& name);
+  // Somebody has asked for the template or been told of it, so no earlier fetch can be undone. If
+  // the host lacks it, the fetch that follows can, by this `id`.
+  void note_request(const std::string& name, uint64_t id = 0);
+  // FAILED_PRECONDITION unless the copy is that fetch's alone, and is neither used nor the last.
+  Status undo_fetch(const std::string& name, uint64_t id);
 
   // Reads the files of these, or of all if there are none, and mends what it can.
   api::TemplateList check(const std::set<std::string>& names);
@@ -87,6 +92,7 @@ class Templates {
       REQUIRES(host_lock);
   void undo_keep(const TemplateIdentity& identity, Origin origin, const Status& why)
       REQUIRES(host_lock);
+  Status remove_unused(const std::string& name, bool force) REQUIRES(host_lock);
   Status remove_claimed(const std::string& name, bool force) REQUIRES(host_lock);
   Status unrecord_unless_last(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status settle_record(const std::string& name) REQUIRES(host_lock);
@@ -125,6 +131,7 @@ class Templates {
   Folder& folder_;
   Registry::Vouches vouches_ = [](const std::string&, const records::Template&) { return false; };
   std::map<std::string, File> files_ GUARDED_BY(host_lock);
+  std::map<std::string, uint64_t> undoable_ GUARDED_BY(host_lock);  // The id of its fetch.
   // These are sets of names.
   std::set<std::string> provisional_ GUARDED_BY(host_lock);  // Being made, and may yet be undone.
   std::set<std::string> only_fetched_

@@ -219,6 +219,10 @@ Result<api::Template> AgentClient::fetch_template(const api::FetchTemplateReques
   return sanitized(std::move(reply));
 }
 
+Status AgentClient::undo_fetch(const api::FetchTemplateRequest& request) const {
+  return order(&Stub::UndoFetch, request).status();
+}
+
 Result<std::vector<api::Template>> AgentClient::check_templates(const Names& names,
                                                                 const std::stop_token& stop) const {
   // An agent that is starting keeps work waiting, for as long as it takes to load its templates.

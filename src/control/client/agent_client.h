@@ -57,6 +57,7 @@ class AgentClient {
                                         const PageSource& pages = {}) const;
   Result<api::Template> fetch_template(const api::FetchTemplateRequest& request,
                                        const std::stop_token& stop = {}) const;
+  Status undo_fetch(const api::FetchTemplateRequest& request) const;
   // Has the host read its files of these, or of all. An agent of an earlier release cannot, and
   // says what it believes.
   Result<std::vector<api::Template>> check_templates(const Names& names = {},

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/random.h"
 #include "control/client/parallel.h"
 
 namespace caravan {
@@ -103,6 +104,26 @@ void delete_copies(const Client& client, const Templates& copies, const PruneOrd
   }
 }
 
+// Says which of the `copies` are left, to follow an error.
+std::string take_back(const Client& client, const api::FetchTemplateRequest& request,
+                      const Templates& copies) {
+  const std::vector<Status> outcomes = map_in_parallel(copies, [&](const auto& copy) -> Status {
+    ASSIGN_OR_RETURN(const AgentClient agent, client.agent(copy.host()));
+    return agent.undo_fetch(request);
+  });
+  std::map<std::string, Names> hosts;
+  for (size_t i = 0; i < copies.size(); ++i) {
+    hosts[outcomes[i].ok()                   ? "was taken back from"
+          : absl::IsUnavailable(outcomes[i]) ? "may have stayed on"
+                                             : "stays on"]
+        .insert(copies[i].host());
+  }
+  std::string text;
+  for (const auto& [fate, names] : hosts)
+    text += fmt::format("; it {} {}", fate, absl::StrJoin(names, ", "));
+  return text;
+}
+
 }  // namespace
 
 Result<std::vector<api::Template>> list_templates(const Client& client) {
@@ -126,6 +147,7 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
   api::FetchTemplateRequest request;
   request.set_name(name);
   request.set_bandwidth_bits_per_s(bandwidth_bits_per_s);
+  if (hosts.size() > 1) request.set_id(fresh_seed() | 1);
   const auto copies = map_in_parallel(hosts, [&](const std::string& host) -> Result<api::Template> {
     ASSIGN_OR_RETURN(const AgentClient agent, client.agent(host));
     return agent.fetch_template(request);
@@ -145,8 +167,8 @@ Result<Templates> copy_template(const Client& client, const std::string& name,
   if (failures.empty()) return made;
   if (hosts.size() == 1) return first_failure;
   return error(made.empty() ? first_failure.code() : Code::kFailedPrecondition,
-               "{} of {} hosts have template {}, but {}", made.size(), hosts.size(), name,
-               absl::StrJoin(failures, "; and "));
+               "{} of {} hosts could get template {}, but {}{}", made.size(), hosts.size(), name,
+               absl::StrJoin(failures, "; and "), take_back(client, request, made));
 }
 
 bool has_sound_copy(const Client& client, const std::string& host, const std::string& name,

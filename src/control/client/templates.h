@@ -13,7 +13,8 @@ namespace caravan {
 // The templates on each host that answers, by name.
 Result<std::vector<api::Template>> list_templates(const Client& client);
 
-// Has each host fetch the template, at once. The copies that were made stay even if another fails.
+// Has each host fetch the template, at once. If one fails, the new copies are taken back, except
+// for those that somebody else may count on.
 Result<std::vector<api::Template>> copy_template(const Client& client, const std::string& name,
                                                  const std::vector<std::string>& hosts,
                                                  uint64_t bandwidth_bits_per_s);

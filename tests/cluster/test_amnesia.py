@@ -323,6 +323,23 @@ def test_a_second_refusal_under_one_name_keeps_the_first_file(cluster, tmp_path)
     assert not list((a.state_dir / "templates").glob("*~refused"))
 
 
+def test_prunes_at_once_leave_a_refused_file(cluster):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    a.kill_agent()
+    (a.state_dir / "templates/web").rename(a.state_dir / "templates/web~refused")
+    a.start()
+    cluster.cli(*generate, 2)
+
+    # Each waits for this host after it has found the template unused, and before it deletes that.
+    slow = cluster.add_host("slow")
+    slow.freeze_agent()
+    prune = ("template", "prune", "--host", "a", "--force")
+    cluster.each(lambda _: cluster.cli.run(*prune, expect=None), range(2))
+    assert [file.name for file in (a.state_dir / "templates").iterdir()] == ["web~refused"]
+
+
 def test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot(cluster, tmp_path):
     a, _ = cluster.add_hosts("a", "b")
     create(cluster, "vm", "a")

@@ -175,6 +175,9 @@ Status Templates::remove_if_unused(const std::string& name, bool force) {
 }
 
 Status Templates::remove_unused(const std::string& name, bool force) {
+  // The caller means the copy that it has seen, and not a refused file of the same name.
+  if (!copy_named(name))
+    return error(Code::kNotFound, "host {} no longer holds template {}", host_.name(), name);
   const NameClaim no_new_users(host_.lock, pruning_, name);
   if (in_use_.contains(name) || is_mapped(name)) {
     return error(Code::kFailedPrecondition, "host {} keeps template {}, which has come into use",

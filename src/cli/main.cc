@@ -1,3 +1,7 @@
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -11,6 +15,17 @@
 #include "hypervisor/simulated/sweeper.h"
 
 namespace {
+
+// The first files that we open would take the numbers of those that are closed, and get what we
+// print. Output that was asked for must still fail.
+// It runs before the libraries start, since one of them opens a file, and so before any sanitizer.
+__attribute__((no_sanitize("address", "thread", "undefined"))) void fill_standard_streams() {
+  for (int fd = STDIN_FILENO; fd <= STDERR_FILENO; ++fd) {
+    if (::syscall(SYS_fcntl, fd, F_GETFD) < 0)
+      ::syscall(SYS_openat, AT_FDCWD, "/dev/null", fd == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+[[gnu::used, gnu::section(".preinit_array")]] void (*const kFirstOfAll)() = fill_standard_streams;
 
 int run(int argc, char** argv) {
   // Not a command: a guest starts it.

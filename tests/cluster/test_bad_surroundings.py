@@ -43,6 +43,11 @@ def fill(disk):
                 ballast.write(bytes(PAGE))
 
 
+def test_closed_standard_streams_become_none_of_the_agents_own_files(cluster):
+    host = cluster.add_host("a", prefix=("sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"))
+    assert [os.readlink(f"/proc/{host.pid}/fd/{fd}") for fd in range(3)] == ["/dev/null"] * 3
+
+
 def test_a_log_that_nobody_reads_holds_nothing_up(cluster, tmp_path):
     os.mkfifo(tmp_path / "log")
     with open(os.open(tmp_path / "log", os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:

@@ -40,8 +40,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### An agent or a host is burdened
 
-1. **The frames of copies that were killed with their agent stay until the next agent starts**, as they do if no copy had a process yet. Only a copy that ends by itself starts a sweeper
-   ([bug-frames-stay-without-an-agent.md](bug-frames-stay-without-an-agent.md)). The test is `test_the_frames_go_if_the_copies_are_killed_too`.
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
 

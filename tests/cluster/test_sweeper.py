@@ -52,19 +52,31 @@ def test_a_store_file_is_emptied_with_the_last_copy(cluster, tmp_path):
     cluster.cli("host", "check", "b")
 
 
-def kill_agent_and_copies(b, resident):
+def kill_agent_and_copies(b, resident, spared=()):
     b.freeze_agent()
-    for pid in b.followers() - {resident["pid"]}:
+    for pid in b.followers() - {resident["pid"], *spared}:
         os.kill(pid, signal.SIGKILL)
     b.kill_agent()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a copy that ends by itself starts a sweeper"
-)
 def test_the_frames_go_if_the_copies_are_killed_too(cluster, resident):
     kill_agent_and_copies(cluster.hosts["b"], resident)
     wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=10)
+    assert resident["is_intact"]()
+
+
+def test_and_if_that_agent_had_adopted_the_resident(cluster, resident):
+    b = cluster.hosts["b"]
+    b.kill_agent()
+    b.start()
+    cluster.outcome(cluster.cli("migration", "list")[0]["id"])
+    wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the first frames to go")
+    forwarders = b.followers()
+    cluster.begin_slow_drain("--mode", "precopy", bandwidth="8mbit")
+    wait_until(lambda: resident["arena_bytes"]() > resident["before"] + 2 * MIB, "more to arrive")
+    kill_agent_and_copies(b, resident, spared=forwarders)
+    wait_until(lambda: resident["arena_bytes"]() <= resident["before"], "the memory", within_s=10)
+    assert resident["is_intact"]()
 
 
 def test_the_next_agent_frees_the_frames_of_copies_that_were_killed_too(cluster, resident):

@@ -19,6 +19,7 @@
 #include "base/process.h"
 #include "base/random.h"
 #include "base/socket.h"
+#include "hypervisor/simulated/abi/ledger_locks.h"
 #include "hypervisor/simulated/agent_area.h"
 
 namespace caravan {
@@ -78,6 +79,17 @@ Result<std::optional<uid_t>> user_of(pid_t pid) {
     return error(Code::kInternal, "cannot tell whose process {} is", pid);
   }
   return real == effective ? std::optional(real) : std::nullopt;
+}
+
+// A guest's child is a sweeper, but looks like the guest until it has loaded its own program.
+Result<bool> is_child_of_guest(pid_t pid, const std::string& token) {
+  constexpr std::string_view kLabel = "\nPPid:";
+  ASSIGN_OR_RETURN(const std::string status, read_about(pid, "status"));
+  const size_t at = status.find(kLabel);
+  pid_t parent = 0;
+  if (at != std::string::npos) std::istringstream(status.substr(at + kLabel.size())) >> parent;
+  ASSIGN_OR_RETURN(const std::string role, role_of(parent, token));
+  return role == "--vm";
 }
 
 bool in_our_network(pid_t pid) {
@@ -163,6 +175,8 @@ class Scan {
       if (user == ::geteuid() && ::getsid(pid) == pid) forwarders.push_back(std::move(process));
       return ok();
     }
+    ASSIGN_OR_RETURN(const bool is_sweeper, is_child_of_guest(pid, claim_.token()));
+    if (is_sweeper) return ok();
     if (user == ::geteuid()) return add_guest(std::move(process));
     if (!user || (*user != 0 && user != search_.other_user)) return ok();
     return error(Code::kFailedPrecondition, "it is of user {}, so start the agent as that user",
@@ -449,7 +463,8 @@ Result<Fd> lock_arena(const Arena& arena) {
   // Opened anew, since guests share the description that they inherit, and would keep its lock.
   ASSIGN_OR_RETURN(Fd file,
                    open_file(fmt::format("/proc/self/fd/{}", arena.ledger_file().fd()), O_RDWR));
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return another_agent();
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 || !try_to_take(LedgerLock::kKeeper, file.get()))
+    return another_agent();
   return file;
 }
 

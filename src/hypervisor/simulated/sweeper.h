@@ -3,9 +3,9 @@
 // Gives back the memory of copies that have ended while their host has no agent.
 //
 // Only somebody who has counted every reference can free a frame. So the first copy that ends for
-// want of its agent starts a *sweeper*, which takes the host's claim and counts as a new agent
-// would. It only gives back what nobody maps, so it may be killed at any moment, and a new agent
-// does that rather than wait for it.
+// want of its agent starts a *sweeper*, as does a guest that finds none for some seconds. It takes
+// the host's claim and counts as a new agent would. It only gives back what nobody maps, so it may
+// be killed at any moment, and a new agent does that rather than wait for it.
 
 #include <string>
 

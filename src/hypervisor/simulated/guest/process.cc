@@ -1,13 +1,11 @@
 #include "hypervisor/simulated/guest/process.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +20,7 @@
 #include "base/units.h"
 #include "hypervisor/simulated/abi/doorbell.h"
 #include "hypervisor/simulated/guest/guest.h"
+#include "hypervisor/simulated/guest/sweeper_watch.h"
 
 namespace caravan {
 namespace {
@@ -78,8 +77,8 @@ void hang_up(Connection& connection, const Fd& socket) {
 // Sockets are watched edge-triggered, so one that cannot be served yet never wakes the process.
 class EventLoop {
  public:
-  EventLoop(Guest& guest, std::optional<Arena>& arena, const Fd& listener)
-      : guest_(guest), arena_(arena), listener_(listener) {}
+  EventLoop(Guest& guest, std::optional<Arena>& arena, const Fd& listener, const std::string& token)
+      : guest_(guest), arena_(arena), listener_(listener), sweeper_watch_(token) {}
 
   Status run() {
     if (!watch(kGuestDoorbellFd, EPOLLIN) || !watch(kListenerFd, EPOLLIN | EPOLLET)) {
@@ -100,6 +99,8 @@ class EventLoop {
       if (effects.ring_agent) agent_doorbell_.ring();
       if (effects.exit) return ok();
       if (effects.retired && arena_) effects.wake_at = let_go_of_arena(now);
+      if (orphaned_ && arena_ && !effects.retired)
+        effects.wake_at = std::min(effects.wake_at, sweeper_watch_.look(now));
 
       const bool more = send_and_close() || (collected && clients_waiting_);
       wait(more ? Duration::zero() : effects.wake_at - now);
@@ -220,6 +221,7 @@ class EventLoop {
         own_doorbell_.reset();
       } else if (event.data.fd == kAgentProcessFd) {
         guest_.agent_died(Clock::now());
+        orphaned_ = true;
       } else if (event.data.fd == kListenerFd) {
         clients_waiting_ = true;
       } else {
@@ -243,36 +245,18 @@ class EventLoop {
   const Doorbell agent_doorbell_{Fd(kAgentDoorbellFd)};
   const Fd& listener_;
   const Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
+  SweeperWatch sweeper_watch_;
+  bool orphaned_ = false;  // The agent that started it has ended.
   bool clients_waiting_ = false;
   bool heard_hang_up_ = false;
   std::map<int, Client> clients_;  // By socket.
 };
 
-// See hypervisor/simulated/sweeper.h. A whole group ends at once, so the sweeper inherits a lock
-// that keeps the others from starting more.
-Status start_sweeper(const std::string& token) {
-  ASSIGN_OR_RETURN(const Fd ledger,
-                   open_file(fmt::format("/proc/self/fd/{}", int{kLedgerFd}), O_RDWR));
-  struct flock first_byte {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = 1
-  };
-  if (::fcntl(ledger.get(), F_OFD_SETLK, &first_byte) != 0) return ok();
-  // Only its place, which keeps no agent from using it.
-  struct stat frames {};
-  const bool named = ::fstat(kFramesFd, &frames) == 0 && frames.st_nlink > 0;
-  ASSIGN_OR_RETURN(
-      const Fd store_file,
-      open_file(named ? fmt::format("/proc/self/fd/{}", int{kFramesFd}) : "/dev/null", O_PATH));
-  const SpawnOptions options{{SpawnOptions::kDevNull, SpawnOptions::kDevNull, STDERR_FILENO,
-                              ledger.get(), store_file.get()}};
-  return spawn({own_program().replace_filename("caravan"), "--agent", token, "--sweep"}, options)
-      .status();
-}
-
 }  // namespace
 
 Status run_guest_process(const std::string& token) {
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_IGN);  // Nobody waits for a sweeper.
   // A terminal sends these to the agent's whole group, and they are meant for the agent.
   for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU})
     std::signal(signal, SIG_IGN);
@@ -282,7 +266,7 @@ Status run_guest_process(const std::string& token) {
   const Fd listener(kListenerFd);
   ASSIGN_OR_RETURN(const std::unique_ptr<Guest> guest,
                    Guest::boot(region, *arena, Endpoint::of_socket(listener)));
-  RETURN_IF_ERROR(EventLoop(*guest, arena, listener).run());
+  RETURN_IF_ERROR(EventLoop(*guest, arena, listener, token).run());
   const bool orphaned = !region.control().retired && wait_for(kAgentProcessFd, POLLIN, 0s);
   return orphaned ? start_sweeper(token) : ok();
 }

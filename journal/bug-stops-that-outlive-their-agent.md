@@ -14,3 +14,9 @@ The stop of a VM that is being cloned lapses in the same way, but the agent rene
 **What it cost.** A running VM that cannot be dumped in 5 s must be paused first. The control block has two new fields, where zero means never. A guest that 411e67d started ignores them until it is moved.
 
 **An independent check** read the gate, and found no way to a torn dump or to a paused VM that runs. It killed and froze an agent during a clone, which left the parent stopped for good, and mended that (`test_a_vm_that_is_being_cloned_goes_on_without_its_agent`).
+
+## So did the stop of a pause that was never given
+
+We found this by reading, and the simulator showed it. `vm pause` stops its VMs first, and marks them once all have stopped. If the agent died or froze in between, they stood still until an agent ran again, although none was paused.
+That stop now lapses after 5 s too, and an agent that wakes to find a VM running fails the command. The test is `Pause.LeavesNoGuestStoppedIfItsAgentStandsStillMeanwhile`.
+The command waits 4.5 s for a frozen VM, where it waited 5 s.

@@ -29,6 +29,30 @@ TEST_F(Pause, FailsAndPausesNothingIfAProcessIsFrozenInAStep) {
   EXPECT_TRUE(write(vms[0], 0));
 }
 
+TEST_F(Pause, LeavesNoGuestStoppedIfItsAgentStandsStillMeanwhile) {
+  const Names vms = make_guests(2);
+  Copy& frozen = copy(vms[1], source);
+  ++frozen.process().freezes;
+  ASSERT_TRUE(frozen.control().gate.try_enter());
+  api::VmOrder both;
+  both.mutable_names()->Assign(vms.begin(), vms.end());
+  std::optional<Status> answer;
+  world.scheduler.spawn([&] {
+    answer =
+        source.call([&](Agent& agent) { return PauseOrders().give(agent.host(), both, true); });
+  });
+  AWAIT(copy(vms[0], source).control().gate.stopped());
+  ++source.agent().process().freezes;
+  EXPECT_TRUE(client(vms[0]).read(0, 5100ms));
+
+  static_cast<void>(frozen.control().gate.leave_and_ring());
+  world.scheduler.thaw(frozen.process());
+  world.scheduler.thaw(source.agent().process());
+  AWAIT(answer.has_value());
+  EXPECT_THAT(*answer, FailsWith(Code::kAborted, "has run on"));
+  for (const std::string& vm : vms) EXPECT_TRUE(write(vm, 0));
+}
+
 TEST_F(Pause, IsUndoneAsIfItHadNeverBeenOrdered) {
   const std::string vm = make_guests(1)[0];
   PauseOrders orders;

@@ -125,11 +125,17 @@ Status PauseOrders::give(Host& host, const api::VmOrder& order, bool paused) {
   // None is called paused until all have stopped, so a failure changes nothing.
   std::list<Vm::Stop> stops;
   if (paused) {
-    for (const auto& vm : vms) stops.emplace_back(*vm);
-    host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kStopLimit);
+    for (const auto& vm : vms) {
+      stops.emplace_back(*vm);
+      prolong_stop(host, *vm);
+    }
+    constexpr Duration kBeforeStopsLapse = kLongestStop - 500ms;
+    host.lock.wait_until([&] { return std::ranges::all_of(vms, &Vm::inert); }, kBeforeStopsLapse);
     for (const auto& vm : vms) {
       ASSIGN_OR_RETURN(const std::shared_ptr<Vm> still, host.idle(vm->name()));
       if (still != vm) return error(Code::kAborted, "VM {} has left {}", vm->name(), host.name());
+      if (vm->alive() && vm->execution().run_state() == Execution::RunState::kRunning)
+        return error(Code::kAborted, "VM {} has run on while its agent stood still", vm->name());
       if (!vm->inert()) {
         return error(Code::kFailedPrecondition, "VM {} does not stop: its process is frozen",
                      vm->name());

@@ -18,7 +18,7 @@ With a round trip of 490 ms and no fault, a client of a post-copy waited 5.3 s (
 On a short path it also asks for no lease that would run beyond 800 ms of that wait, so the source runs the guest by 900 ms even if no news reaches it. Only shorter leases are asked for, so P3 is not touched.
 A path counts as short if its round trip seems to be under 20 ms. A guest rests at home until the destination has heard of its return ([bug-stall-figure.md](bug-stall-figure.md)).
 
-**Tests.** `Trickle.*`. In 48 simulated trickles of 0.1 to 1.2 Mbit/s the longest wait was 943 ms, and in seed 738012 it was 1.9 s. With real processes the case [still fails now and then](open.md#a-vm-is-silent-for-too-long-or-a-group-is-parted).
+**Tests.** `Trickle.*`. In 48 simulated trickles of 0.1 to 1.2 Mbit/s the longest wait was 943 ms, and in seed 738012 it was 1.9 s. With real processes the case still failed now and then, for [further causes](bug-slow-link-ends-loans.md#the-waits).
 
 **Cost.** On a path of 5 to 20 ms, a lease lasts at most 700 ms, where it could last up to 1 s. All guests of a drain share a lease, so behind a queue one guest's late reply can send the others home too.
 Drains on links that their guests' checkpoints overload can take longer. A post-copy of 37 guests at 1.9 Mbit/s (range seed 21) took 27 s where it took 6 s, and the other modes take 35 s as before.

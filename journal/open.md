@@ -26,17 +26,11 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
-1. **On a link that is slow from the start, a lent VM's client waits for over 1 s** on a path of 1 ms, since the hosts never see that path empty and take it for a long one ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
-   The test is `Trickle.NorOnALinkThatIsSlowFromTheStart`.
-   With real processes that also happens now and then **on a link that falls to a trickle later** (`endings:lease_grows_on_a_trickling_link`). With a way back of 160 kbit/s, an independent check on a busy machine saw silences of 1.02 to 1.45 s in 4 runs of 12.
-   The worst run ended with a round trip of 81 ms, so it may have the same cause. That of the other three is not known, and the simulator does not show them, so they have no test of their own.
-1. **The end of a loan breaks requests while the hosts hear each other late,** that is, once queues make a round trip longer than a lease ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md)).
-   The test is `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`.
 
 ### A drain ends that should go on
 
-1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. The cause is not known
-   ([bug-narrow-paths.md](bug-narrow-paths.md)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
+1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
+   ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
 
 ### An agent or a host is burdened
 

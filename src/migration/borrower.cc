@@ -32,8 +32,26 @@ void Borrower::hear(const wire::Heartbeat& heartbeat) {
   max_stall_ = max_stall_of(heartbeat);
   credit_.set_max_stall(max_stall_);
   credit_.set_path(heartbeat.return_pages_per_s(), destination_.round_trip());
+  follow_clock(heartbeat);
+  const Instant now = destination_.now();
+  for (const GuestIndex guest : lent_) {
+    Guest& state = guests_[guest];
+    if (now - destination_.unanswered_for() > state.handed_at)
+      state.known_by = std::min(state.known_by, now);
+  }
   padding_left_ = padding_asked_ = heartbeat.padding_pages();
   if (padding_left_ > 0) destination_.wake(Duty::kSendBulk);
+}
+
+// It was sent after the one that it answers, and before it came. The empty path at the start shows
+// the offset closely, and no queue can spoil that.
+void Borrower::follow_clock(const wire::Heartbeat& heartbeat) {
+  const auto tame = [](int64_t ns) { return Duration(std::clamp<int64_t>(ns, 0, 1LL << 61)); };
+  const Instant sent{tame(heartbeat.sent_ns())};
+  const Instant earliest{tame(heartbeat.echo_ns()) + tame(heartbeat.held_ns())};
+  const Duration most = destination_.now() - sent;
+  clock_offset_ = std::min(std::max(clock_offset_.value_or(most), earliest - sent), most);
+  heartbeat_sent_at_ = sent + *clock_offset_;
 }
 
 void Borrower::tick(wire::Heartbeat& heartbeat) {
@@ -312,13 +330,19 @@ bool Borrower::hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t numbe
   return true;
 }
 
+void Borrower::hear_late_receipt(GuestIndex guest, uint64_t number) {
+  std::optional<std::vector<uint64_t>>& unsettled = guests_[guest].unsettled;
+  if (!unsettled) return;
+  const size_t applied = std::erase_if(*unsettled, [&](uint64_t each) { return each <= number; });
+  Output& output = group_[guest]->output();
+  for (size_t i = 0; i < applied; ++i) output.release();
+}
+
 void Borrower::settle_replies(GuestIndex guest) {
   Guest& state = guests_[guest];
   if (!state.unsettled || !state.last_receipt) return;
   Output& output = group_[guest]->output();
-  for (const uint64_t number : *state.unsettled) {
-    if (number <= *state.last_receipt) output.release();
-  }
+  hear_late_receipt(guest, *state.last_receipt);
   state.unsettled.reset();
   output.retract(importer_.home_of(guest));
 }
@@ -340,11 +364,9 @@ std::optional<Instant> Borrower::waiting_since(GuestIndex guest) const {
 Instant Borrower::client_waiting_since(GuestIndex guest) const {
   const Guest& state = guests_[guest];
   const Instant since = state.waits.oldest().value_or(kNever);
-  const Duration news_takes =
-      std::max(destination_.latest_round_trip(), destination_.unanswered_for()) + kLeaseSlack / 2;
   const bool sent_on = !state.waits.has_replied() &&
-                       std::min(since, destination_.now()) < state.handed_at + news_takes;
-  return sent_on ? std::min(since, state.handed_at) : since;
+                       std::min(since, destination_.now()) - kLeaseSlack / 2 < state.known_by;
+  return sent_on ? std::min(since, state.left_at) : since;
 }
 
 void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
@@ -352,6 +374,8 @@ void Borrower::note_handover(GuestIndex guest, uint32_t loan) {
   abandon_replies(guest);
   state.last_loan = loan;
   state.handed_at = destination_.now();
+  state.left_at = std::min(heartbeat_sent_at_, state.handed_at);
+  state.known_by = kNever;
   state.last_receipt.reset();
   if (state.turn_away_at <= destination_.now()) note_sent_home(guest);
   state.runs_until = state.waits.lingering_since().value_or(destination_.now());

@@ -57,7 +57,10 @@ class Borrower {
   // The source's last receipt says which. Those leave, and the other requests are sent home, where
   // they have left no trace. It may come before the rollback. False if it is for another loan.
   bool hear_last_receipt(GuestIndex guest, uint32_t loan, uint64_t number);
-  // Without it nobody can tell whether they were executed, so their connections are closed.
+  // An ordinary receipt that comes after the rollback still lets its replies go.
+  void hear_late_receipt(GuestIndex guest, uint64_t number);
+  // Without a last receipt nobody can tell whether they were executed, so their connections are
+  // closed.
   void abandon_replies(GuestIndex guest);
   // The pages in which it then differs from the source's copy, or may.
   const std::vector<PageNumber>& rolled_back(GuestIndex guest) const {
@@ -74,6 +77,7 @@ class Borrower {
   void note_handover(GuestIndex guest, uint32_t loan);
   // As in Execution::set_lease.
   void note_lease(GuestIndex guest, Instant until, Instant turn_away_at);
+  Instant turn_away_at(GuestIndex guest) const { return guests_[guest].turn_away_at; }
   void note_stop(GuestIndex guest);
   void note_death(GuestIndex guest);
   void note_residence(GuestIndex guest);
@@ -115,7 +119,9 @@ class Borrower {
     Instant checkpointed_at{};
     std::vector<PageNumber> rolled_back;
     uint32_t last_loan = 0;
+    Instant left_at{};  // When its handover was sent, at the earliest.
     Instant handed_at{};
+    Instant known_by{};  // When the source answered a heartbeat that followed the news of that.
     std::optional<uint64_t> last_receipt;  // Of that loan.
     // From a rollback until its replies are dealt with: the checkpoints that had no receipt.
     std::optional<std::vector<uint64_t>> unsettled;
@@ -134,6 +140,7 @@ class Borrower {
   void queue_if_due(GuestIndex guest);
   bool needs_checkpoint(GuestIndex guest) const;
   void end_pause(GuestIndex guest);
+  void follow_clock(const wire::Heartbeat& heartbeat);
   void settle_replies(GuestIndex guest);
   void watch_clients(GuestIndex guest);
   void set_polled(bool polled);
@@ -152,6 +159,9 @@ class Borrower {
   PerGuest<Guest> guests_;
   std::vector<GuestIndex> lent_;
   std::list<GuestIndex> line_;
+
+  std::optional<Duration> clock_offset_;  // This clock less the source's.
+  Instant heartbeat_sent_at_ = kNever;    // The source's last.
 
   uint32_t padding_asked_ = 0;
   uint32_t padding_left_ = 0;

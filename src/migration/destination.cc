@@ -60,6 +60,7 @@ Status Destination::handle(Lane, const Message& message) {
   for (const wire::Applied::Checkpoint& receipt : header.applied().checkpoints()) {
     ASSIGN_OR_RETURN(const GuestIndex guest, group().check(receipt.guest()));
     tell(Applied{guest, receipt.number()});
+    borrower_->hear_late_receipt(guest, receipt.number());
   }
   borrower_->share_credit();
   return header.applied().has_last() ? on_last_receipt(header.applied().last()) : ok();
@@ -122,6 +123,7 @@ bool Destination::consider_offer() {
   }();
   if (at_end(protocol_.state().copy)) return true;
   if (admitted.ok()) {
+    tick();  // The source answers this heartbeat before its copy fills the path.
     accept.set_retries_rounds(true);
     accept.set_retries_groups(true);
     *send().mutable_accept() = accept_.emplace(std::move(accept));
@@ -182,6 +184,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   release_list();
   report_overdue();
   send_home_those_due();
+  keep_clients();
   abandon_replies_due();
   if (beats()) tally(*heartbeat.mutable_tally());  // It tells each piece of news only once.
   may_renew_ |= beats();
@@ -405,6 +408,32 @@ Instant Destination::patient_until(Instant lapse) const {
   return link_up() ? std::max(lapse, now() - unanswered_for() + lease() + kLapseGrace) : lapse;
 }
 
+// So will one that is only heard, however late. But the link may have been cut behind what is
+// heard, so that is waited for only as long as P4 lets a client wait.
+Instant Destination::hopeful_until(GuestIndex guest) const {
+  if (!link_up() || destination_loan::stays(protocol_.loan(guest))) return {};
+  const Duration longest = may_be_nearby() ? kLongestWaitNearby + kLeaseSlack : 3 * kLongestLease;
+  const Instant since = std::min(now(), borrower_->client_waiting_since(guest));
+  return std::min(heard_at() + kShortestLease, since + longest);
+}
+
+// Of guests whose leases are over, and which are about to turn their clients away.
+void Destination::keep_clients() {
+  if (!borrower_) return;
+  for (const GuestIndex guest : group().indexes()) {
+    const Instant due_at = borrower_->turn_away_at(guest);
+    if (due_at <= now() || due_at > now() + kLeaseSlack) continue;
+    const auto unsettled = unsettled_.find(guest);
+    if (unsettled == unsettled_.end() && is<destination_loan::Arriving>(protocol_.loan(guest)))
+      continue;
+    const Instant turn_away_at = hopeful_until(guest);
+    if (turn_away_at <= due_at) continue;
+    group()[guest]->execution().set_lease(Instant{}, turn_away_at);
+    borrower_->note_lease(guest, Instant{}, turn_away_at);
+    if (unsettled != unsettled_.end()) unsettled->second.turn_away_at = turn_away_at;
+  }
+}
+
 void Destination::guest_signalled(Vm& vm) {
   const GuestIndex guest = index_of(vm);
   if (stopping_.contains(guest)) watch_guests();
@@ -512,7 +541,8 @@ void Destination::carry_out(Borrow borrow) {
 }
 
 void Destination::carry_out(SetLease lease) {
-  const Instant turn_away_at = patient_until(lease.turn_away_at);
+  const Instant turn_away_at =
+      std::max(patient_until(lease.turn_away_at), hopeful_until(lease.guest));
   group()[lease.guest]->execution().set_lease(lease.until, turn_away_at);
   borrower_->note_lease(lease.guest, lease.until, turn_away_at);
 }
@@ -547,7 +577,8 @@ void Destination::carry_out(RollBack roll_back) {
   // By then a source that is cut off is running the guest, and to hold its clients only stalls
   // them.
   const Instant turn_away_at =
-      patient_until(protocol_.state().facts.lease_end + kLapseGrace) - kLeaseSlack / 2;
+      std::max(patient_until(protocol_.state().facts.lease_end + kLapseGrace) - kLeaseSlack / 2,
+               hopeful_until(roll_back.guest));
   vm.execution().set_lease(Instant{}, turn_away_at);
   borrower_->note_departure(roll_back.guest, turn_away_at);
   if (vm.output().redirected()) borrower_->note_sent_home(roll_back.guest);

@@ -105,6 +105,8 @@ class Destination final : public Participant, public Reclaimable {
   void send_home_those_due();
   void abandon_replies_due();
   Instant patient_until(Instant lapse) const;
+  Instant hopeful_until(GuestIndex guest) const;
+  void keep_clients();
   void tally(wire::Tally& tally);
 
   void carry_out(const protocol::Send& sent);

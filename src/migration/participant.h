@@ -107,8 +107,8 @@ class Participant : public GuestObserver {
   virtual void on_new_link() {}
   virtual Duration lease_wanted() const { return lease(); }
 
-  // P4 allows a silence of only a second if the path's round trip is under 5 ms. No heartbeat may
-  // have seen that, since the copy's own messages are ahead of each.
+  // P4 allows a silence of only a second if the path's round trip is under 5 ms. A busy host, or
+  // the copy of an earlier release, may have kept every heartbeat from seeing that.
   bool may_be_nearby() const { return round_trip() < 20ms; }
   Duration longest_lease() const {
     return lease_for(may_be_nearby() ? std::min<Duration>(round_trip(), 5ms) : round_trip(),

@@ -138,6 +138,7 @@ Status Source::on_accept(const wire::Accept& accept) {
   tell(Admitted{accept.retries_groups()   ? Retries::kGroupsToo
                 : accept.retries_rounds() ? Retries::kRounds
                                           : Retries::kNone});
+  tick();  // The copy waits for a heartbeat.
   return ok();
 }
 
@@ -166,11 +167,17 @@ Status Source::on_resumed(const wire::Resumed& resumed) {
 }
 
 bool Source::produce_more(Lane lane, Message& message) {
+  if (lane == Lane::kControl && sounding_ == Sounding::kQueued) {
+    sounding_ = Sounding::kSent;
+    wake(Duty::kSendBulk);
+  }
+  if (sounding_ != Sounding::kSent) return false;
   if (lane == Lane::kBulk) hand_over_due();
   return exporter_.produce(lane, message);
 }
 
 void Source::on_tick(wire::Heartbeat& heartbeat) {
+  if (sounding_ == Sounding::kDue && admitted() && beats()) sounding_ = Sounding::kQueued;
   const bool waiting = report_.waits_for_etcd() || !report_.delay_of_destination().empty();
   exporter_.set_waiting(waiting);
   exporter_.harvest(lender_.staging());

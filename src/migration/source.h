@@ -105,6 +105,11 @@ class Source final : public Participant {
   uint32_t guests_booted_ = 0;        // On the destination, while it builds.
   bool peer_lacks_registry_ = false;  // As it last said.
 
+  // Leases go by the round trip of the empty path, which a slow link never shows again once the
+  // copy has begun. So the copy lets the first heartbeat after the Accept go ahead of it.
+  enum class Sounding { kDue, kQueued, kSent };
+  Sounding sounding_ = Sounding::kDue;
+
   // For guests that stand still without a loan.
   std::optional<uint64_t> peers_sweeps_;  // An earlier release does not tell of its audit.
   Instant advanced_at_{};  // The last handover, landing of pages, or step of either audit.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -30,10 +29,8 @@ double worst_wait_ms(double there_mbit) {
 
 TEST(Trickle, KeepsNoClientWaitingForOverASecond) { EXPECT_LT(worst_wait_ms(30), 1000); }
 
-// A known defect: see journal/open.md.
 TEST(Trickle, NorOnALinkThatIsSlowFromTheStart) {
-  const double worst_ms = std::max(worst_wait_ms(4), worst_wait_ms(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_ms, 1000), "worst_ms");
+  EXPECT_LT(std::max(worst_wait_ms(4), worst_wait_ms(2)), 1000);
 }
 
 // Its 173 guests write over three times what the link carries, and the round trip is 492 ms.

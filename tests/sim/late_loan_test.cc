@@ -1,7 +1,5 @@
 // A loan that ends while the link works breaks no request. Each is answered, or sent home.
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -56,6 +54,17 @@ class HeldReply : public Stage {
     ASSERT_TRUE(writer.write(1, kPatience));
   }
 
+  void grow_queues_to(Duration longest) {
+    for (Duration delay = usual; delay < longest; delay += 10ms) {
+      there.latency = back.latency = delay;
+      world.scheduler.sleep(2ms);
+    }
+  }
+  void empty_queues() { there.latency = back.latency = usual; }
+
+  Wire& there = world.network.wire(source.name(), destination.name());
+  Wire& back = world.network.wire(destination.name(), source.name());
+  const Duration usual = there.latency;
   const Names vms = make_guests(1, 0.5);
   Client writer = client(vms[0]);
 };
@@ -115,18 +124,21 @@ TEST_F(HeldReply, LosesItsConnectionIfNoReceiptComes) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
-// A known defect: see journal/open.md. Every message arrives, but behind a queue on each way.
+// Every message arrives, but behind a queue on each way.
 TEST_F(HeldReply, KeepsItsConnectionWhileTheHostsHearEachOtherLate) {
-  Wire& there = world.network.wire(source.name(), destination.name());
-  Wire& back = world.network.wire(destination.name(), source.name());
-  const Duration usual = there.latency;
-  for (Duration delay = usual; delay < 450ms; delay += 10ms) {
-    there.latency = back.latency = delay;
-    world.scheduler.sleep(2ms);
-  }
-  const bool answered = writer.write(1, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
-  there.latency = back.latency = usual;
+  grow_queues_to(450ms);
+  EXPECT_TRUE(writer.write(1, 5s));
+  empty_queues();
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+}
+
+// Until it is too late, the destination cannot tell this from a link that was cut.
+TEST_F(HeldReply, ButNotForOverASecond) {
+  grow_queues_to(1200ms);
+  const Time asked_at = world.scheduler.now();
+  EXPECT_FALSE(writer.write(1, 5s));
+  EXPECT_LT(world.scheduler.now() - asked_at, 1s);
+  empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 

@@ -25,3 +25,9 @@ The control block has a new field, in which zero means no end, and an offer says
 
 An independent tester of the core found this. A cancel put the source's copies in quarantine, and the destination then came back and ran the VMs. The source killed its copies, so their addresses closed within the minute that is promised.
 A copy in quarantine that redirects is now retired like any other that has moved. `Words.AnOldAddressRedirectsForAMinuteAfterItsQuarantineHasEnded` fails without that. It costs a small process for 75 s more.
+
+## A destination named the source's address for ever
+
+We found this by reading, and the simulator showed it. An arriving copy sends its clients home, and did so without end. If its agent was frozen or cut off, and the copy had leave or a `--resume-within` of over ten minutes,
+that address could meanwhile have gone to another VM. The redirection now ends eight minutes after the source last answered, as the source's own does, and is renewed every second.
+The test is `Stopped.ADestinationNamesTheSourceWhileItHearsItButNotUntilAnotherVmCanHaveTheAddress`. After that time a client that knows only the destination's address gets no answer there.

@@ -184,6 +184,7 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
   release_list();
   report_overdue();
   send_home_those_due();
+  renew_redirections();
   keep_clients();
   abandon_replies_due();
   if (beats()) tally(*heartbeat.mutable_tally());  // It tells each piece of news only once.
@@ -596,8 +597,23 @@ void Destination::hold_still(GuestIndex guest) {
 }
 
 void Destination::send_clients_home(GuestIndex guest) {
-  group()[guest]->output().redirect(importer_->home_of(guest), kNever);
+  name_home(guest);
   if (borrower_) borrower_->note_sent_home(guest);
+}
+
+// Once the source no longer answers, the guest may leave it, and its address go to another VM.
+void Destination::name_home(GuestIndex guest) {
+  const Instant answered_at = now() - unanswered_for();
+  group()[guest]->output().redirect(importer_->home_of(guest), answered_at + kLongestRedirect);
+}
+
+void Destination::renew_redirections() {
+  if (!borrower_ || now() - redirections_renewed_at_ < 1s) return;
+  redirections_renewed_at_ = now();
+  for (const GuestIndex guest : group().indexes()) {
+    if (!destination_loan::at_end(protocol_.loan(guest)) && group()[guest]->output().redirected())
+      name_home(guest);
+  }
 }
 
 void Destination::carry_out(SetExpiry expiry) {

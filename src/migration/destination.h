@@ -136,6 +136,8 @@ class Destination final : public Participant, public Reclaimable {
   }
   void hold_still(GuestIndex guest);
   void send_clients_home(GuestIndex guest);
+  void name_home(GuestIndex guest);
+  void renew_redirections();
   void let_go(GuestIndex guest);
 
   const Ticket ticket_;
@@ -143,6 +145,7 @@ class Destination final : public Participant, public Reclaimable {
   std::optional<Importer> importer_;  // From the offer on.
   std::optional<Borrower> borrower_;  // From the admission on.
   Instant offered_at_{};
+  Instant redirections_renewed_at_{};
   uint64_t table_entries_ = 0;
   std::set<GuestIndex> stopping_;              // Paused or destroyed, but perhaps still executing.
   std::map<GuestIndex, Vm::Stop> held_still_;  // From the end of one loan to the next.

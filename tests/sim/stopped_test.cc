@@ -1,5 +1,6 @@
 // Agents and guests' processes that stand still during a loan.
 
+#include "base/testing.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -177,6 +178,32 @@ TEST_F(Stopped, AfterLeaveItNamesItForLongerThanAMinuteButNotUntilAnotherVmCanHa
   EXPECT_FALSE(asker.read(1, 1s));
   EXPECT_EQ(asker.redirects(), 0);
   world.scheduler.thaw(source.agent().process());
+}
+
+TEST_F(Stopped, ADestinationNamesTheSourceWhileItHearsItButNotUntilAnotherVmCanHaveTheAddress) {
+  options.set_resume_within_ms(1h / 1ms);
+  held = bulk_frames;
+  start(vms, Options::PRECOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  ++etcd_cuts(source);  // The migration waits for it, however long that takes.
+  release();
+  const auto is_sent_home = [&] {
+    Client asker(world, vms[0]);
+    asker.connect([&](const Copy& copy) { return &copy.machine() == &destination; });
+    asker.read(1, 1s);
+    return asker.redirects() > 0;
+  };
+  world.scheduler.sleep(9min);
+  EXPECT_TRUE(is_sent_home());
+  ++destination.agent().process().freezes;
+  world.scheduler.sleep(2min);
+  EXPECT_TRUE(is_sent_home());
+  --etcd_cuts(source);
+  must(cancel(*move));
+  world.scheduler.sleep(7min);
+  EXPECT_FALSE(is_sent_home());
+  world.scheduler.thaw(destination.agent().process());
+  finish();
 }
 
 }  // namespace

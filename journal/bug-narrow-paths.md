@@ -12,6 +12,17 @@ The longer the answers take beyond the path's round trip, the fewer heartbeats a
 
 **The cost.** `Heartbeat` has a new field, which an earlier version neither sets nor reads, so with such a peer a long offer loses the link as before. On a path with a queue, news that goes with heartbeats is up to a quarter of a second older.
 
-**Still open.** An independent tester of the commit found that a way back of 30 kbit/s still loses its link. The bulk streams' acknowledgements may fill it by themselves, but we have not shown that.
-The simulator has no such acknowledgements, and yet a drain with 50 Mbit/s there and 30 kbit/s back aborts in it for the same reason, so they are not the only cause.
-`test_a_way_back_of_twenty_kilobits_does_not_lose_the_link` is expected to fail.
+## Still open
+
+An independent tester of the commit found that a way back of 30 kbit/s still loses its link. `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link` is expected to fail.
+
+We narrowed the way back at different moments of real drains, with a deep queue, and watched that queue and each connection's counters. Heartbeats and acknowledgements are not the cause:
+a pre-copy that was narrowed to 20 kbit/s in mid-copy kept its link for the 12 s that we watched, with a queue of under a second. There are three causes, and each has lost a link, or kept one from coming back.
+
+- **The handshakes.** Each of at least four streams gets 1.5 KB from the destination, and the dial took 2.9 s in all at 20 kbit/s. The destination counts its 3 s of silence from the first stream, and the source says nothing until it has the last.
+- **Pages on the way back.** If the VMs write, the source asks for padding to measure that way, even in a pre-copy. TCP sends 14 KB of it at once, and every heartbeat then waits for 4 to 6 s. This is what the simulator shows too. Checkpoints would do the same.
+  At 30 kbit/s a drain of VMs that wrote lost its link after 8 s, and one of VMs that did not still had it after 11 s.
+- **The calls for a new link.** A link whose acknowledgements are 400 ms late can seem cut off, and the source then dials again. Each stream repeats its call every 50 ms, and the answers to those took over 100 kbit/s. So the queue grows for as long as the source dials, and the link never comes back.
+
+A fix needs all three changed: a dial that is given time for as long as bytes come, a way back that has no more in flight than it has lately carried in a second, and calls that are repeated more slowly.
+The second slows the first checkpoints on a long path, and the third the end of every cut, so they have to be measured on a quiet machine. We have not tried them.

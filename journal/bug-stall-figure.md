@@ -60,3 +60,8 @@ A test of our own found it, while we mended another bug.
 **How it showed.** `Stall.BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds` failed once [heartbeats were paced](bug-narrow-paths.md), since the lease then outlasted both of its freezes. The figure left out a freeze of 800 ms.
 
 **Cause and fix.** Unless a request had come meanwhile, the destination counted only the time after the lease. It now counts any time of over 200 ms for which its agent has stood still, since no reply can leave then. This changes only the report.
+
+## It is missing after some freezes
+
+We froze either agent for 0.3 to 8 s at seven moments of a drain, in 210 simulated drains. The figure was missing in 14, all of which committed, and had the freeze between the leave and the word.
+In each the source had learnt from etcd that the VM had moved, and not from the word over the link. That is the case above, in which nobody has told it when the VM began to run, so we changed nothing.

@@ -202,7 +202,7 @@ def test_no_guest_waits_for_a_way_back_that_falls_to_a_trickle(rig, request, mod
         drain.finish()
 
 
-@known_defect("the cause is not known")
+@known_defect("handshakes, padding and new calls each fill it for seconds")
 @pytest.mark.parametrize("mode", ["precopy"])
 def test_a_way_back_of_twenty_kilobits_does_not_lose_the_link(drain):
     """It is lost within some 5 s."""

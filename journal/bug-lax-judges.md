@@ -22,3 +22,5 @@ while the drain makes up for it. The planted bug `long-patience` adds ten second
   `GivingWay.AResidentWaitsForAListThatAStoppedGuestHoldsBackUntilTheLinkIsLost` plays that.
 
 **Cost.** There is none outside the tests.
+
+Seed 443 once had the judge object to a leave that was sound: etcd had come back and taken the source's write since the judge's last patrol. It now looks again as the leave is sent.

@@ -21,6 +21,7 @@ constexpr Duration kFreeWithin = 10s;
 constexpr Duration kGiveWayWithin = 500ms;
 constexpr Duration kNoticeWithin = 100ms;
 constexpr Duration kFreshAnswer = 500ms;
+constexpr const char* kEtcdWasAway = "etcd has been away";
 constexpr Duration kLeaveDoubtWithin = 2s;  // A call to etcd may have to time out first.
 
 uint64_t real_frames(const Arena& arena) {
@@ -162,7 +163,13 @@ void Deadlines::sent(const Crossing& crossing) {
            .second)
     return;
   watches_.erase(crossing.migration + " stalls");  // P10 counts up to here, and P4 from here.
-  if (ban != bans_on_leave_.end() && !relinked_.contains(crossing.migration))
+  if (ban == bans_on_leave_.end() || relinked_.contains(crossing.migration)) return;
+  // Since the last patrol, etcd may have come back and taken the write.
+  const auto has_etcd = [&](const Move& move) {
+    return move.id == ban->first && world_.etcd.trouble(move.source->name()).cuts == 0;
+  };
+  if (std::string_view(ban->second) != kEtcdWasAway ||
+      std::ranges::none_of(world_.oracle.moves(), has_etcd))
     world_.chronicle.violation("P4: {} gives leave, though {}", ban->first, ban->second);
 }
 
@@ -184,7 +191,7 @@ void Deadlines::watch_move(const Move& move) {
     bans_on_leave_[move.id] = "it has timed out or been cancelled";
   if (world_.etcd.trouble(move.source->name()).cuts > 0 &&
       has_lasted(move.id + " is without etcd", kFreshAnswer)) {
-    bans_on_leave_[move.id] = "etcd has been away";
+    bans_on_leave_.try_emplace(move.id, kEtcdWasAway);
     const auto waits = [&](const Move::Member& each) {
       return move.ran_on_loan.contains(each.life);
     };

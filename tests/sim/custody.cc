@@ -32,6 +32,7 @@ void Custody::copy_launched(Copy& copy) {
       std::ranges::find(kept, copy.name(), [](const Holding* each) { return each->copy->name(); });
   if (same_memory != kept.end()) {
     (*same_memory)->copy = &copy;
+    (*same_memory)->relaunched = true;
   } else if (!copy.is(Standing::kGone)) {
     kept.push_back(&life.holdings.emplace_back(Holding{&copy, &copy.machine().agent().process()}));
   }
@@ -41,11 +42,13 @@ void Custody::agent_adopts(const Copy& copy) {
   if (Holding* const holding = find(copy)) holding->agent = &copy.machine().agent().process();
 }
 
-// A lent copy was not executing, so its memory is whole for as long as an agent holds it.
+// A lent copy was not executing, so its memory is whole for as long as an agent holds it. Nor was
+// one whose new process had yet to boot.
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
   if (holding == nullptr) return;
-  if (holding->standing != Standing::kLent || copy.metadata().runs_ahead)
+  const bool unbooted = holding->relaunched && !copy.control().booted;
+  if (!unbooted && (holding->standing != Standing::kLent || copy.metadata().runs_ahead))
     holding->until = world_.scheduler.now();
   if (holding->agent->dead) drop(*holding);
 }

@@ -36,4 +36,5 @@ A closed connection with any unsent reply then held nobody up, although its repl
 
 Now only a reply that could have left counts against a connection. If a write does overtake one that such a client has left behind, the rest of that client's requests are dropped, so the rule has no exception.
 `Guest.ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly` and `Guest.ALeftoverThatHasBeenOvertakenIsNeverExecuted` fail without that.
-The cost is that a client which closes its sending side, and then does not read, may get no reply to its last requests if another writes to one of their pages. They have not been executed.
+The cost is that a client which closes its sending side, and then takes no reply for half a second, may get none to its last requests if another writes to one of their pages. They have not been executed.
+At first that befell a client that read at full speed too, as the tester of this fix found. Such a client now keeps its place, and the other's write waits (`Guest.NorIsOneOvertakenWhoseClientIsStillReading`).

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "hypervisor/simulated/guest/commands.h"
 #include "hypervisor/simulated/guest/request_parser.h"
@@ -50,6 +51,8 @@ class Connection {
   void abandon();
   // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
   void retract(uint64_t kept, std::string_view instead);
+  // Whether any bytes have left since the last call.
+  bool has_sent_more() { return std::exchange(sent_more_, false); }
   size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
@@ -74,6 +77,7 @@ class Connection {
 
   std::list<Batch> output_;
   size_t unsent_bytes_ = 0;
+  bool sent_more_ = false;
   uint64_t acknowledged_ = 0;
 };
 

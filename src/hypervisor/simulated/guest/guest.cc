@@ -18,6 +18,9 @@ constexpr int kRequestsPerBatch = 64;
 constexpr size_t kMaxUnsentBytesEach = 8 * kMiB;
 constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 
+// For so long, others wait for the leftovers of a client that takes none of its replies.
+constexpr Duration kReaderPatience = 500ms;
+
 // This outlasts any lease, so that clients are sent home before they find the port closed.
 constexpr Duration kOutliveAgentBy = 3s;
 
@@ -112,6 +115,7 @@ void Guest::note_arrivals() {
   for (auto& [id, client] : clients_) {
     if (client.connection.request() != nullptr)
       client.waits_since = std::min(client.waits_since, runs_);
+    if (client.connection.has_sent_more()) client.reading_until = now_ + kReaderPatience;
     if (client.connection.hung_up()) client.hung_up_in = std::min(client.hung_up_in, runs_);
   }
 }
@@ -236,8 +240,9 @@ void Guest::answer_requests(Answer answer) {
   std::array<Client::Place, kClientPages> leftovers;  // The earliest for each page.
   leftovers.fill(Client::last_in(Client::kNotYet));
   for (auto& [id, client] : clients_) {
-    if (!has_room(client.connection, unsent) && !client.connection.output().empty()) {
-      if (client.connection.hung_up()) deaf.push_back(&client);
+    if (client.connection.hung_up() && !has_room(client.connection, unsent) &&
+        !client.connection.output().empty() && has_come(client.reading_until)) {
+      deaf.push_back(&client);
       continue;
     }
     if (client.connection.request() != nullptr) line.push_back(&client);

@@ -72,6 +72,7 @@ class Guest {
     uint64_t serial = 0;
     uint64_t waits_since = kNotYet;  // The run() that first saw its present request.
     uint64_t hung_up_in = kNotYet;
+    Instant reading_until{};  // Unless it takes more of its replies.
   };
 
   Guest(const GuestRegion& region, const Arena& arena, const WorkloadSpec& spec, Endpoint address);

@@ -380,6 +380,26 @@ TEST(Guest, ALeftoverThatHasBeenOvertakenIsNeverExecuted) {
   EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
 }
 
+TEST(Guest, NorIsOneOvertakenWhoseClientIsStillReading) {
+  for (const bool reads_on : {true, false}) {
+    Rig rig(kIdle);
+    rig.start();
+    std::string reads;
+    for (int i = 0; i < 3000; ++i) reads += "GET 1\r\n";
+    rig.send(reads + "SET 0 old\r\nSET 2 end\r\n", 1);
+    Connection& reader = rig.guest->connection(1);
+    reader.end_input();
+    rig.run_for(0s);
+    reader.sent(1);
+    EXPECT_EQ(rig.ask("SET 0 new"), "");
+    while (reads_on && !rig.take_output(1).empty()) rig.run_for(100ms);
+    rig.run_for(1s);
+    EXPECT_EQ(rig.take_output(), "+OK\r\n");
+    EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
+    EXPECT_EQ(rig.ask("GETRANGE 2 0 2") == "$3\r\nend\r\n", reads_on);
+  }
+}
+
 TEST(Guest, ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly) {
   Rig rig(kIdle);
   rig.start();

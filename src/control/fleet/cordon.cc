@@ -14,6 +14,20 @@ using api::RollHost;
 
 constexpr const char* kForRoll = ", for roll ";
 
+bool is_only_a_rolls(const std::string& cordon) {
+  return cordon.find(kForRoll) != std::string::npos && cordon.find('\n') == std::string::npos;
+}
+
+bool begins(const RollHost& before, const RollHost& after) {
+  return after.step() == RollHost::DRAINING && before.step() != RollHost::DRAINING;
+}
+
+bool is_serviced(const RollHost& before, const RollHost& after) {
+  return before.step() == RollHost::RETURNING && after.step() == RollHost::DONE;
+}
+
+}  // namespace
+
 // A hook that nobody saw end may still run. Once its roll is cancelled, it is the operator's care.
 bool holds(const api::Roll& roll, const RollHost& host) {
   if (!host.cordoned()) return false;
@@ -21,14 +35,8 @@ bool holds(const api::Roll& roll, const RollHost& host) {
          (host.step() == RollHost::INTERRUPTED && roll.state() < api::Roll::CANCELLED);
 }
 
-bool is_only_a_rolls(const std::string& cordon) {
-  return cordon.find(kForRoll) != std::string::npos && cordon.find('\n') == std::string::npos;
-}
-
-}  // namespace
-
-bool begins(const RollHost& before, const RollHost& after) {
-  return after.step() == RollHost::DRAINING && before.step() != RollHost::DRAINING;
+bool depends_on_cordon(const RollHost& before, const RollHost& after) {
+  return begins(before, after) || is_serviced(before, after);
 }
 
 std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Roll& after, int host,
@@ -47,10 +55,17 @@ std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Ro
   if (begins(was, is) && !cordons.value_of(cordon).starts_with(keys::kBy)) {
     parts.push_back({{Condition::not_written_since(KeyRange::only(cordon), cordons.revision)},
                      {{cordon, ours}}});
+  } else if (is_serviced(was, is) && is_only_a_rolls(cordons.value_of(cordon))) {
+    parts.push_back({{Condition::equals(cordon, cordons.value_of(cordon))}, {{cordon, keys::kNo}}});
   } else if (was.cordoned() && !is.cordoned()) {
     parts.push_back({{Condition::equals(cordon, ours)}, {{cordon, keys::kNo}}});
   }
   return parts;
+}
+
+bool has_only_a_rolls_cordon(const api::Host& host) {
+  return host.state() == api::Host::CORDONED && host.cordon_reason().empty() &&
+         is_only_a_rolls(host.cordoned_by());
 }
 
 Status check_held(Store& store, const std::string& host, const std::string& roll) {

@@ -3,8 +3,9 @@
 // Whose a host's cordon is. Agents go by the key `cordoned`, whoever wrote it.
 //
 // A roll writes that key, in its own name, only for a host that has no cordon, and lifts only a
-// cordon that is still in its name. So it never lifts an operator's. While it has the host in hand
-// it also has the key `held`, and then nobody can lift the cordon, whoever's that is.
+// cordon that is still in its name, or an earlier roll's once it has serviced the host. So it never
+// lifts an operator's. While it has the host in hand it also has the key `held`, and then nobody
+// can lift the cordon, whoever's that is, and no other roll can begin with the host.
 
 #include <string>
 
@@ -13,11 +14,17 @@
 
 namespace caravan {
 
+// Whether the roll has that host of its own in hand.
+bool holds(const api::Roll& roll, const api::RollHost& host);
+
 // What must be written with a change of a host's step. `cordons` has the host's key `cordoned` if
-// it `begins` a drain.
-bool begins(const api::RollHost& before, const api::RollHost& after);
+// the change `depends_on_cordon`.
+bool depends_on_cordon(const api::RollHost& before, const api::RollHost& after);
 std::vector<Transaction> change_of_cordon(const api::Roll& before, const api::Roll& after, int host,
                                           const Snapshot& cordons);
+
+// Whether a roll that services the host will lift its cordon.
+bool has_only_a_rolls_cordon(const api::Host& host);
 
 // FAILED_PRECONDITION unless the roll's hold on the host is in etcd.
 Status check_held(Store& store, const std::string& host, const std::string& roll);

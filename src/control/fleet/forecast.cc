@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/placement.h"
 
 namespace caravan {
@@ -133,7 +134,11 @@ class DryRun {
 
   void begin_step(const RollHost& host) {
     Step& step = steps_[host.name()] = {.ends_ms = now_ms_};
-    if (host.step() == RollHost::RETURNING) step.ends_ms += service_ms_;
+    if (host.step() == RollHost::RETURNING) {
+      step.ends_ms += service_ms_;
+      api::Host& serviced = fleet_.at(host.name());
+      if (has_only_a_rolls_cordon(serviced)) serviced.set_state(api::Host::READY);
+    }
     if (host.step() == RollHost::REFILLING) {
       const auto lodged = groups_.find(lodgers_of(host.refill_from()));
       refill(step, host.name(),

@@ -102,11 +102,25 @@ bool overlap(const api::Roll& one, const api::Roll& other) {
              one.hosts().end();
 }
 
+// A roll can end as incomplete while a hook that it began still runs.
+Status check_holds_none_of(const api::Roll& roll, const api::Roll& ended) {
+  for (const api::RollHost& host : ended.hosts()) {
+    if (!holds(ended, host) ||
+        std::ranges::count(roll.hosts(), host.name(), &api::RollHost::name) == 0)
+      continue;
+    return error(Code::kFailedPrecondition,
+                 "roll {0} was interrupted on {1}, where its hook may still run; see `caravan "
+                 "fleet status {0}`, and retry or accept that host, or cancel that roll",
+                 ended.id(), host.name());
+  }
+  return ok();
+}
+
 Result<std::vector<Transaction>> changes_of_hosts(Store& store, const api::Roll& before,
                                                   const api::Roll& after) {
   std::vector<KeyRange> ranges;
   for (int i = 0; i < after.hosts_size(); ++i) {
-    if (begins(before.hosts(i), after.hosts(i)))
+    if (depends_on_cordon(before.hosts(i), after.hosts(i)))
       ranges.push_back(KeyRange::only(keys::cordoned(after.hosts(i).name())));
   }
   ASSIGN_OR_RETURN(const Snapshot cordons, ranges.empty() ? Snapshot() : store.read(ranges));
@@ -207,11 +221,13 @@ Result<bool> has_changed(Store& store, const StoredRoll& stored) {
 
 Status check_sites_are_free(Store& store, const api::Roll& roll) {
   ASSIGN_OR_RETURN(Rolls others, read_roll_heads(store));
-  std::erase_if(others,
-                [&](const api::Roll& head) { return !is_open(head) || head.id() == roll.id(); });
+  std::erase_if(others, [&](const api::Roll& head) {
+    return head.state() >= api::Roll::CANCELLED || head.id() == roll.id();
+  });
   ASSIGN_OR_RETURN(others, with_hosts(store, std::move(others)));
   for (const api::Roll& other : others) {
-    if (!overlap(roll, other)) continue;
+    if (!is_open(other)) RETURN_IF_ERROR(check_holds_none_of(roll, other));
+    if (!is_open(other) || !overlap(roll, other)) continue;
     return error(
         Code::kFailedPrecondition,
         "roll {0} has not ended, and a site can have only one roll at a time; see `caravan "

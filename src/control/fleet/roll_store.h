@@ -47,7 +47,7 @@ Status check_vouched(const StoredRoll& stored);
 Result<Rolls> read_current_rolls(Store& store);
 Result<bool> has_changed(Store& store, const StoredRoll& stored);
 
-// FAILED_PRECONDITION if another roll is open at one of its sites.
+// FAILED_PRECONDITION if another roll is open at one of its sites, or holds one of its hosts.
 Status check_sites_are_free(Store& store, const api::Roll& roll);
 
 // Gives what is now stored, or nothing if the roll has changed since `before`, if only by an

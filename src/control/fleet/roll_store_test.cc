@@ -116,6 +116,46 @@ TEST_P(RollStore, SitesRollSideBySideButNoneIsTakenUpAgainUnderAnother) {
   EXPECT_THAT(ids_of(read_current_rolls(*store_)), ElementsAre("r1", "r2"));
 }
 
+TEST_P(RollStore, NoRollBeginsWithAHostWhoseInterruptedHookMayStillRun) {
+  must(start_with("r1", "patch", "a"));
+  step();
+  step();
+  const api::Roll ended = must(change_roll(client_, "r1", [&](api::Roll& roll) {
+    take_over(roll, "another runner");
+    advance(roll, fleet_, {}, 3);
+    return ok();
+  }));
+  ASSERT_EQ(ended.state(), api::Roll::INCOMPLETE);
+  EXPECT_THAT(start_with("r2", "patch", "a"), FailsWith(Code::kFailedPrecondition, "roll r1"));
+  EXPECT_THAT(start_with("r3", "reboot"), FailsWith(Code::kFailedPrecondition, "roll r1"));
+  must(start_with("r4", "patch", "b"));
+
+  must(change_roll(client_, "r1", [](api::Roll& roll) { return cancel_roll(roll, "ada"); }));
+  must(start_with("r5", "patch", "a"));
+}
+
+TEST_P(RollStore, AnEarlierRollsCordonIsLiftedOnceTheHostIsServicedAndNoSooner) {
+  const auto change = [&](const std::string& id, const Status& result) {
+    must(change_roll(client_, id, [&](api::Roll& roll) {
+      end_step(roll, fleet_["a"], result, 2);
+      advance(roll, fleet_, {}, 2);
+      return ok();
+    }));
+  };
+  must(start_with("r1", "ptach", "a"));
+  for (const Status& result : {ok(), ok(), invalid("no such command")}) change("r1", result);
+  fleet_["a"].set_state(api::Host::CORDONED);
+
+  must(start_with("r2", "patch", "a"));
+  for (const Status& result : {ok(), invalid("the drain has failed")}) change("r2", result);
+  EXPECT_TRUE(cordoned("a"));
+
+  must(start_with("r3", "patch", "a"));
+  for (int steps = 0; steps < 4; ++steps) change("r3", ok());
+  EXPECT_EQ(must(read_roll_head(*store_, "r3")).state(), api::Roll::DONE);
+  EXPECT_FALSE(cordoned("a"));
+}
+
 TEST_P(RollStore, OfRollsThatRaceForASiteOneStarts) {
   std::atomic<int> started = 0;
   std::vector<std::jthread> racers;

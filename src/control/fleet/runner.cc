@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/random.h"
 #include "control/client/hosts.h"
+#include "control/fleet/cordon.h"
 #include "control/fleet/footprints.h"
 #include "control/fleet/hook.h"
 #include "control/fleet/host_task.h"
@@ -271,7 +272,8 @@ class Runner {
       const RollHost& member = next.hosts(i);
       api::Host& host = fleet_.at(member.name());
       const bool released = stored_.roll.hosts(i).cordoned() && !member.cordoned() &&
-                            host.cordoned_by().ends_with(next.id());
+                            (host.cordoned_by().ends_with(next.id()) ||
+                             (member.step() == RollHost::DONE && has_only_a_rolls_cordon(host)));
       if (released && host.state() == api::Host::CORDONED) host.set_state(api::Host::READY);
     }
   }

@@ -14,6 +14,7 @@ Result<Report> serve(AgentOptions options, const Program& program) {
   options.etcd_urls = settings.etcd_urls;
   if (!settings.insecure) {
     ASSIGN_OR_RETURN(options.security, Keyring::of_host(settings.certs, options.name));
+    options.certs = settings.certs;
   }
   RETURN_IF_ERROR(run_agent(options));
   return Report{Json{{"name", options.name}}};

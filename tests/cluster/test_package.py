@@ -122,6 +122,7 @@ def test_the_guides_installation_gives_an_unprivileged_agent(cluster, deb, unpac
         systemctl is-enabled caravan-agent
         cp -r "$CERTS"/* {cluster.certs}
         install -d -o {user} /var/lib/{service["StateDirectory"]}
+        setpriv --reuid {user} test -w {service["ReadWritePaths"].lstrip("-")}
         exec setpriv --reuid {user} --regid {user} --init-groups {service["ExecStart"]}"""
     variables = {"NAME": "a", "MEMORY": "64MiB", "LISTEN": free_address(), "ETCD": cluster.etcd.url}
     environment = Cli(CERTS="/root/new-certs", **variables).environment

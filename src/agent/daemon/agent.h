@@ -23,6 +23,7 @@ struct AgentOptions {
   std::optional<Endpoint> http;
   std::string etcd_urls;
   Security security;
+  std::filesystem::path certs;                      // The folder that `security` came from, if any.
   std::optional<std::filesystem::path> store_file;  // Keeps the arena there, and not in memory.
   Duration history = 7 * 24h;  // How long the registry keeps a migration that has ended.
 };

@@ -10,13 +10,22 @@ namespace {
 
 constexpr Duration kReminderInterval = 24h;
 
+std::string text_of(const std::filesystem::path& file) {
+  return read_file(file, Revocations::kMaxBytes).value_or("");
+}
+
+Status keep(const std::filesystem::path& file, const std::string& pem) {
+  RETURN_IF_ERROR(make_folder(file.parent_path()));
+  return replace_file(file, pem, 0644);
+}
+
 }  // namespace
 
 NoticeReader::NoticeReader(const AgentOptions& options, Registry& registry, EventLog& events)
     : options_(options), registry_(registry), events_(events) {
   if (const Security& keyring = options.security) {
-    keyring->offer_certificate(read_file(copy_with(".crt"), Revocations::kMaxBytes).value_or(""));
-    keyring->offer_revocations(read_file(copy_with(".crl"), Revocations::kMaxBytes).value_or(""));
+    for (const auto& copy : copies_of_renewal()) keyring->offer_certificate(text_of(copy));
+    keyring->offer_revocations(text_of(copy_with(".crl")));
     serial_ = keyring->certificates().front().serial;
     check_certificates();
   }
@@ -35,8 +44,7 @@ Status NoticeReader::look() {
   cordoned_ = notices.cordoned;
   if (!keyring) return ok();
 
-  if (keyring->offer_certificate(notices.renewal))
-    keep(".crt", keyring->credentials()->certificate);
+  keyring->offer_certificate(notices.renewal);
   keyring->offer_revocations(notices.revocations);
   keep_revocations();
   check_certificates();
@@ -58,7 +66,8 @@ void NoticeReader::keep_revocations() {
   const MutexLock lock(keeping_);
   const Revocations revoked = options_.security->revocations();
   if (std::exchange(revocations_kept_, revoked.pem) == revoked.pem) return;
-  keep(".crl", revoked.pem);
+  if (const Status kept = keep(copy_with(".crl"), revoked.pem); !kept.ok())
+    spdlog::warn("{}; the next agent will need etcd's copy", message_of(kept));
   spdlog::info("now refuses {} revoked certificates", revoked.serials.size());
 }
 
@@ -74,6 +83,10 @@ void NoticeReader::check_certificates() {
 
   std::vector<std::string> warnings = keyring.warnings();
   if (!reloaded.ok()) warnings.push_back("keeps its old certificate: " + message_of(reloaded));
+  if (const Status kept = keep_renewal(); !kept.ok()) {
+    warnings.push_back(message_of(kept) +
+                       "; copy its renewed certificate to its folder of certificates");
+  }
   if (Clock::now() >= next_reminder_) warned_.clear();
   if (warned_.empty()) next_reminder_ = Clock::now() + kReminderInterval;
   for (const std::string& warning : warnings) {
@@ -84,10 +97,23 @@ void NoticeReader::check_certificates() {
   warned_ = {warnings.begin(), warnings.end()};
 }
 
-void NoticeReader::keep(const std::string& suffix, const std::string& pem) const {
-  Status kept = make_folder(options_.state_dir);
-  kept.Update(replace_file(copy_with(suffix), pem, 0644));
-  if (!kept.ok()) spdlog::warn("{}; the next agent will need etcd's copy", message_of(kept));
+Status NoticeReader::keep_renewal() const {
+  const std::string pem = options_.security->credentials()->certificate;
+  const auto installed = IdentityFiles::of_host(options_.certs, options_.name).certificate;
+  if (Certificate::parse(text_of(installed)).value_or(Certificate()).serial == serial_) return ok();
+  Status kept;
+  for (const auto& copy : copies_of_renewal()) {
+    if (text_of(copy) != pem && !keep(copy, pem).ok())
+      kept.Update(invalid("cannot write {}", copy.string()));
+  }
+  return kept;
+}
+
+std::vector<std::filesystem::path> NoticeReader::copies_of_renewal() const {
+  std::vector copies = {copy_with(".crt")};
+  if (!options_.certs.empty())
+    copies.push_back(IdentityFiles::of_host(options_.certs / "renewed", options_.name).certificate);
+  return copies;
 }
 
 std::filesystem::path NoticeReader::copy_with(const std::string& suffix) const {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "agent/daemon/agent.h"
 #include "agent/daemon/event_log.h"
@@ -17,7 +18,8 @@ namespace caravan {
 // near their end.
 //
 // What came from etcd is copied to the state folder, because the next agent may need that renewal
-// to reach etcd at all, and must not be talked out of a revocation. Thread-safe.
+// to reach etcd at all, and must not be talked out of a revocation. A renewal is copied to the
+// folder of certificates too, since the state folder may be lost. Thread-safe.
 class NoticeReader {
  public:
   // All three must outlive it.
@@ -32,8 +34,9 @@ class NoticeReader {
 
  private:
   void check_certificates() REQUIRES(mutex_);
+  Status keep_renewal() const REQUIRES(mutex_);
+  std::vector<std::filesystem::path> copies_of_renewal() const;
   void keep_revocations();
-  void keep(const std::string& suffix, const std::string& pem) const;
   std::filesystem::path copy_with(const std::string& suffix) const;
 
   const AgentOptions& options_;

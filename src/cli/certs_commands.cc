@@ -157,6 +157,12 @@ Result<Report> issue(const CertsFlags& flags) {
   }
   report.text +=
       fmt::format("The certificate expires at {}.\n", format_utc(issued.expires_unix_ms));
+  if (const EtcdUser user = EtcdUser::in(issued.pem); user.name != issued.holder.name) {
+    report.text +=
+        fmt::format("The name has been revoked before, so etcd will know it as '{}'.\n", user.name);
+    if (!issued.holder.is_person())
+      report.text += "Agents of earlier releases will refuse it, so finish any upgrade first.\n";
+  }
   if (issued.holder.role != Role::kEtcd)
     report.text += "Once etcd runs, `caravan etcd secure` admits it there.\n";
   return report;
@@ -254,10 +260,13 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
         describe(client->security()->holder()));
   }
   client = after_catching_up(std::move(client), directory);
-  const Revocations before = client.ok() ? client->security()->revocations() : Revocations();
+  const Result<Revocations> before =
+      client.ok() ? revocations_in_force(*client, directory) : client.status();
+  if (!before.ok()) client = before.status();
   // First, so that nothing which they write after their revocation gets another's signature.
   const Result<std::vector<std::string>> deleted =
       client.ok() ? uphold_deletions(*client, holders) : client.status();
+  ASSIGN_OR_RETURN(const Revocations earlier, merge_revocations(directory, ""));
   RETURN_IF_ERROR(revoke_certificates(directory, holders));
 
   const std::string list = revocations_file(directory);
@@ -274,7 +283,9 @@ Result<Report> revoke(const CertsFlags& flags, const Program& program) {
       client.ok() ? deliver_revocations(*client, settings->etcd_urls, directory) : client.status();
   if (delivery.ok())
     record(*client, {"revoke-certificates", describe(holders), "", hosts_among(holders)});
-  if (delivery.ok() && !countersign_rolls(*client, before).ok())
+  const Status upheld =
+      delivery.ok() ? countersign_rolls(*client, *before) : note_unpublished(directory, earlier);
+  if (!upheld.ok())
     warn("a roll that a revoked operator was the last to write can now only be cancelled");
   add_delivery(report, delivery, "copy that file to each host's folder of certificates");
   return report;

@@ -7,29 +7,34 @@
 namespace caravan {
 namespace {
 
-Result<std::set<Principal>> users_for(const Client& client, const Settings& settings,
-                                      const std::filesystem::path& folder) {
-  std::set<Principal> users;
+using Role = Principal::Role;
+
+Result<std::set<EtcdUser>> users_for(const Client& client, const Settings& settings,
+                                     const std::filesystem::path& folder) {
+  std::set<EtcdUser> users;
   if (settings.insecure) return users;
   // The folder may not know of all that has been revoked, and etcd may have lost its list.
-  RETURN_IF_ERROR(publish_revocations(client, settings.etcd_urls, folder).status());
-  // A host that runs already must not be shut out because its certificate is kept elsewhere.
-  ASSIGN_OR_RETURN(const std::vector<HostEntry> registered, client.registry().hosts());
-  for (const HostEntry& host : registered) {
-    if (host.alive) users.insert({Principal::Role::kHost, host.record.name()});
-  }
-  // etcd knows only names, and the record of a host may be a revoked person's forgery.
-  ASSIGN_OR_RETURN(const auto holders, holders_in(folder));
-  for (const auto& [holder, revoked] : holders) {
-    if (revoked) users.erase({Principal::Role::kHost, holder.name});
-  }
+  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, settings.etcd_urls, folder));
+  std::set<Principal> known;
   ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(folder));
   for (const Issued& issued : certificates) {
-    if (issued.revoked) {
-      users.erase(issued.holder);
-    } else if (issued.holder.is_person() || issued.holder.role == Principal::Role::kHost) {
-      users.insert(issued.holder);
-    }
+    if (!issued.revoked && (issued.holder.is_person() || issued.holder.role == Role::kHost))
+      known.insert(issued.holder);
+  }
+  ASSIGN_OR_RETURN(const auto issued, etcd_users_in(folder));
+  for (const auto& [user, revoked] : issued) {
+    if (!revoked && known.contains(user.holder)) users.insert(user);
+  }
+  // A host that runs already must not be shut out because its certificate is kept elsewhere.
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> registered, client.registry().hosts());
+  for (const HostEntry& entry : registered) {
+    const Principal host{Role::kHost, entry.record.name()};
+    // Its record may be a revoked person's forgery.
+    const auto is_revoked = [&](const auto& user) {
+      return user.second && user.first.holder.name == host.name;
+    };
+    if (entry.alive && !known.contains(host) && std::ranges::none_of(issued, is_revoked))
+      users.insert(EtcdUser::of(host, list.generation_for(host)));
   }
   return users;
 }
@@ -37,13 +42,16 @@ Result<std::set<Principal>> users_for(const Client& client, const Settings& sett
 Result<Report> secure(const Program& program, const std::filesystem::path& folder) {
   ASSIGN_OR_RETURN(const Settings settings, program.settings());
   ASSIGN_OR_RETURN(const Client client, program.connect());
-  ASSIGN_OR_RETURN(const std::set<Principal> users,
-                   users_for(client, settings, folder.empty() ? settings.certs : folder));
+  const std::filesystem::path directory = folder.empty() ? settings.certs : folder;
+  ASSIGN_OR_RETURN(const std::set<EtcdUser> users, users_for(client, settings, directory));
   ASSIGN_OR_RETURN(const std::set<Principal> added,
                    secure_etcd(settings.etcd_urls, client.security(), users));
-  const std::vector<std::string> hosts = hosts_among(users);
+  std::set<Principal> holders;
+  for (const EtcdUser& user : users) holders.insert(user.holder);
+  const std::vector<std::string> hosts = hosts_among(holders);
   const std::vector<std::string> new_hosts = hosts_among(added);
   if (!added.empty()) record(client, {"admit-to-etcd", describe(added), "", new_hosts});
+  RETURN_IF_ERROR(publish_renewals(client, directory));
   return Report{Json{{"hosts", hosts}, {"new_hosts", new_hosts}},
                 fmt::format("etcd's access control is on. Hosts admitted: {}, of which new: {}.\n",
                             hosts.size(), new_hosts.size())};

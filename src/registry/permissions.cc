@@ -112,31 +112,34 @@ class Auth {
 
 // At each change etcd works out every user's permissions afresh. So the steps go from the cheapest
 // to the dearest, each for all users, and the last is the one that marks a user as done.
-Status add_users(Auth& auth, const std::set<Principal>& users) {
+Status add_users(Auth& auth, const std::set<EtcdUser>& users) {
   RETURN_IF_ERROR(auth.add_role(kRoot, {}));
   RETURN_IF_ERROR(auth.add_role(kViewers, {{KeyRange::under(keys::all())}}));
   // An earlier release let them write there, and so fill etcd.
   RETURN_IF_ERROR(auth.withdraw(kViewers, KeyRange::under(keys::unused())));
   RETURN_IF_ERROR(auth.add_role(kEveryHost, permissions_of_every_host()));
-  auto hosts = users | std::views::filter([](const auto& user) { return !user.is_person(); });
-  for (const Principal& host : hosts)
-    RETURN_IF_ERROR(auth.add_role(role_of_host(host.name), {permission_of_host(host.name)}));
-  for (const Principal& user : users) RETURN_IF_ERROR(auth.add_user(user.name));
-  for (const Principal& host : hosts)
-    RETURN_IF_ERROR(auth.grant(host.name, role_of_host(host.name)));
-  for (const Principal& user : users) RETURN_IF_ERROR(auth.grant(user.name, group_of(user.role)));
+  auto hosts =
+      users | std::views::filter([](const auto& user) { return !user.holder.is_person(); });
+  for (const EtcdUser& host : hosts)
+    RETURN_IF_ERROR(
+        auth.add_role(role_of_host(host.holder.name), {permission_of_host(host.holder.name)}));
+  for (const EtcdUser& user : users) RETURN_IF_ERROR(auth.add_user(user.name));
+  for (const EtcdUser& host : hosts)
+    RETURN_IF_ERROR(auth.grant(host.name, role_of_host(host.holder.name)));
+  for (const EtcdUser& user : users)
+    RETURN_IF_ERROR(auth.grant(user.name, group_of(user.holder.role)));
   return ok();
 }
 
-Result<std::set<Principal>> newcomers_among(const std::set<Principal>& users, Auth& auth) {
+Result<std::set<EtcdUser>> newcomers_among(const std::set<EtcdUser>& users, Auth& auth) {
   std::map<std::string, Role> roles;
-  std::set<Principal> newcomers;
-  for (const Principal& user : users) {
+  std::set<EtcdUser> newcomers;
+  for (const EtcdUser& user : users) {
     ASSIGN_OR_RETURN(const std::optional<Role> admitted, auth.role_of(user.name));
-    const Role first = roles.emplace(user.name, admitted.value_or(user.role)).first->second;
-    if (first != user.role) {
+    const Role first = roles.emplace(user.name, admitted.value_or(user.holder.role)).first->second;
+    if (first != user.holder.role) {
       return invalid("etcd cannot tell {} from {}; rename one of them",
-                     describe({first, user.name}), describe(user));
+                     describe({first, user.name}), describe(user.holder));
     }
     if (!admitted) newcomers.insert(user);
   }
@@ -165,23 +168,25 @@ Permission permission_of_host(const std::string& host) {
 }
 
 Result<std::set<Principal>> secure_etcd(std::string_view comma_separated_urls,
-                                        const Security& security, std::set<Principal> users) {
+                                        const Security& security, std::set<EtcdUser> users) {
   if (!knows_users(comma_separated_urls, security)) {
     return invalid(
         "etcd knows its users by their certificates, so it must speak TLS: start it as "
         "docs/etcd.md says, and give https URLs");
   }
-  const Principal& self = security->holder();
-  if (self.role != Role::kOperator) return needs_an_operator(self);
-  users.insert({{Role::kOperator, kRoot}, self});
+  const EtcdUser self = EtcdUser::in(security->credentials()->certificate);
+  if (self.holder.role != Role::kOperator) return needs_an_operator(self.holder);
+  users.insert({EtcdUser::of({Role::kOperator, kRoot}, 0), self});
   ASSIGN_OR_RETURN(const auto members, EtcdMembers::parse(comma_separated_urls, security));
   Auth auth(*members);
-  ASSIGN_OR_RETURN(const std::set<Principal> added, newcomers_among(users, auth));
+  ASSIGN_OR_RETURN(const std::set<EtcdUser> added, newcomers_among(users, auth));
   RETURN_IF_ERROR(add_users(auth, added));
   RETURN_IF_ERROR(auth.enable());
 
   const Status recognized = auth.role_of(self.name).status();
-  if (recognized.ok()) return added;
+  std::set<Principal> holders;
+  for (const EtcdUser& user : added) holders.insert(user.holder);
+  if (recognized.ok()) return holders;
   if (!absl::IsInvalidArgument(recognized)) return recognized;
   return error(Code::kFailedPrecondition,
                "etcd now refuses everybody, because it does not take names from certificates ({}); "
@@ -190,13 +195,13 @@ Result<std::set<Principal>> secure_etcd(std::string_view comma_separated_urls,
 }
 
 Status expel_from_etcd(std::string_view comma_separated_urls, const Security& security,
-                       const std::set<Principal>& users) {
+                       const std::set<EtcdUser>& users) {
   if (!knows_users(comma_separated_urls, security)) return ok();
   ASSIGN_OR_RETURN(const auto members, EtcdMembers::parse(comma_separated_urls, security));
   Auth auth(*members);
-  for (const Principal& user : users) {
+  for (const EtcdUser& user : users) {
     ASSIGN_OR_RETURN(const std::optional<Role> admitted, auth.role_of(user.name));
-    if (admitted == user.role) RETURN_IF_ERROR(auth.delete_user(user.name));
+    if (admitted == user.holder.role) RETURN_IF_ERROR(auth.delete_user(user.name));
   }
   return ok();
 }

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "registry/store.h"
 #include "security/credentials.h"
+#include "security/etcd_user.h"
 
 namespace caravan {
 
@@ -31,10 +32,10 @@ Permission permission_of_host(const std::string& host);
 // from anybody, and can be run again at any time, also after a failure. Returns those who are new.
 // `security` must be an operator's, who is always given a user.
 Result<std::set<Principal>> secure_etcd(std::string_view comma_separated_urls,
-                                        const Security& security, std::set<Principal> users);
+                                        const Security& security, std::set<EtcdUser> users);
 
 // Takes away their users, if they have any. That shuts out their open connections too.
 Status expel_from_etcd(std::string_view comma_separated_urls, const Security& security,
-                       const std::set<Principal>& users);
+                       const std::set<EtcdUser>& users);
 
 }  // namespace caravan

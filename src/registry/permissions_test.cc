@@ -108,7 +108,9 @@ class SecuredEtcd : public testing::Test {
   Result<std::vector<std::string>> secure(const std::set<std::string>& hosts,
                                           std::set<Principal> others = {}) {
     for (const std::string& host : hosts) others.insert({Role::kHost, host});
-    ASSIGN_OR_RETURN(const auto added, secure_etcd(etcd_.urls(), authority_.of_operator(), others));
+    std::set<EtcdUser> users;
+    for (const Principal& holder : others) users.insert(EtcdUser::of(holder, 0));
+    ASSIGN_OR_RETURN(const auto added, secure_etcd(etcd_.urls(), authority_.of_operator(), users));
     return hosts_among(added);
   }
 

@@ -121,6 +121,19 @@ std::optional<Issued> latest_in(const fs::path& ledger, X509& authority,
   return latest;
 }
 
+bool is_renewal(const fs::path& directory, const Issued& issued) {
+  const OpenSsl<X509> certificate = parse_certificate(issued.pem);
+  std::error_code missing;
+  for (const fs::path& entry :
+       fs::directory_iterator(ledger_of(directory, issued.holder), missing)) {
+    const Result<OpenSsl<X509>> other = read_certificate(entry);
+    if (other.ok() && entry.filename() != issued.serial &&
+        EVP_PKEY_eq(X509_get0_pubkey(other->get()), X509_get0_pubkey(certificate.get())) == 1)
+      return true;
+  }
+  return false;
+}
+
 Status enter_in_ledger(const fs::path& directory, const Issued& issued) {
   const fs::path ledger = ledger_of(directory, issued.holder);
   RETURN_IF_ERROR(make_folder(ledger));
@@ -284,6 +297,38 @@ Result<std::map<Principal, bool>> holders_in(const fs::path& directory) {
     });
   }
   return holders;
+}
+
+Result<std::map<EtcdUser, bool>> etcd_users_in(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const auto serials, serials_in(directory));
+  ASSIGN_OR_RETURN(const Revocations revoked, read_revocations(directory));
+  ASSIGN_OR_RETURN(const std::vector<Issued> latest, certificates_in(directory));
+  std::map<std::string, std::string>
+      pems;  // A certificate may have been brought from another copy.
+  for (const Issued& issued : latest) pems[issued.serial] = issued.pem;
+  std::map<EtcdUser, bool> users;
+  for (const auto& [holder, of_holder] : serials) {
+    // Another copy of the folder may have issued these.
+    for (uint32_t past = 0; past < revoked.generation_for(holder); ++past)
+      users[EtcdUser::of(holder, past)] = true;
+    for (const std::string& serial : of_holder) {
+      if (const auto entry = read_certificate(ledger_of(directory, holder) / serial); entry.ok())
+        pems.emplace(serial, to_pem(**entry));
+      const EtcdUser user =
+          pems.contains(serial) ? EtcdUser::in(pems.at(serial)) : EtcdUser::of(holder, 0);
+      users.emplace(user, true).first->second &=
+          revoked.covers({.serial = serial, .lineage = lineage_of(holder, generation_of(serial))});
+    }
+  }
+  return users;
+}
+
+Result<std::vector<Issued>> renewals_in(const fs::path& directory) {
+  ASSIGN_OR_RETURN(std::vector<Issued> latest, certificates_in(directory));
+  std::erase_if(latest, [&](const Issued& issued) {
+    return issued.holder.role != Role::kHost || issued.revoked || !is_renewal(directory, issued);
+  });
+  return latest;
 }
 
 Result<Revocations> merge_revocations(const fs::path& directory, std::string_view other_pem) {

@@ -4,6 +4,7 @@
 //
 //   ca.crt  ca.key                 the authority
 //   ca.crl                         the list of what it has revoked
+//   published.crl                  an earlier list, while etcd has yet to be told of the latest
 //   operator.crt  operator.key     for the command line
 //   operator-NAME/  viewer-NAME/   a folder for one person, with ca.crt and a pair like that
 //   host-NAME.crt  host-NAME.key   for the agent of that name
@@ -22,6 +23,7 @@
 
 #include "base/status.h"
 #include "security/credentials.h"
+#include "security/etcd_user.h"
 
 namespace caravan {
 
@@ -65,6 +67,10 @@ Status revoke_certificates(const std::filesystem::path& directory,
                            const std::set<Principal>& holders);
 // All whom the folder has ever given a certificate, and whether each of those has been revoked.
 Result<std::map<Principal, bool>> holders_in(const std::filesystem::path& directory);
+// The users that their certificates are to etcd, and whether each has only revoked ones.
+Result<std::map<EtcdUser, bool>> etcd_users_in(const std::filesystem::path& directory);
+// The hosts' latest certificates that renew an earlier one, and have not been revoked.
+Result<std::vector<Issued>> renewals_in(const std::filesystem::path& directory);
 // Adds to the folder's list whatever another copy of the folder has revoked, and gives the result.
 // Text that the authority did not sign adds nothing.
 Result<Revocations> merge_revocations(const std::filesystem::path& directory,

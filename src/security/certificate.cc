@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "security/etcd_user.h"
 #include "security/x509.h"
 
 namespace caravan {
@@ -88,12 +90,24 @@ std::string lineage_of(const Principal& holder, uint32_t generation) {
 
 bool is_lineage(std::string_view serial) { return serial.size() == kLineageDigits; }
 
+EtcdUser EtcdUser::of(const Principal& holder, uint32_t generation) {
+  if (generation == 0) return {holder, holder.name};
+  return {holder, fmt::format("{}{}{}", holder.name, kGenerationMark, generation)};
+}
+
+EtcdUser EtcdUser::in(std::string_view certificate_pem) {
+  const Result<Certificate> certificate = Certificate::parse(certificate_pem);
+  CHECK(certificate.ok());
+  return {certificate->holder, subject_field(*parse_certificate(certificate_pem), NID_commonName)};
+}
+
 Result<Certificate> Certificate::parse(std::string_view pem) {
   const OpenSsl<X509> parsed = parse_certificate(pem);
   if (!parsed) return invalid("it is not a PEM certificate");
   const auto* const role =
       std::ranges::find(kRoleNames, subject_field(*parsed, NID_organizationalUnitName));
-  const std::string name = subject_field(*parsed, NID_commonName);
+  const std::string user = subject_field(*parsed, NID_commonName);
+  const std::string name = user.substr(0, user.find(EtcdUser::kGenerationMark));
   if (role == kRoleNames.end() || name.empty())
     return invalid("it does not give its holder's role and name");
   ASSIGN_OR_RETURN(const int64_t start, to_unix_ms(X509_get0_notBefore(parsed.get())));

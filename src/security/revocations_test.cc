@@ -1,5 +1,6 @@
 #include "security/revocations.h"
 
+#include "base/ids.h"
 #include "security/testing.h"
 
 namespace caravan {
@@ -78,6 +79,12 @@ TEST_F(RevocationsTest, AHolderIsKnownFromALedgerOfEmptyFiles) {
   EXPECT_TRUE(must(holders_in(folder_)).at(kAda));
   must(issue_certificate(folder_, kAda));
   EXPECT_FALSE(must(holders_in(folder_)).at(kAda));
+}
+
+TEST(EtcdUser, TheLongestNameCanBearAGeneration) {
+  const Principal holder{Principal::Role::kHost, std::string(kMaxNameBytes, 'n')};
+  const Identity made = make_identity({holder, "", 1h, 12}, nullptr);
+  EXPECT_EQ(EtcdUser::in(to_pem(*made.certificate)), (EtcdUser{holder, holder.name + "#12"}));
 }
 
 }  // namespace

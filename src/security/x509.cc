@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "base/random.h"
+#include "security/etcd_user.h"
 
 namespace caravan {
 namespace {
@@ -40,8 +41,9 @@ IdentityFiles files_named(const fs::path& directory, const std::string& stem) {
   return {directory / (stem + ".crt"), directory / (stem + ".key")};
 }
 
+// With MBSTRING_UTF8, OpenSSL would refuse the longest names once they bear a generation.
 void add_to_subject(X509* certificate, int nid, std::string_view value) {
-  CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), nid, MBSTRING_UTF8,
+  CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), nid, V_ASN1_UTF8STRING,
                                    reinterpret_cast<const unsigned char*>(value.data()),
                                    static_cast<int>(value.size()), -1, 0) == 1);
 }
@@ -170,7 +172,8 @@ Identity make_identity(const Profile& profile, const Identity* issuer) {
   X509_set_version(certificate, X509_VERSION_3);
   add_to_subject(certificate, NID_organizationName, "Caravan");
   add_to_subject(certificate, NID_organizationalUnitName, name_of(profile.holder.role));
-  add_to_subject(certificate, NID_commonName, profile.holder.name);
+  add_to_subject(certificate, NID_commonName,
+                 EtcdUser::of(profile.holder, profile.generation).name);
   X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));
   X509_set_pubkey(certificate, made.key.get());
   add_extensions(certificate, signer.certificate.get(), profile);

@@ -115,6 +115,28 @@ def test_a_renewal_reaches_running_agents_and_outlives_them(cluster):
     assert cluster.placement() == {("b", "running")}
 
 
+def test_a_renewal_outlives_the_state_folder(cluster):
+    a = add_host(cluster, "a")
+    cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d")
+    wait_until(lambda: list(cluster.directory.glob("certs-of-a/renewed/*.crt")), "its copy")
+    a.kill_agent()
+    shutil.rmtree(a.state_dir)
+    # etcd's copy is out of reach once the first certificate has expired.
+    assert etcdctl(cluster, "operator", "del", "--prefix", "/caravan/certs/").returncode == 0
+    a.start()
+    assert round((expiry_s(a) - time.time()) / DAY_S) == 400
+
+
+def test_securing_etcd_puts_back_a_renewal_that_it_has_lost(cluster):
+    a = add_host(cluster, "a")
+    a.kill_agent()
+    cluster.cli("certs", "renew", "--host", "a", "--valid-for", "400d", expect=None)
+    assert etcdctl(cluster, "operator", "del", "--prefix", "/caravan/certs/").returncode == 0
+    cluster.etcd.admit()
+    a.start()
+    wait_until(lambda: round((expiry_s(a) - time.time()) / DAY_S) == 400, "the renewal")
+
+
 def test_etcd_takes_its_renewal_without_a_restart(cluster):
     address = cluster.etcd.url.removeprefix("https://")
     cluster.cli("certs", "renew", "--etcd-members")

@@ -4,7 +4,7 @@ import shutil
 
 import grpc
 import pytest
-from harness import BAD_INPUT, Writers, apply_herd, wait_until
+from harness import BAD_INPUT, FAILED, Writers, apply_herd, free_address, wait_until
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import api_channel, etcdctl, put
@@ -73,6 +73,34 @@ def test_a_person_known_only_from_an_earlier_releases_ledger_is_shut_out_of_etcd
         entry.write_text("")
     cluster.cli("certs", "revoke", "--operator", "ada")
     assert b"ada" not in etcdctl(cluster, "operator", "user", "list").stdout
+
+
+@pytest.mark.parametrize("role, stem", [("operator", ADA), ("host", "host-ada")])
+def test_a_name_that_is_issued_again_gives_nothing_to_the_revoked_certificate(cluster, role, stem):
+    issue(cluster, role, "ada")
+    shutil.copytree(cluster.certs, cluster.directory / "stolen")
+    # This etcd goes by the name alone, as any does on a connection that is open.
+    cluster.etcd.members.pop("only").close()
+    cluster.etcd.start_member("only", "existing", without="ETCD_CLIENT_CRL_FILE")
+    cluster.etcd.wait_until_healthy()
+    key = "/caravan/hosts/ada/figures"
+    assert put(cluster, key, b"x", identity=f"../stolen/{stem}")
+    cluster.cli("certs", "revoke", f"--{role}", "ada")
+    issue(cluster, role, "ada")
+    assert put(cluster, key, b"x", identity=stem)
+    assert not put(cluster, key, b"x", identity=f"../stolen/{stem}")
+    cluster.cli("certs", "revoke", f"--{role}", "ada")
+    assert not put(cluster, key, b"x", identity=stem)
+
+
+def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster):
+    add_host(cluster, "a")
+    ada = ("--certs", issue(cluster, "operator", "ada"))
+    cluster.cli("fleet", "roll", "--exec", "false", *ada, expect=FAILED)
+    revoke = ("certs", "revoke", cluster.certs, "--operator", "ada")
+    cluster.cli(*revoke, "--etcd", f"https://{free_address()}", expect=FAILED)
+    cluster.cli(*revoke)
+    cluster.cli("fleet", "accept", "a")
 
 
 def test_a_copy_of_the_folder_renews_nobody_whom_etcds_list_revokes(cluster):

@@ -3,6 +3,7 @@
 #include <map>
 #include <thread>
 
+#include "base/file.h"
 #include "control/client/parallel.h"
 #include "registry/access.h"
 #include "registry/keys.h"
@@ -10,6 +11,9 @@
 
 namespace caravan {
 namespace {
+
+// In the authority's folder while it has revocations that etcd has never had: its list before them.
+constexpr const char* kLastPublished = "published.crl";
 
 // etcd lets anybody renew a lease, so a host that it has shut out would still look alive.
 Status end_sign_of_life(const Client& client, const std::string& host) {
@@ -77,18 +81,58 @@ Result<Revocations> publish_revocations(const Client& client, const std::string&
                      {.conditions = {Condition::not_written_since(key, before.revision)},
                       .writes = {{key.begin, merged.pem}}});
   }));
+  std::error_code absent;
+  std::filesystem::remove(directory / kLastPublished, absent);
   if (merged.empty()) return merged;
 
-  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
-  std::set<Principal> revoked;
-  for (const auto& [holder, is_revoked] : holders) {
-    if (is_revoked) revoked.insert(holder);
+  ASSIGN_OR_RETURN(const auto users, etcd_users_in(directory));
+  std::set<EtcdUser> revoked;
+  for (const auto& [user, is_revoked] : users) {
+    if (is_revoked) revoked.insert(user);
   }
   RETURN_IF_ERROR(expel_from_etcd(etcd_urls, client.security(), revoked));
-  for (const Principal& holder : revoked) {
-    if (!holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));
+  ASSIGN_OR_RETURN(const auto holders, holders_in(directory));
+  for (const auto& [holder, is_revoked] : holders) {
+    if (is_revoked && !holder.is_person()) RETURN_IF_ERROR(end_sign_of_life(client, holder.name));
   }
   return merged;
+}
+
+Status publish_renewals(const Client& client, const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(const std::vector<Issued> renewals, renewals_in(directory));
+  const auto order = [](const Certificate& one) {
+    return std::pair(one.issued_unix_ms, one.expires_unix_ms);
+  };
+  for (const Issued& issued : renewals) {
+    const KeyRange key = KeyRange::only(keys::renewal(issued.holder.name));
+    RETURN_IF_ERROR(until_applied([&]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const Snapshot before, client.store().read({key}));
+      const Result<Certificate> there = Certificate::parse(before.value_of(key.begin));
+      if (there.ok() && order(*there) >= order(issued)) return true;
+      return try_write(client.store(),
+                       {.conditions = {Condition::not_written_since(key, before.revision)},
+                        .writes = {{key.begin, issued.pem}}});
+    }));
+  }
+  return ok();
+}
+
+Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier) {
+  std::error_code unknown;
+  if (std::filesystem::exists(directory / kLastPublished, unknown)) return ok();
+  return replace_file(directory / kLastPublished, earlier.pem, 0644);
+}
+
+Result<Revocations> revocations_in_force(const Client& client,
+                                         const std::filesystem::path& directory) {
+  const Result<std::string> noted = read_file(directory / kLastPublished, Revocations::kMaxBytes);
+  if (!noted.ok()) return client.security()->revocations();
+  ASSIGN_OR_RETURN(const Snapshot found,
+                   client.store().read({KeyRange::only(keys::revocations())}));
+  Keyring keyring(*client.security()->credentials());
+  keyring.offer_revocations(*noted);
+  keyring.offer_revocations(found.value_of(keys::revocations()));
+  return keyring.revocations();
 }
 
 Result<Delivery> deliver_revocations(const Client& client, const std::string& etcd_urls,

@@ -147,12 +147,14 @@ Status Cluster::add_hosts(const std::vector<HostSpec>& hosts) {
 }
 
 Status Cluster::admit(const std::vector<HostSpec>& hosts) const {
-  std::set<Principal> holders;
-  for (const HostSpec& host : hosts) holders.insert({Principal::Role::kHost, host.name});
-  for (const Principal& holder : holders)
-    RETURN_IF_ERROR(issue_certificate(settings_.certs, holder).status());
+  std::set<EtcdUser> users;
+  for (const HostSpec& host : hosts) {
+    ASSIGN_OR_RETURN(const Issued issued,
+                     issue_certificate(settings_.certs, {Principal::Role::kHost, host.name}));
+    users.insert(EtcdUser::in(issued.pem));
+  }
   if (!other_build_.empty()) return ok();
-  return secure_etcd(settings_.etcd_urls, client_->security(), holders).status();
+  return secure_etcd(settings_.etcd_urls, client_->security(), users).status();
 }
 
 Status Cluster::start_agent(const HostSpec& host) {

@@ -61,8 +61,11 @@ class DocumentedEtcd:
     def admit(self):
         self.follow("Turning on access control")
 
-    def start_member(self, name, state, **variables):
+    def start_member(self, name, state, without=None, **variables):
+        """`without` is a setting of the guide's to leave out."""
         script = commands_under("Starting a member").replace("/etc/default/etcd", "settings")
+        if without:
+            script = script.replace(f"{without}=", "UNUSED=")
         command = ["sh", "-c", AS_DEBIANS_UNIT + script]
         environment = self._environment | self.settings[name] | {"STATE": state} | variables
         self.members[name] = Daemon(command, self._directory / name, environment)

@@ -1,0 +1,12 @@
+# A revocation that was run again after an outage left a roll untrusted
+
+**How it showed.** `certs revoke --operator ada` could not reach etcd, and was run again as it advises. A roll that ada had last written could then only be cancelled. An independent tester of the operator's tools suspected it, and the test confirms it.
+
+**The cause.** The command signs the rolls that were sound before the revocation. The first run had already changed the folder's list, so to the second they were not.
+
+**The fix.** A run that fails leaves the folder's earlier list in `published.crl`, and the next judges the rolls by that and by etcd's list. The file goes as soon as etcd has the new list.
+etcd's list alone would not do, since a revoked operator who erased it could then have a roll signed by any later revocation.
+
+**The test.** `test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll`.
+
+**What it cost.** The authority's folder has one more file for that time. If etcd gets the list but the command fails before it has signed, the roll can still only be cancelled, since the revoked operator may have written it since.

@@ -50,13 +50,14 @@ def test_twenty_hosts_are_rolled_though_a_host_and_the_runner_die(cluster, fleet
 
 
 def test_a_spare_that_an_earlier_roll_left_cordoned_is_a_spare_once_serviced(cluster, fleet):
-    fleet.add_site("oslo", full=2, spares=1)
+    fleet.add_site("oslo", full=3, spares=1, memory=ROOMY)
+    vms = sorted(cluster.vms())
     cluster.cli("fleet", "roll", "--exec", "false", expect=FAILED)
     cluster.cli("fleet", "cancel")
     assert len(fleet.hosts_that_are("cordoned")) == 1
     assert cluster.cli("fleet", "roll", "--dry-run")["vms_moved_again"] == 0
     assert cluster.cli("fleet", "roll", "--exec", "true")["state"] == "done"
-    assert len(cluster.cli("migration", "list")) == 2
+    assert sorted(vm for move in cluster.cli("migration", "list") for vm in move["vms"]) == vms
     assert not fleet.hosts_that_are("cordoned")
 
 

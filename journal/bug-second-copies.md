@@ -58,8 +58,22 @@ So the duty to compare goes with the VM, and a host that calls late is sent afte
 
 **Cost.** The answer has one more field, which earlier agents neither send nor read. If a source is switched off for good before it has answered, each later host of its VMs goes on calling it, at last every five minutes.
 
-**Still open.** If the host between dies as it hands its copy on, before the third host has asked it, the two copies run until it has an agent again (`test_and_though_the_host_between_dies_as_it_hands_the_copy_on`).
-Leads in the offer would mend that case, but not the one in which both copies move on and both first hosts die. The new hosts have then never heard of each other, and the forger can hide each from the other.
+## The host between died as it handed its copy on
+
+We knew of this, as what the last fix had left open.
+
+**How it showed.** The host between died before the third host had asked it, and the two copies ran until it had an agent again.
+
+**Cause.** A destination learnt of the hosts that had yet to answer for a VM only by asking the source after the migration.
+
+**Fix.** The source names them in its greeting, with their addresses. The destination puts them on the VM's trail before any of the VM is sent. Whenever a VM has come to rest, its host asks every host that has yet to answer for it.
+
+**Tests.** `test_and_though_the_host_between_dies_as_it_hands_the_copy_on` and `TrailsTest.AGreetingHandsOnEachVmsOwnLeads`.
+
+**Cost.** The greeting has one more field, which earlier agents neither send nor read. A greeting holds 4 KiB, which is room for at least a dozen such hosts, and the destination learns of any others only by asking.
+A host that an aborted migration left on the trail is called after each restart too, until it answers.
+
+**Still open.** Both copies can move on, and both first hosts die (`test_and_though_both_copies_move_on_and_both_first_hosts_die`). The new hosts have then never heard of each other, and the forger can hide each from the other.
 Only refusing such a move would prevent it, which would pin every VM whose last host has been switched off.
 
 ## A host that lied could stop any VM that had moved

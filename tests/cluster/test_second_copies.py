@@ -308,21 +308,40 @@ def answered(trails):
     return str([line for line in trails.read_text().splitlines() if line.endswith("answered")])
 
 
-@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="only b knows of both")
+def die_handing_on(cluster, source, destination, vm):
+    show_as_owner(cluster, source.name, vm)
+    (destination.directory / "confirmed").touch()
+    id = cluster.begin("drain", source.name, "--to", destination.name)
+    wait_until(lambda: process_state(destination.pid) == "T", "the commit")
+    source.kill()
+    destination.thaw()
+    wait_until(lambda: f"migration={id} state=committed" in destination.log(), "the copy to run")
+
+
 def test_and_though_the_host_between_dies_as_it_hands_the_copy_on(cluster, hosts, vm):
     a, b = hosts
     c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     run_on_both_while_a_has_no_agent(cluster, hosts, vm)
-    show_as_owner(cluster, "b", vm)
-    (c.directory / "confirmed").touch()
-    id = cluster.begin("drain", "b", "--to", "c")
-    wait_until(lambda: process_state(c.pid) == "T", "the commit")
-    b.kill()
-    c.thaw()
-    wait_until(lambda: f"migration={id} state=committed" in c.log(), "c to run its copy")
+    die_handing_on(cluster, b, c, vm)
     a.start()
+    wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
+    assert (a.show()["vms_set_aside"], c.show()["vms_set_aside"]) == ([], [vm])
+
+
+@pytest.mark.xfail(strict=True, raises=TwoCopies, reason="c and d have never heard of each other")
+def test_and_though_both_copies_move_on_and_both_first_hosts_die(cluster, hosts, vm):
+    a, b = hosts
+    c, d = (cluster.add_host(name, prefix=("env", "CARAVAN_FAULT_POINTS=.")) for name in "cd")
+    run_on_both_while_a_has_no_agent(cluster, hosts, vm)
+    die_handing_on(cluster, b, c, vm)
+    on_c = test_forged_endings.value_of(cluster, f"vms-on/c/{vm}")[:-1]
+    c.kill_agent()
+    a.start()
+    die_handing_on(cluster, a, d, vm)
+    assert put(cluster, f"/caravan/vms-on/c/{vm}", on_c, identity="operator")
+    c.start()
     try:
-        wait_until(lambda: a.show()["vms_set_aside"] or c.show()["vms_set_aside"], "a stop", 8)
+        wait_until(lambda: c.show()["vms_set_aside"] or d.show()["vms_set_aside"], "a stop", 5)
     except AssertionError as never:
         raise TwoCopies from never
 

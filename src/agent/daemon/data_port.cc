@@ -35,6 +35,9 @@ Status DataPort::admit_caller(Fd socket) {
     if (is_comparison(caller.hello)) return answer_comparison(host_, peers_, caller);
     return exchange_.serve(std::move(caller));
   }
+  for (const wire::Hello::Lead& lead : caller.hello.leads()) {
+    if (check_name("host", lead.host()).ok()) peers_.introduce(lead.host(), lead.address());
+  }
   ASSIGN_OR_RETURN(const std::shared_ptr<Link> link, link_for(caller.hello));
   return caller.join(*link);
 }

@@ -103,6 +103,12 @@ Result<std::shared_ptr<Carrier>> NativePlatform::dial(const Peer& peer, const wi
                                                       size_t bulk_streams) {
   wire::Hello full = hello;
   full.set_comparison_address(peers_.own_address());
+  for (wire::Hello::Lead& lead : *full.mutable_leads())
+    lead.set_address(peers_.address_of(lead.host()));
+  // The destination learns of the rest when it asks.
+  constexpr size_t kRoomForStream = 32;
+  while (!full.leads().empty() && full.ByteSizeLong() + kRoomForStream > Stream::kMaxGreetingBytes)
+    full.mutable_leads()->RemoveLast();
   const auto dial_at = [&](Endpoint address) -> Result<std::shared_ptr<Carrier>> {
     const auto link = std::make_shared<Link>(hello.bandwidth_bits_per_s(), hello.compress());
     RETURN_IF_ERROR(

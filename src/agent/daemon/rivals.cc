@@ -217,7 +217,11 @@ class Occasions {
     }
     const std::set<std::string> names = peers.names();
     if (std::exchange(first_, false)) found.insert(names.begin(), names.end());
-    const std::set<uint32_t> routes = routes_of_newcomers(host);
+    std::set<uint32_t> routes;
+    for (const auto& [vm, route] : newcomers(host)) {
+      routes.insert(route);
+      for (const std::string& other : host.trails->unanswered(vm)) found.insert(other);
+    }
     if (routes.empty()) return found;
     for (const std::string& peer : names) {
       if (routes.contains(route_of(host.name(), peer)) ||
@@ -228,18 +232,18 @@ class Occasions {
   }
 
  private:
-  // Of the VMs that have come to rest here in a new epoch.
-  std::set<uint32_t> routes_of_newcomers(const Host& host) {
+  // The VMs that have come to rest here in a new epoch, and their routes.
+  std::vector<std::pair<records::Vm, uint32_t>> newcomers(const Host& host) {
     const Locked locked(host.lock);
-    std::set<uint32_t> routes;
+    std::vector<std::pair<records::Vm, uint32_t>> found;
     const auto before = std::exchange(residents_, {});
     for (const auto& vm : host.hypervisor.select(may_have_rival)) {
       const std::pair copy{vm->metadata().id, vm->metadata().epoch};
       if (!vm->idle() && !before.contains(copy)) continue;
       residents_.insert(copy);
-      if (!before.contains(copy)) routes.insert(vm->metadata().route);
+      if (!before.contains(copy)) found.emplace_back(host.record_of(*vm), vm->metadata().route);
     }
-    return routes;
+    return found;
   }
 
   bool first_ = true;

@@ -12,6 +12,8 @@
 //
 // Either copy may have moved on before the two can talk. So an answer also has *leads*: the hosts
 // on each VM's trail (agent/host/trails.h) that have not answered for it. The caller asks them too.
+// A migration's greeting has such leads as well, which the destination asks once the VMs rest
+// there.
 
 #include "agent/daemon/peers.h"
 #include "agent/host/migrations.h"

@@ -47,6 +47,21 @@ TEST_F(TrailsTest, AHostThatMayYetGetTheVmHasNotAnsweredForIt) {
   EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("a", "c"));
 }
 
+TEST_F(TrailsTest, AGreetingHandsOnEachVmsOwnLeads) {
+  records::Migration move = move_of("first", "b", "c", 2);
+  for (int index = 0; index < 14; ++index) move.add_vms()->set_name(fmt::format("v{}", index));
+  *move.add_vms() = vm_;
+  Trails source(file_);
+  source.note_arrival(arrival_);
+  source.note_departure(move);
+  wire::Hello hello;
+  source.hand_on(move, hello);
+  Trails(folder_.path() / "c.trails").take_over(move, hello);
+  const Trails destination(folder_.path() / "c.trails");
+  EXPECT_THAT(destination.unanswered(vm_), ElementsAre("a"));
+  EXPECT_THAT(destination.unanswered(move.vms(0)), IsEmpty());
+}
+
 TEST_F(TrailsTest, ALeadIsFollowedOnceInAnEpoch) {
   Trails trails(file_);
   EXPECT_TRUE(trails.follow("d", vm_));

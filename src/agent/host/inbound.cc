@@ -84,7 +84,10 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   }
   Destination::Ticket ticket =
       ending ? Destination::Ticket{id_, source_, host_.name()} : fetch_ticket(hello);
-  if (record_ && host_.trails != nullptr) host_.trails->note_arrival(*record_);
+  if (record_ && host_.trails != nullptr) {
+    host_.trails->note_arrival(*record_);
+    host_.trails->take_over(*record_, hello);
+  }
   ticket.source_incarnation = hello.source_incarnation();
   // Only a migration that the registry has is worth waiting for.
   if (record_)

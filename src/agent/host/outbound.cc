@@ -116,6 +116,7 @@ Result<std::shared_ptr<Carrier>> Outbound::dial(const HostEntry& destination) {
   hello.set_migration(id_);
   hello.set_source(host_.name());
   if (host_.security) hello.set_record_digest(Signatures::digest(record_));
+  if (!options_.dry_run() && host_.trails != nullptr) host_.trails->hand_on(record_, hello);
   hello.set_compress(!options_.no_compression());
   {
     const Locked locked(host_.lock);

@@ -94,6 +94,39 @@ std::vector<std::string> Trails::unanswered(const records::Vm& vm) const {
   return hosts;
 }
 
+void Trails::hand_on(const records::Migration& move, wire::Hello& hello) const {
+  std::map<std::string, std::string> bits;
+  for (size_t index = 0; const records::Vm& vm : move.vms()) {
+    for (const std::string& host : unanswered(vm)) {
+      bits[host].resize(index / 8 + 1);
+      bits[host].back() = static_cast<char>(bits[host].back() | 1 << index % 8);
+    }
+    ++index;
+  }
+  bits.erase(move.status().destination());
+  for (const auto& [host, vms] : bits) {
+    wire::Hello::Lead& lead = *hello.add_leads();
+    lead.set_host(host);
+    lead.set_vms(vms);
+  }
+}
+
+void Trails::take_over(const records::Migration& move, const wire::Hello& hello) {
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const wire::Hello::Lead& lead : hello.leads()) {
+    if (lead.host() == move.status().destination() || !check_name("host", lead.host()).ok())
+      continue;
+    for (size_t index = 0; const records::Vm& vm : move.vms()) {
+      if (index / 8 < lead.vms().size() && (lead.vms()[index / 8] >> index % 8 & 1) != 0 &&
+          check_name("VM", vm.name()).ok())
+        lines += set({vm.name(), vm.uid(), lead.host()}, 0, /*answered=*/false);
+      ++index;
+    }
+  }
+  append(lines);
+}
+
 bool Trails::follow(const std::string& host, const records::Vm& vm) {
   const MutexLock lock(mutex_);
   const Key key{vm.name(), vm.uid(), host};

@@ -15,6 +15,7 @@
 #include "base/notifier.h"
 #include "proto/agent.pb.h"
 #include "proto/records.pb.h"
+#include "proto/wire.pb.h"
 
 namespace caravan {
 
@@ -36,6 +37,9 @@ class Trails {
   void note_answer(const std::string& host, const records::Migration& claim);
   // The hosts on the VM's trail that have not answered for it since they may have got it.
   std::vector<std::string> unanswered(const records::Vm& vm) const;
+  // A source names those in its greeting, since it may be gone before the destination can ask it.
+  void hand_on(const records::Migration& move, wire::Hello& hello) const;
+  void take_over(const records::Migration& move, const wire::Hello& hello);
   // Makes `host` due, unless it has answered for the VM in this epoch. Returns whether it is.
   bool follow(const std::string& host, const records::Vm& vm);
   // Makes every host on the VM's trail due.

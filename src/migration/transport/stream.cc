@@ -15,7 +15,6 @@ namespace caravan {
 namespace {
 
 constexpr long kWriteBufferBytes = 256 << 10;
-constexpr size_t kMaxGreetingBytes = 4096;
 constexpr size_t kBufferGrowth = 2;  // A buffer may take this many times what it was asked for.
 
 constexpr uint32_t kCompressed = 1U << 31;

@@ -42,6 +42,7 @@ class Stream {
                bool compressed = false);
   Status flush();
   // With no `payload` to read into, only a short message will do.
+  static constexpr size_t kMaxGreetingBytes = 4096;
   Status read(google::protobuf::Message& header, Payload* payload = nullptr);
   // Waits for the next message without reading it, and gives the time at which the kernel had it,
   // since the epoch of the wall clock. That is not known for the first few, nor for one that was

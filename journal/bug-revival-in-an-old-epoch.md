@@ -29,5 +29,8 @@ If `--force` passes over every host that knows of the earlier revival, and etcd 
 
 Another independent tester broke that fix in a mixed fleet. A revived VM was deleted, or its host was, which left a tombstone for a very high epoch. An agent of dea13de then revived its own copy at a low one, and the VM was ended when it moved to the tombstone's host.
 
-`vm revive` now refuses a VM that has no record if the chosen agent is of an earlier release. With a record, such an agent counts on from that. `ClientTest.AnEarlierAgentRevivesNoVmThatHasNoRecord` fails without it.
+At first `vm revive` refused such an agent only if the VM had no record, since it counts on from the record. An independent tester of the operator's tools then showed that a restored record is too low as well.
+The copy that `--force` had passed over came back, outranked the revived VM and stopped it.
+
+`vm revive` now always refuses an agent of an earlier release. `ClientTest.AnEarlierAgentRevivesNoVm` fails without that.
 The cost is that the agent must be upgraded first. A command line of an earlier release does not refuse, and the guide says to replace those first.

@@ -306,13 +306,14 @@ TEST_F(ClientTest, ACopyThatGoesIntoQuarantineDuringItsRevivalIsNotRun) {
 }
 
 // The scripted agent describes no copy, like one of an earlier release.
-TEST_F(ClientTest, AnEarlierAgentRevivesNoVmThatHasNoRecord) {
+TEST_F(ClientTest, AnEarlierAgentRevivesNoVm) {
   b_.script()->vms = {"web"};
   b_.script()->state = api::Vm::UNKNOWN;
   EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
               FailsWith(Code::kFailedPrecondition, "upgrade"));
-  add_vm(b_, "web");
-  must(revive_vm(client_, "web", "b", /*force=*/true));
+  add_vm(b_, "web");  // As from a snapshot.
+  EXPECT_THAT(revive_vm(client_, "web", "b", /*force=*/true),
+              FailsWith(Code::kFailedPrecondition, "upgrade"));
 }
 
 TEST_F(ClientTest, ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved) {

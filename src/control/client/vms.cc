@@ -671,13 +671,13 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     if (found.ok()) RETURN_IF_ERROR(check_revivable_beside(*found, chosen, force));
   }
 
-  // It would count on from its copy's epoch, for which a tombstone on another host may hold.
-  if (!chosen.has_copy() && !record.ok()) {
-    return error(
-        Code::kFailedPrecondition,
-        "etcd has no record of {0}, and the agent of {1} is of an earlier release: upgrade "
-        "that agent, which keeps the copy, and then revive {0}",
-        name, host);
+  // It would count on from its copy's epoch or the record's. After a restore of etcd, another
+  // host's copy or tombstone may outrank both.
+  if (!chosen.has_copy()) {
+    return error(Code::kFailedPrecondition,
+                 "the agent of {1} is of an earlier release: upgrade "
+                 "that agent, which keeps the copy, and then revive {0}",
+                 name, host);
   }
 
   api::ReviveVmRequest request;

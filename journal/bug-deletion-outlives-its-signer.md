@@ -32,5 +32,5 @@ and `test_a_forced_deletion_holds_although_the_vm_has_moved_since_the_snapshot`.
 
 **Cost.** A revoked operator who can still write to etcd can have a VM put in quarantine on a host that has not looked since the revocation, which for a host in touch is a few seconds. Their bequests count there too.
 The host cannot tell that from an order given before the revocation. An earlier release's command line dates all entries anew when it revokes somebody, and so opens that window once more.
-Whoever can write to etcd can replay a true tombstone to stop a VM that was revived after its deletion and has returned to that host. No copy is ended in any of these cases. Each look reads one more range of keys.
+Whoever can write to etcd can replay an operator's true tombstone to stop a VM that was revived after its deletion and has returned to that host. No copy is ended in any of these cases. Each look reads one more range of keys.
 `test_nor_does_one_that_was_revoked_while_the_host_was_away` shows the first, and is expected to fail.

@@ -13,8 +13,17 @@ Independent testers found these by reading the code. We reproduced each, and eac
 **Cost.** Each look at the tombstones reads the marks of revivals too. A revoked host that can still write to etcd can have a VM put in quarantine on a host that has not looked since the revocation, as it could have before it.
 A revival that a rule forbids needs one more flag. An agent that dies as it refuses a file on the strength of its own record alone may give that file the name, which is then free. No format has changed.
 
+An independent tester of the operator's tools met the second of these too, with a certificate that had been renewed and had then expired. `test_and_though_the_certificate_that_signed_it_has_expired` shows that form.
+
+## A replayed tombstone
+
+Whoever can write to etcd could erase the record of a VM that was revived after its deletion, and replay the true tombstone. The VM went into quarantine, and nothing was lost.
+A tombstone for an earlier epoch counts because `vm delete --force` signs the snapshot's epoch after a restore of etcd. But that is an operator's signature. A host that signs a tombstone ends its guest before the command succeeds.
+So a host's own tombstone for an earlier epoch no longer counts. The test is `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.
+The cost is that a VM may run on if its agent dies in the middle of deleting it, just after a restore that has set its record back. That command has failed, and has said that the VM may have been deleted.
+
 ## Still open
 
-Whoever can write to etcd can erase the record of a VM that was revived after its deletion, and replay the true tombstone. The VM goes into quarantine, and nothing is lost.
+The replay still works with a tombstone that an operator signed, as `--force` and a deletion on several hosts leave.
 A `vm delete --force` after a restore of an etcd from before the revival leaves just the same keys, and must stop the VM. A tombstone would have to say when it was signed, and clocks would then decide.
-The test is `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.
+The test is `test_nor_does_one_that_an_operator_signed`.

@@ -7,8 +7,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### Something can be lost, run twice, or done against an order
 
-1. **Somebody who can write to etcd can make a VM run on two hosts, while a host between them has no agent.** They must show each end of a migration another outcome, and go on showing each host a record of its own. One end must hand its copy on before the two can talk,
-   and die before the third host has asked it ([bug-second-copies.md](bug-second-copies.md#a-copy-that-had-moved-on-was-not-found)). The test is `test_and_though_the_host_between_dies_as_it_hands_the_copy_on`.
+1. **Somebody who can write to etcd can make a VM run on two hosts, while the two hosts that first had the copies have no agents.** They must show each end of a migration another outcome, and go on showing each host a record of its own. Both ends must hand their copies on before the two can talk,
+   and die. No protocol can mend that without pinning every VM whose last host is switched off ([bug-second-copies.md](bug-second-copies.md#the-host-between-died-as-it-handed-its-copy-on)). The test is `test_and_though_both_copies_move_on_and_both_first_hosts_die`.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **After a restore of etcd, a new roll can begin a hook beside one of the old roll that has wiped the host's state folder and still runs.** Neither etcd nor the host knows of that hook then
@@ -19,8 +19,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)). The test is `test_nor_does_one_that_comes_with_a_forged_record`.
 1. **A host that lies in its own name can have a VM that was once migrated stopped and put in quarantine.** Nothing is lost. To demand a proof of it let VMs run twice with no liar at all
    ([bug-proof-kept-second-copies.md](bug-proof-kept-second-copies.md)). The tests are `test_a_host_that_names_itself_and_will_not_be_asked_stops_no_vm` and the two that follow it.
-1. **A revoked operator who can still write to etcd can have a VM put in quarantine,** on a host that has not looked since the revocation. Whoever can write to etcd can do so too, by replaying a true tombstone of a VM that was revived after its deletion.
-   Nothing is lost ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md#three-more-ways-back)). The test of the first is `test_nor_does_one_that_was_revoked_while_the_host_was_away`, and that of the second `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.
+1. **A revoked operator who can still write to etcd can have a VM put in quarantine,** on a host that has not looked since the revocation. Whoever can write to etcd can do so too, by replaying an operator's true tombstone of a VM that was revived after its deletion.
+   Nothing is lost ([bug-deletion-outlives-its-signer.md](bug-deletion-outlives-its-signer.md#three-more-ways-back)). The test of the first is `test_nor_does_one_that_was_revoked_while_the_host_was_away`, and that of the second `test_nor_does_one_that_an_operator_signed`.
 
 ### A VM is silent for too long, or a group is parted
 

@@ -175,7 +175,8 @@ class Registry {
   // Forgeries among them.
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
   // Those of `vms` for which `host` has a tombstone that is duly signed. Without a signature, one
-  // counts only if `unsigned_too` says so of that VM, and the VM's record has gone.
+  // counts only if `unsigned_too` says so of that VM, and the VM's record has gone. Each is given
+  // the epoch of its tombstone, which may be a later one.
   Result<std::vector<records::Vm>> deleted_on(
       const std::string& host, std::span<const records::Vm> vms,
       const std::function<bool(const records::Vm&)>& unsigned_too = nullptr);

@@ -90,7 +90,12 @@ std::optional<Certificate> Signatures::signer_of_tombstone(std::string_view valu
 int64_t Signatures::term_of_tombstone(std::string_view value, const records::Vm& vm) {
   if (next_line(value) != vm.name()) return 0;
   const uint64_t epoch = parse_number<uint64_t>(next_line(value)).value_or(vm.epoch());
-  return term_of(vm.host(), text_of_tombstone(vm, epoch), value);
+  const std::string text = text_of_tombstone(vm, epoch);
+  if (notary_ && epoch < vm.epoch()) {
+    const Result<Certificate> signer = notary_->any_signer_of(text, value);
+    if (!signer.ok() || signer->holder.role != Principal::Role::kOperator) return 0;
+  }
+  return term_of(vm.host(), text, value);
 }
 
 void Signatures::read_tombstone(std::string_view value, records::Vm& vm) {

@@ -41,7 +41,9 @@ class Signatures {
   bool is_tombstone(std::string_view value, const records::Vm& vm);
   // The certificate under which it was signed, if that is all it takes but may have expired.
   std::optional<Certificate> signer_of_tombstone(std::string_view value, const records::Vm& vm);
-  // When its term ends, whatever epoch it is for. It is 0 for a forgery.
+  // When its term ends. It is 0 for a forgery. An operator's counts whatever epoch it is for, since
+  // a restored etcd gives an old one. A host ends its guest itself, so its own for an earlier epoch
+  // is a replay.
   int64_t term_of_tombstone(std::string_view value, const records::Vm& vm);
   // Gives `vm` the name and the epoch that a tombstone's value says.
   static void read_tombstone(std::string_view value, records::Vm& vm);

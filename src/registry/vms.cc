@@ -309,7 +309,11 @@ Result<std::vector<records::Vm>> Registry::deleted_on(
     if (tombstone == nullptr) continue;
     const bool of_old = tombstone->value == vm.name() && unsigned_too && unsigned_too(vm) &&
                         !snapshot.has(keys::vm_on(host, vm.name()));
-    if (of_old || signatures.is_tombstone(tombstone->value, vm)) deleted.push_back(std::move(vm));
+    if (!of_old && !signatures.is_tombstone(tombstone->value, vm)) continue;
+    records::Vm said;
+    Signatures::read_tombstone(tombstone->value, said);
+    vm.set_epoch(std::max(vm.epoch(), said.epoch()));
+    deleted.push_back(std::move(vm));
   }
   return deleted;
 }

@@ -28,6 +28,41 @@ bool is_setting_out(const Vm& vm) {
 
 bool is_compared(const Vm& vm) { return at_rest(vm) || is_setting_out(vm); }
 
+bool is_free(const Vm& vm) REQUIRES(host_lock) { return vm.idle() || is_quarantined(vm); }
+
+const records::Vm* find_in(const std::vector<records::Vm>& records, const Vm& vm) {
+  const auto found = std::ranges::find(records, raw(vm.metadata().id), &records::Vm::uid);
+  return found == records.end() ? nullptr : &*found;
+}
+
+// What a look has found out about the copies that tombstones name.
+struct Findings {
+  std::vector<records::Vm> free;      // As they were when it began, unless they were busy.
+  std::vector<records::Vm> deleted;   // With the epochs of their tombstones.
+  std::vector<records::Vm> unlisted;  // They are not recorded on this host in their epochs.
+  std::vector<records::Vm> doubtful;  // They have no record, and may have been deleted.
+};
+
+enum class Verdict { kSpare, kStop, kEnd, kLookAgain };
+
+// A copy that was left behind can come to a host where a later one was deleted. That tombstone is
+// not for it: a deletion takes the record away, and is signed for the epoch that the VM was in.
+// Only a copy that a migration has left unsettled can be in an earlier one.
+Verdict judge(const Vm& vm, const Findings& found) REQUIRES(host_lock) {
+  const uint64_t epoch = raw(vm.metadata().epoch);
+  const records::Vm* const order = find_in(found.deleted, vm);
+  const records::Vm* const unlisted = find_in(found.unlisted, vm);
+  const bool doubtful = find_in(found.doubtful, vm) != nullptr;
+  const bool unsettled = !vm.metadata().migration.str().empty();
+  const bool binding = order != nullptr && unlisted != nullptr &&
+                       (order->epoch() == unlisted->epoch() || (unsettled && doubtful));
+  if (!binding && !doubtful) return Verdict::kSpare;
+  // Its migration, or whatever has it, ends first. Or it has just arrived, or been revived.
+  const records::Vm* const before = find_in(found.free, vm);
+  if (!is_free(vm) || before == nullptr || before->epoch() != epoch) return Verdict::kLookAgain;
+  return binding ? Verdict::kEnd : Verdict::kStop;
+}
+
 }  // namespace
 
 // Only a migration makes a second copy.
@@ -93,6 +128,7 @@ Status Reconciler::end_deleted(Look look) {
   std::ranges::sort(tombstones);
   std::vector<records::Vm> all;
   std::vector<records::Vm> named;
+  Findings found;
   Registry::Looks looks;
   std::set<uint64_t> of_old;
   Locked locked(host_.lock);
@@ -104,15 +140,16 @@ Status Reconciler::end_deleted(Look look) {
     if (!std::ranges::binary_search(tombstones, vm->metadata().id)) continue;
     inherited_.erase(vm->metadata().id);
     named.push_back(all.back());
+    if (is_free(*vm)) found.free.push_back(all.back());
     if (!vm->metadata().needs_signed_tombstone) of_old.insert(named.back().uid());
   }
   locked.unlock();
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> deleted,
+  ASSIGN_OR_RETURN(found.deleted,
                    host_.registry.deleted_on(host_.name(), named, [&](const records::Vm& vm) {
                      return of_old.contains(vm.uid());
                    }));
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> doubtful,
-                   host_.registry.perhaps_deleted_on(host_.name(), named, looks));
+  ASSIGN_OR_RETURN(found.unlisted, unlisted(named));
+  ASSIGN_OR_RETURN(found.doubtful, host_.registry.perhaps_deleted_on(host_.name(), named, looks));
   RETURN_IF_ERROR(host_.registry.renew_bequests(host_.name(), all, looks));
   RETURN_IF_ERROR(host_.registry.renew_marks(host_.name(), all, looks));
 
@@ -120,27 +157,26 @@ Status Reconciler::end_deleted(Look look) {
   for (const auto& vm : vms) {
     const VmId id = vm->metadata().id;
     if (host_.hypervisor.find(vm->name()) != vm) continue;
-    const auto order = std::ranges::find(deleted, raw(id), &records::Vm::uid);
-    const bool signed_now = order != deleted.end();
-    // The order may be a true one, or a forgery or a replay. So the copy is kept, and does not run.
-    const bool signed_once = std::ranges::any_of(doubtful, [&](const records::Vm& each) {
-      return each.uid() == raw(id) && each.epoch() == raw(vm->metadata().epoch);
-    });
-    if (!signed_now && !signed_once) {
-      vm->metadata().needs_signed_tombstone = true;
-      if (look == Look::kFull) vm->provenance().undeleted_at_unix_ms = began_unix_ms;
-      if (std::ranges::binary_search(tombstones, id))
-        spdlog::warn("VM {} is not ended, because nobody entitled to has signed its tombstone",
-                     vm->name());
-    } else if (!signed_now && (vm->idle() || is_quarantined(*vm))) {
-      if (vm->idle()) put_aside(*vm, "it has been deleted, by an order that is out of date");
-    } else if ((vm->idle() || is_quarantined(*vm)) && order->epoch() == raw(vm->metadata().epoch)) {
-      spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
-      host_.hypervisor.destroy(*vm);
-    } else {
-      // Its migration, or whatever has it, ends first. Or it has just been revived.
-      std::erase(tombstones, id);
-      next_look_ = host_.lock.now();
+    switch (judge(*vm, found)) {
+      case Verdict::kSpare:
+        vm->metadata().needs_signed_tombstone = true;
+        if (look == Look::kFull) vm->provenance().undeleted_at_unix_ms = began_unix_ms;
+        if (!std::ranges::binary_search(tombstones, id)) break;
+        spdlog::warn("VM {} is not ended, because {}", vm->name(),
+                     find_in(found.deleted, *vm) != nullptr
+                         ? "its tombstone is for another copy"
+                         : "nobody entitled to has signed its tombstone");
+        break;
+      case Verdict::kStop:  // The order may be a true one, or a forgery or a replay.
+        if (vm->idle()) put_aside(*vm, "it has been deleted, by an order that is out of date");
+        break;
+      case Verdict::kEnd:
+        spdlog::warn("VM {} is ended, because it has been deleted", vm->name());
+        host_.hypervisor.destroy(*vm);
+        break;
+      case Verdict::kLookAgain:
+        std::erase(tombstones, id);
+        next_look_ = host_.lock.now();
     }
   }
   locked.unlock();
@@ -205,7 +241,7 @@ Result<std::vector<records::Vm>> Reconciler::unlisted(std::vector<records::Vm> r
   ASSIGN_OR_RETURN(const std::vector<records::Vm> listed, host_.registry.vms_on(host_.name()));
   std::map<uint64_t, uint64_t> epochs;
   for (const records::Vm& vm : listed) epochs[vm.uid()] = vm.epoch();
-  std::erase_if(records, [&](const records::Vm& vm) { return epochs[vm.uid()] >= vm.epoch(); });
+  std::erase_if(records, [&](const records::Vm& vm) { return epochs[vm.uid()] == vm.epoch(); });
   return records;
 }
 
@@ -245,8 +281,8 @@ Status Reconciler::reinstate(const std::vector<records::Vm>& records) {
                    vm.name());
     } else {
       spdlog::warn(
-          "VM {0} runs on, but etcd gives its name to another, so no command can reach it; see "
-          "`caravan vm show {0}`, and delete that other VM or kill this one's process",
+          "VM {0} runs on, but etcd gives its name to another VM or copy, so no command can reach "
+          "it; see `caravan vm show {0}`, and delete that other or kill this one's process",
           vm.name());
     }
   }

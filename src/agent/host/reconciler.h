@@ -50,7 +50,7 @@ class Reconciler {
  private:
   Status clear(const std::vector<VmId>& tombstones);
   Status reinstate_forgotten();
-  // Those of `records` that the registry does not have, or has with an earlier epoch.
+  // Those of `records` that the registry does not have on this host, or has with another epoch.
   Result<std::vector<records::Vm>> unlisted(std::vector<records::Vm> records) const;
   Status quarantine_superseded(std::vector<records::Vm>& records,
                                std::vector<records::Vm>& doubtful);

@@ -34,8 +34,10 @@ struct Estate {
   std::vector<records::Vm> vms;
   std::vector<std::string> templates;
   std::vector<std::string> to_close;  // Migrations.
-  // By uid: a host that cannot be asked, and may have the only copy.
-  std::map<uint64_t, std::string> heirs;
+  // By uid and by the epoch in which a migration has left the VM on this host: the other end, which
+  // cannot be asked, and may have the only copy. In any other epoch the VM has been revived or has
+  // moved since, and that copy is out of date.
+  std::map<std::pair<uint64_t, uint64_t>, std::string> heirs;
   Losses losses;
 };
 
@@ -85,7 +87,10 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
                                   : is_source && ended && entrusted.empty())) {
     estate.to_close.push_back(status.id());
   } else if (!*peer_runs) {
-    for (const records::Vm& vm : entrusted) estate.heirs[vm.uid()] = other;
+    for (const records::Vm& vm : entrusted) {
+      estate.heirs[{vm.uid(), vm.epoch() + (is_source ? 0 : 1)}] = other;
+      if (is_source) estate.heirs[{vm.uid(), vm.epoch() + 2}] = other;  // It was taken back.
+    }
   } else {
     return error(
         Code::kFailedPrecondition,
@@ -211,7 +216,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   ASSIGN_OR_RETURN(Estate estate, appraise());
 
   for (const records::Vm& vm : std::exchange(estate.vms, {})) {
-    if (const auto heir = estate.heirs.find(vm.uid()); heir != estate.heirs.end()) {
+    if (const auto heir = estate.heirs.find({vm.uid(), vm.epoch()}); heir != estate.heirs.end()) {
       RETURN_IF_ERROR(bequeath(client, vm, heir->second));
       std::erase(estate.losses.vms, vm.name());
     } else {

@@ -8,6 +8,8 @@ A cancel then ended the copy on the destination, the source freed its own, and t
 **The fix.** A copy that was not executing when its process died is never given up. The agent tries again at each tick, and after five attempts once a second, and logs why it fails.
 A process that dies before it has booted leaves the copy as whole as it was, even if that has come home meanwhile. Until it has a process, such a VM is `unknown` with a note, and a drain does not take its host for empty.
 
-**The tests.** `Loan.AndATimeInWhichNoProcessCanBeStarted` and `Loan.AndAnyNumberOfProcessesThatDieBeforeTheyHaveBooted` fail without it.
+The tester of this fix found that an orderly stop of the agent still lost such a VM. The agent now goes on until the VM has a process or has left.
 
-**What it cost.** Such a VM keeps its frames, and is silent at home, for as long as no process can be started. Only the agent holds its table meanwhile, so it is lost if the agent dies too.
+**The tests.** `test_an_agent_does_not_stop_while_a_lent_vm_waits_for_a_process`, `Loan.AndATimeInWhichNoProcessCanBeStarted` and `Loan.AndAnyNumberOfProcessesThatDieBeforeTheyHaveBooted` fail without it.
+
+**What it cost.** Such a VM keeps its frames, and is silent at home, for as long as no process can be started. Only the agent holds its table meanwhile, so it is lost if the agent is killed too, as in any crash of the source. A service manager may do that to an agent that does not stop.

@@ -1,9 +1,11 @@
 """A host that may start no more processes or threads takes no VM, but lives and can be drained."""
 
 import os
+import resource
+import signal
 
 import pytest
-from harness import Writers, apply_herd, output_of, wait_until
+from harness import GuestClient, Writers, apply_herd, output_of, wait_until
 
 # The limit does not bind root. This user may still read and write the test's files.
 AS_USER = (
@@ -52,3 +54,22 @@ def test_a_destination_at_the_limit_says_so(cluster, limit):
 
     wait_until(says_so, "the drain to fail for that reason")
     assert cluster.placement() == {("a", "running")}
+
+
+def test_an_agent_does_not_stop_while_a_lent_vm_waits_for_a_process(cluster):
+    a, _ = cluster.add_hosts("a", "b")
+    apply_herd(cluster, count=1)
+    pid = cluster.vms()["web-0"]["pid"]
+    cluster.begin_slow_drain("--mode", "postcopy")
+    limits = resource.prlimit(a.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(a.pid, resource.RLIMIT_NOFILE, (16, limits[1]))
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: "gets no new process" in a.log(), "the agent to try")
+    os.kill(a.pid, signal.SIGTERM)
+    wait_until(lambda: "the agent stops once" in a.log() or not a.running(), "the agent to hear")
+    assert a.running()
+    resource.prlimit(a.pid, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: not a.running(), "the agent to stop")
+    a.start()
+    wait_until(lambda: cluster.placement() == {("a", "running")}, "the VM to be back")
+    assert GuestClient(cluster.vms()["web-0"]["address"])("SET", 0, "served")

@@ -217,13 +217,26 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   quit(why);
 }
 
+// Nothing but this agent holds the memory of one that has none.
+bool every_vm_has_a_process(Host& host) {
+  const Locked locked(host.lock);
+  const auto waiting =
+      host.hypervisor.select([](const Vm& vm) { return vm.whole() && !vm.alive(); });
+  if (waiting.empty()) return true;
+  spdlog::warn("the agent stops once VM {} has a process or has been drained, or it would be lost",
+               waiting.front()->name());
+  return false;
+}
+
 [[noreturn]] void live(Host& host, Migrations& migrations, Reconciler& reconciler, Monitor& monitor,
                        EventLog& events, const Uptime& uptime, std::atomic<bool>& setback,
                        const sigset_t& endings) {
   Instant defence_due = Clock::now() + kDefenceInterval;
+  bool stopping = false;
   // The time that a failure took counts, so that an agent which is cut off is always asking.
-  for (Instant due = Clock::now() + Registry::kAliveInterval;
-       pause_unless_ended(endings, std::max(due - Clock::now(), Duration::zero()));) {
+  for (Instant due = Clock::now() + Registry::kAliveInterval;;) {
+    stopping |= !pause_unless_ended(endings, std::max(due - Clock::now(), Duration::zero()));
+    if (stopping && every_vm_has_a_process(host)) break;
     due = Clock::now() + Registry::kAliveInterval;
     Status alive = host.registry.keep_alive(host.self);
     // A forger can take the name and leave the lease.

@@ -75,19 +75,25 @@ Result<std::vector<api::Vm>> create_labelled(const Client& client, const AgentCl
   if (!clearance.obstacle.empty())
     return error(Code::kFailedPrecondition, "{}; choose another host", clearance.obstacle);
   request.set_paused(flags.paused || !bound.empty());
-  RETURN_IF_ERROR(agent.create_vms(request).status());
+  ASSIGN_OR_RETURN(AgentClient::Made made, agent.create_with_uids(request));
 
-  const Result<records::Vm> vm = client.registry().vm(name);
+  Result<records::Vm> vm = client.registry().vm(name);
+  uint64_t& uid = made.uids[name];
+  if (vm.ok() && uid == 0) uid = vm->uid();  // An agent of an earlier release does not say.
+  if (vm.ok()) vm->set_uid(uid);
   Status done = vm.ok() ? change_labels(client.store(), *vm, {flags.labels}) : vm.status();
   const Result<std::string> obstacle =
       done.ok() ? obstacle_after_all(client, clearance, bound, flags) : done;
   if (obstacle.ok() && !obstacle->empty()) {
-    const bool undone = delete_vms(client, {name}, /*force=*/false).ok();
+    const Status deleted = delete_vms(client, {name}, /*force=*/false, made.uids).status();
+    const Result<records::Vm> now = deleted.ok() ? vm : client.registry().vm(name);
+    const bool undone =
+        deleted.ok() || (now.ok() ? now->uid() != uid : absl::IsNotFound(now.status()));
     return error(Code::kFailedPrecondition, "{}; {}", *obstacle,
                  undone ? "try again" : name + " is left paused, so delete it and try again");
   }
   done = obstacle.status();
-  if (done.ok() && request.paused() && !flags.paused) done = agent.resume_vms({name}).status();
+  if (done.ok() && request.paused() && !flags.paused) done = agent.resume_made(made.uids).status();
   if (done.ok()) return show_vms(client, {name});
   return error(done.code(), "{} was made, but may lack its labels{} ({}); see `caravan vm label`",
                name, request.paused() ? " or be paused" : "", message_of(done));

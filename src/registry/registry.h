@@ -160,6 +160,8 @@ class Registry {
   static constexpr size_t kMaxGroup = 1000;
   // All or none, for up to kMaxGroup. ALREADY_EXISTS if a name is taken by another uid.
   Status add_vms(const Incarnation& self, std::span<const records::Vm> vms);
+  // Fails as `add_vms` would just now, if one of their names is taken.
+  Status check_names_free(std::span<const records::Vm> vms);
   // Removes each only if its uid, epoch and host are still these.
   Status remove_vms(std::span<const records::Vm> vms);
   // The same, and leaves a tombstone for the owner, which is all that it ends a guest on. It holds

@@ -238,6 +238,14 @@ Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> v
                 [&](const Snapshot& snapshot) { return plan_addition(snapshot, vms); });
 }
 
+Status Registry::check_names_free(std::span<const records::Vm> vms) {
+  for (const auto group : batches_of(vms, kMaxGroup)) {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read(own_keys(group)));
+    RETURN_IF_ERROR(plan_addition(snapshot, group).status());
+  }
+  return ok();
+}
+
 Status Registry::remove_vms(std::span<const records::Vm> vms) {
   return remove_in_groups(*store_, vms, /*signatures=*/nullptr);
 }

@@ -70,6 +70,15 @@ def test_a_vm_that_has_left_before_it_was_told_to_stay_is_not_made(cluster, star
     assert command.exit_code() == FAILED and not cluster.vms()
 
 
+def test_a_creation_that_stands_still_leaves_a_later_vm_of_its_name_alone(cluster, start):
+    cluster.cli("rule", "create", "dongle", "--stay", "licence=usb")
+    with made_but_not_labelled(cluster, start, *create("new", "a", "licence=usb")) as command:
+        cluster.cli("vm", "delete", "new")
+        cluster.cli(*create("new", "b", "role=db"))
+    assert command.exit_code() != DONE
+    assert cluster.vms()["new"]["labels"] == {"role": "db"}
+
+
 def test_a_command_that_has_lost_its_turn_brings_no_vms_together(cluster, start):
     cluster.cli("rule", "create", "db", "--apart", "role=db")
     cluster.cli(*create("old", "a", "role=db"))

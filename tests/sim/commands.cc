@@ -20,12 +20,6 @@ Status change_templates(Machine& machine, const std::string& what,
   return order(machine, what, [&](Agent& agent) { return change(agent.templates()); });
 }
 
-api::Names only(const std::string& name) {
-  api::Names names;
-  names.add_names(name);
-  return names;
-}
-
 Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t pages,
                      const std::optional<Origin>& origin, WorkloadSpec spec, uint32_t count) {
   std::map<std::string, Life>& lives = machine.world().oracle.lives();
@@ -46,7 +40,7 @@ Result<Names> create(Machine& machine, api::CreateVmsRequest request, uint32_t p
   const std::string what = fmt::format("make {} of {}{}, like: {}", count, request.template_name(),
                                        request.clone_of(), request.guests(0).boot());
   RETURN_IF_ERROR(order(machine, what, [&](Agent& agent) {
-    RETURN_IF_ERROR(create_vms(agent.host(), request));
+    RETURN_IF_ERROR(create_vms(agent.host(), request).status());
     for (const std::string& name : names) {
       lives.at(name).promised = true;
       if (!lives.at(name).record)
@@ -124,7 +118,9 @@ Status remove(Machine& machine, const std::string& vm) {
   Life& life = machine.world().oracle.lives().at(vm);
   life.promised = false;
   return order(machine, "delete " + vm, [&](Agent& agent) {
-    RETURN_IF_ERROR(delete_vms(agent.host(), only(vm)));
+    api::VmOrder deletion;
+    deletion.add_names(vm);
+    RETURN_IF_ERROR(delete_vms(agent.host(), deletion));
     if (life.record || life.copy_that_is(Standing::kResident) != nullptr)
       machine.world().chronicle.violation("P9: {} is said to be deleted, and is not", vm);
     return ok();

@@ -1,5 +1,7 @@
 // What `vm delete` says must be true, whatever becomes of its write to etcd.
 
+#include "agent/host/vms.h"
+#include "base/testing.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -19,6 +21,22 @@ TEST_F(Deletion, WhoseReplyIsLostSaysThatItMayHaveBeenMade) {
   etcd_cuts(source) = 0;
   EXPECT_THAT(message_of(outcome), testing::HasSubstr("may have been deleted"));
   EXPECT_TRUE(world.await([&] { return !copy(vm, source).alive(); }, 1min, 100ms));
+}
+
+TEST_F(Deletion, LikeAnyOrderForAnEarlierVmSparesItsNamesake) {
+  const std::string vm = make_guests(1)[0];
+  api::VmOrder order;
+  order.add_names(vm);
+  (*order.mutable_uids())[vm] = raw(copy(vm, source).metadata().id) + 1;
+  const auto deletion = [&](Agent& agent) { return delete_vms(agent.host(), order); };
+  const auto pause = [&](Agent& agent) { return PauseOrders().give(agent.host(), order, true); };
+  EXPECT_THAT(source.call(deletion), FailsWith(Code::kNotFound, "meant"));
+  EXPECT_THAT(source.call(pause), FailsWith(Code::kNotFound, "meant"));
+
+  order.add_names("gone");
+  order.set_if_present(true);
+  must(source.call(deletion));
+  EXPECT_TRUE(write(vm, 0));
 }
 
 }  // namespace

@@ -63,6 +63,18 @@ TEST_F(Withdrawal, NorIsOneThatCommitsOnItsOwn) {
   world.scheduler.thaw(stopped);
 }
 
+TEST_F(Withdrawal, ARoundThatANewAgentTakesUpIsNoMigrationOfItsOwn) {
+  options.set_commit_each(true);
+  ASSERT_NO_FATAL_FAILURE(await_list({vms[0]}));
+  source.kill_agent();
+  source.restart();
+  world.scheduler.sleep(20s);
+  const Migrations::History history = source.agent().migrations().history();
+  EXPECT_EQ(history.latest.size(), 1);
+  EXPECT_EQ(history.outbound.by_state[Migration::COMMITTED], 1);
+  EXPECT_EQ(history.outbound.vms_committed, 1);
+}
+
 TEST_F(Withdrawal, AProcessThatIsOnlySlowIsWaitedFor) {
   ASSERT_NO_FATAL_FAILURE(await_list(vms));
   Process& stopped = copy(vms[0], destination).process();
@@ -143,6 +155,21 @@ class LateWithdrawal : public Withdrawal {
     return entry.record.status();
   }
 };
+
+TEST_F(LateWithdrawal, NoCounterOfTheDestinationFalls) {
+  ASSERT_NO_FATAL_FAILURE(cancel_first());
+  --etcd_cuts(destination);
+  cut_link(0);
+  MigrationTotals before;
+  for (int look = 0; look < 2000; ++look, world.scheduler.sleep(10ms)) {
+    const MigrationTotals now = destination.agent().migrations().history().inbound;
+    for (const auto outcome : {Migration::COMMITTED, Migration::ABORTED})
+      ASSERT_GE(now.by_state[outcome], before.by_state[outcome]);
+    ASSERT_GE(now.vms_committed, before.vms_committed);
+    before = now;
+  }
+  EXPECT_EQ(before.by_state[Migration::COMMITTED], 1);  // As the source has reported it.
+}
 
 TEST_F(LateWithdrawal, AListOnWhichACancelHasActedStands) {
   ASSERT_NO_FATAL_FAILURE(overtake_it());

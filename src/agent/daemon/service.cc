@@ -48,6 +48,16 @@ Status check_bootable(const api::CreateVmsRequest& request, const Templates& tem
   return ok();
 }
 
+// A VM that is being made holds its name here, which would keep out the VM that really has it.
+Status check_names_free(Host& host, const api::Names& names) {
+  std::vector<records::Vm> vms;
+  for (const std::string& name : names.names()) {
+    RETURN_IF_ERROR(check_name("VM", name));
+    vms.emplace_back().set_name(name);
+  }
+  return host.registry.check_names_free(vms);
+}
+
 Status assemble(grpc::ServerReader<api::RequestPiece>& reader, api::CreateVmsRequest& request) {
   constexpr size_t kMostBytes = 256 * kMiB;
   std::string bytes;
@@ -220,8 +230,9 @@ grpc::Status Service::FetchTemplate(Context* context, const api::FetchTemplateRe
 
 grpc::Status Service::UndoFetch(Context* context, const api::FetchTemplateRequest* request,
                                 api::Empty*) {
-  grpc::Status outcome =
-      serve(context, [&] { return templates_->undo_fetch(request->name(), request->id()); });
+  grpc::Status outcome = serve(context, [&] {
+    return templates_->undo_fetch(request->name(), request->id(), request->was_new());
+  });
   if (!outcome.ok()) return outcome;  // Most often there was nothing to undo.
   return record(context, {"delete-template", "template " + request->name()}, outcome);
 }
@@ -252,9 +263,12 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
   api::Names names;
   for (const auto& guest : request->guests()) names.add_names(guest.name());
   const grpc::Status outcome = serve(context, reply, [&]() -> Result<api::VmList> {
+    RETURN_IF_ERROR(check_names_free(*host_, names));
+    std::vector<records::Vm> made;
     const auto create = [&]() -> Status {
       RETURN_IF_ERROR(check_bootable(*request, *templates_));
-      return create_vms(*host_, *request);
+      ASSIGN_OR_RETURN(made, create_vms(*host_, *request));
+      return ok();
     };
     const auto called_off = [&] { return context->IsCancelled(); };
     const std::string& origin = request->template_name();
@@ -262,8 +276,11 @@ grpc::Status Service::CreateVms(Context* context, const api::CreateVmsRequest* r
       return exchange_->with_template(origin, called_off, create);
     };
     RETURN_IF_ERROR(request->has_clone_of() ? after_dry_runs(*host_, *migrations_, create)
-                                            : templates_->while_in_use(origin, fetch_and_create));
-    return describe_vms(*host_, *migrations_, names);
+                                            : templates_->while_in_use(origin, fetch_and_create,
+                                                                       request->template_id()));
+    api::VmList list = describe_vms(*host_, *migrations_, names);
+    for (const records::Vm& vm : made) (*list.mutable_uids())[vm.name()] = vm.uid();
+    return list;
   });
   return record(context, {"create", listed(names.names())}, outcome);
 }
@@ -331,7 +348,7 @@ grpc::Status Service::CheckDeletion(Context* context, const api::Names* request,
   });
 }
 
-grpc::Status Service::DeleteVms(Context* context, const api::Names* request, api::Empty*) {
+grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
     return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
   });

@@ -61,7 +61,7 @@ class Service final : public api::Agent::Service {
   grpc::Status ResumeVms(Context*, const api::VmOrder*, api::VmList*) override;
   grpc::Status UndoOrder(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status CheckDeletion(Context*, const api::Names*, api::Empty*) override;
-  grpc::Status DeleteVms(Context*, const api::Names*, api::Empty*) override;
+  grpc::Status DeleteVms(Context*, const api::VmOrder*, api::Empty*) override;
   grpc::Status DumpVm(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status GetPageMap(Context*, const api::Name*, Writer<api::Chunk>*) override;
   grpc::Status Survey(Context*, const api::Names*, api::Census*) override;

@@ -38,6 +38,7 @@ Result<api::Template> TemplateExchange::fetch_unless_held(const api::FetchTempla
   const api::TemplateList checked = templates_.check({request.name()});
   for (const api::Template& own : checked.templates()) {
     if (!own.held()) continue;
+    templates_.note_request(request.name());  // It may have been created just now.
     if (own.on_disk()) return own;
     return error(Code::kFailedPrecondition, "host {} has template {} in memory, but {}",
                  host_.name(), own.name(), own.problem());

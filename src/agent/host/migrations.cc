@@ -34,6 +34,9 @@ api::Migration describe_new(const Host& host, const api::StartMigrationRequest& 
   return status;
 }
 
+// A new agent takes a round up on its own, but the status of the whole tells of it.
+bool is_round(const api::Migration& status) { return !status.round_of().empty(); }
+
 }  // namespace
 
 Result<api::Migration> Migrations::start(const api::StartMigrationRequest& request,
@@ -107,6 +110,11 @@ Result<Group> Migrations::choose_group(const api::StartMigrationRequest& request
   }
   Group group;
   for (const std::string& name : names) {
+    if (const auto vm = host_.hypervisor.find(name);
+        vm && vm->metadata().standing == Standing::kCreating) {
+      return error(Code::kFailedPrecondition, "VM {} is being created; try again when that is over",
+                   name);
+    }
     ASSIGN_OR_RETURN(group.emplace_back(), host_.idle(name));
   }
   return group;
@@ -149,12 +157,13 @@ void Migrations::launch(const std::shared_ptr<Inbound>& inbound, std::function<v
 }
 
 void Migrations::History::add(const api::Migration& status, const std::string& host) {
+  if (is_round(status)) return;
   (status.source() == host ? outbound : inbound).add(with_only_arrived(status));
   latest.push_back(status);
 }
 
 void Migrations::remember(const api::Migration& status) {
-  if (on_ending_) on_ending_(status);
+  if (on_ending_ && !is_round(status)) on_ending_(status);
   past_.add(status, host_.name());
   if (past_.latest.size() > kRemembered) past_.latest.erase(past_.latest.begin());
 }
@@ -169,6 +178,9 @@ Migrations::History Migrations::history() const {
   for (const auto& inbound : inbound_) {
     if (const auto status = inbound->status()) history.add(*status, host_.name());
   }
+  // A destination's own verdict gives way to etcd's account at the end, and a counter cannot fall.
+  history.inbound.by_state = past_.inbound.by_state;
+  history.inbound.vms_committed = past_.inbound.vms_committed;
   return history;
 }
 

@@ -74,6 +74,7 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   api::TemplateFile label;
   const TemplateHeader& header = *label.mutable_header() = piece.header();
   RETURN_IF_ERROR(check_header(header));
+  note_request(header.name(), piece.id());
   ASSIGN_OR_RETURN(const Registry::TemplateName name, host_.registry.template_name(header.name()));
   const std::optional<records::Template>& known = name.meaning;
   label.set_named_at(raw(name.as_of));
@@ -128,6 +129,7 @@ Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins
   if (kept.ok()) kept = install_template(host_, identity, frames);
   if (!kept.ok() && !own) undo_keep(identity, origin, kept);
   RETURN_IF_ERROR(kept);
+  if (own) undoable_.erase(identity.name);
   only_fetched_.erase(identity.name);
   if (!own && origin == Origin::kFetched) only_fetched_.insert(identity.name);
   return describe(identity);
@@ -186,14 +188,17 @@ Status Templates::remove_unused(const std::string& name, bool force) {
   return remove_claimed(name, force);
 }
 
-Status Templates::while_in_use(const std::string& name, const std::function<Status()>& work) {
+Status Templates::while_in_use(const std::string& name, const std::function<Status()>& work,
+                               uint64_t id) {
   const Locked locked(host_.lock);
   host_.lock.wait_until([&]() REQUIRES(host_lock) { return !pruning_.contains(name); },
                         Duration::max());
   const auto use = in_use_.insert(name);
   Status done = unlocked(host_, work);
   in_use_.erase(use);
-  if (done.ok()) undoable_.erase(name);
+  if (const auto made = undoable_.find(name);
+      done.ok() && made != undoable_.end() && made->second.id != id)
+    undoable_.erase(made);
   return done;
 }
 
@@ -206,19 +211,23 @@ void Templates::undo_import(const std::string& name) {
 void Templates::note_request(const std::string& name, uint64_t id) {
   const Locked locked(host_.lock);
   undoable_.erase(name);
-  if (id != 0 && !copy_named(name)) undoable_[name] = id;
+  if (id != 0 && !copy_named(name)) undoable_[name] = {id};
 }
 
-Status Templates::undo_fetch(const std::string& name, uint64_t id) {
+Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
   const auto fetch = undoable_.find(name);
-  if (fetch == undoable_.end() || fetch->second != id || !only_fetched_.contains(name)) {
+  if (fetch == undoable_.end() || fetch->second.id != id) {
     return error(Code::kFailedPrecondition, "host {} keeps template {}, which others may count on",
                  host_.name(), name);
   }
+  const bool force = was_new && !fetch->second.vouched;
   undoable_.erase(fetch);
-  return remove_unused(name, /*force=*/false);
+  if (force) provisional_.insert(name);  // Or the host might vouch for it meanwhile.
+  Status removed = remove_unused(name, force);
+  provisional_.erase(name);
+  return removed;
 }
 
 Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {
@@ -253,6 +262,7 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
   }
   if (file != name) close_dispute(name).IgnoreError();  // `repair_files` tries again.
   only_fetched_.erase(name);
+  undoable_.erase(name);
   if (const auto slot = host_.store().templates().held_as(name)) release_template(host_, *slot);
   return ok();
 }
@@ -287,6 +297,7 @@ Result<std::string> Templates::vouch(const std::string& name,
   if (!counts()) return none;
   if (!read.ok()) files_.at(name).state = File::State::kUnchecked;  // For `repair_files`.
   RETURN_IF_ERROR(read);
+  if (const auto made = undoable_.find(name); made != undoable_.end()) made->second.vouched = true;
   return own->digest;
 }
 

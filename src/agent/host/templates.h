@@ -42,15 +42,18 @@ class Templates {
   // The same, but it also fails while something maps the template, or `while_in_use` runs for it.
   Status remove_if_unused(const std::string& name, bool force);
   // For work that will map the template. It waits until no `remove_if_unused` of it is under way.
-  Status while_in_use(const std::string& name, const std::function<Status()>& work);
+  // Unless it fails, only the request with this `id` can be undone afterwards.
+  Status while_in_use(const std::string& name, const std::function<Status()>& work,
+                      uint64_t id = 0);
   // Takes back a fetch, unless somebody else has given the host that template too, or it is the
   // last.
   void undo_import(const std::string& name);
-  // Somebody has asked for the template or been told of it, so no earlier fetch can be undone. If
-  // the host lacks it, the fetch that follows can, by this `id`.
+  // Somebody has asked for the template or been told of it, so no earlier request can be undone. If
+  // the host lacks it, this one can, by its `id`.
   void note_request(const std::string& name, uint64_t id = 0);
-  // FAILED_PRECONDITION unless the copy is that fetch's alone, and is neither used nor the last.
-  Status undo_fetch(const std::string& name, uint64_t id);
+  // FAILED_PRECONDITION unless the copy is that request's alone, and is neither used nor the last.
+  // The last goes too if the template `was_new`, and the host has not vouched for it.
+  Status undo_fetch(const std::string& name, uint64_t id, bool was_new);
 
   // Reads the files of these, or of all if there are none, and mends what it can.
   api::TemplateList check(const std::set<std::string>& names);
@@ -131,7 +134,11 @@ class Templates {
   Folder& folder_;
   Registry::Vouches vouches_ = [](const std::string&, const records::Template&) { return false; };
   std::map<std::string, File> files_ GUARDED_BY(host_lock);
-  std::map<std::string, uint64_t> undoable_ GUARDED_BY(host_lock);  // The id of its fetch.
+  struct Request {
+    uint64_t id;
+    bool vouched = false;  // Another host may have deleted its copy, because of this one.
+  };
+  std::map<std::string, Request> undoable_ GUARDED_BY(host_lock);
   // These are sets of names.
   std::set<std::string> provisional_ GUARDED_BY(host_lock);  // Being made, and may yet be undone.
   std::set<std::string> only_fetched_

@@ -20,7 +20,7 @@ class VmBatch {
     if (!vms_.empty()) wait_for_frames(host_);
   }
 
-  Status make() REQUIRES(host_lock) {
+  Result<std::vector<records::Vm>> make() REQUIRES(host_lock) {
     RETURN_IF_ERROR(request_.has_clone_of() ? fork_parent() : map_template());
     const GuestMemory& first = vms_.front()->memory();
     while (std::cmp_less(vms_.size(), request_.guests_size())) {
@@ -28,7 +28,9 @@ class VmBatch {
     }
     RETURN_IF_ERROR(merge_pages());
     RETURN_IF_ERROR(prepare());
-    RETURN_IF_ERROR(record_owners());
+    std::vector<records::Vm> records;
+    for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
+    RETURN_IF_ERROR(record_owners(records));
     for (const auto& vm : vms_) {
       vm->set_paused(request_.paused());
       vm->metadata().standing = Standing::kResident;  // From here on the next agent would run it.
@@ -36,7 +38,7 @@ class VmBatch {
       vm->activity = Activity::kNone;
     }
     vms_.clear();
-    return ok();
+    return records;
   }
 
  private:
@@ -163,9 +165,7 @@ class VmBatch {
                  host_.guest_log.string());
   }
 
-  Status record_owners() {
-    std::vector<records::Vm> records;
-    for (const auto& vm : vms_) records.push_back(host_.record_of(*vm));
+  Status record_owners(const std::vector<records::Vm>& records) {
     Status added;
     host_.lock.unlocked([&] {
       // A drain that ended before these VMs were there to be seen has left the host cordoned.
@@ -189,7 +189,7 @@ class VmBatch {
 
 }  // namespace
 
-Status create_vms(Host& host, const api::CreateVmsRequest& request) {
+Result<std::vector<records::Vm>> create_vms(Host& host, const api::CreateVmsRequest& request) {
   if (request.guests().empty() || std::cmp_greater(request.guests_size(), Registry::kMaxGroup)) {
     return invalid("1 to {} VMs can be made at a time, not {}", Registry::kMaxGroup,
                    request.guests_size());

@@ -6,6 +6,6 @@
 namespace caravan {
 
 // Makes all of the VMs that are asked for, or none. Call it without the lock.
-Status create_vms(Host& host, const api::CreateVmsRequest& request);
+Result<std::vector<records::Vm>> create_vms(Host& host, const api::CreateVmsRequest& request);
 
 }  // namespace caravan

@@ -51,12 +51,24 @@ Status stream_pages(Host& host, const GuestMemory& memory,
   return written;
 }
 
+bool is_meant(const api::VmOrder& order, const std::string& name, uint64_t uid) {
+  const auto meant = order.uids().find(name);
+  return meant == order.uids().end() || meant->second == uid;
+}
+
+Status namesake(const Host& host, const std::string& name) {
+  return error(Code::kNotFound,
+               "the VM named '{}' on host {} is not the one that this was meant for", name,
+               host.name());
+}
+
 // Each once.
 Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrder& order)
     REQUIRES(host_lock) {
   std::vector<std::shared_ptr<Vm>> vms;
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+    if (!is_meant(order, name, raw(vms.back()->metadata().id))) return namesake(host, name);
   }
   return vms;
 }
@@ -66,17 +78,27 @@ struct Doomed {
   std::vector<std::shared_ptr<Vm>> vms;
 };
 
-Result<Doomed> find_doomed(Host& host, const api::Names& names,
+Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
                            const std::vector<records::Vm>& owned) REQUIRES(host_lock) {
   std::vector<records::Vm> records;
   std::vector<std::shared_ptr<Vm>> vms;
-  for (const std::string& name : std::set(names.names().begin(), names.names().end())) {
-    const auto record = std::ranges::find(owned, name, &records::Vm::name);
+  for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
+    const auto recorded = std::ranges::find(owned, name, &records::Vm::name);
+    const Result<std::shared_ptr<Vm>> alive = host.owned(name);
     // One that is lost has only its record left.
-    if (record == owned.end() || host.owned(name).ok()) {
+    if (!alive.ok() && recorded == owned.end()) {
+      if (order.if_present()) continue;
+      return alive.status();
+    }
+    const records::Vm record = alive.ok() ? host.record_of(**alive) : *recorded;
+    if (!is_meant(order, name, record.uid())) {
+      if (order.if_present()) continue;
+      return namesake(host, name);
+    }
+    if (alive.ok()) {
       ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
     }
-    records.push_back(host.owned(name).ok() ? host.record_of(*vms.back()) : *record);
+    records.push_back(record);
   }
   return Doomed{std::move(records), std::move(vms)};
 }
@@ -176,14 +198,16 @@ Status PauseOrders::undo(Host& host, const api::VmOrder& order) {
 
 Status check_deletion(Host& host, const api::Names& names) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  api::VmOrder order;
+  *order.mutable_names() = names.names();
   const Locked locked(host.lock);
-  return find_doomed(host, names, owned).status();
+  return find_doomed(host, order, owned).status();
 }
 
-Status delete_vms(Host& host, const api::Names& names) {
+Status delete_vms(Host& host, const api::VmOrder& order) {
   ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
   const Locked locked(host.lock);
-  ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, names, owned));
+  ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, order, owned));
   const std::vector<std::shared_ptr<Vm>>& vms = doomed.vms;
 
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;

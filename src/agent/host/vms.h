@@ -33,7 +33,7 @@ class PauseOrders {
 };
 
 Status check_deletion(Host& host, const api::Names& names);
-Status delete_vms(Host& host, const api::Names& names);
+Status delete_vms(Host& host, const api::VmOrder& order);
 
 // `write` returns false if the reader has gone.
 using ChunkWriter = std::function<bool(const api::Chunk&)>;

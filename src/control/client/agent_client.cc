@@ -39,6 +39,23 @@ api::VmOrder to_order(const AgentClient::Names& names, uint64_t id) {
   return order;
 }
 
+api::VmOrder to_order(const AgentClient::Uids& vms) {
+  api::VmOrder order;
+  for (const auto& [name, uid] : vms) {
+    order.add_names(name);
+    if (uid != 0) (*order.mutable_uids())[name] = uid;
+  }
+  return order;
+}
+
+Result<AgentClient::Made> to_made(const Result<api::VmList>& list) {
+  if (!list.ok()) return list.status();
+  AgentClient::Made made{{list->vms().begin(), list->vms().end()},
+                         {list->uids().begin(), list->uids().end()}};
+  for (const api::Vm& vm : made.vms) made.uids.emplace(vm.name(), 0);
+  return made;
+}
+
 Result<AgentClient::Vms> to_vms(const Result<api::VmList>& list) {
   if (!list.ok()) return list.status();
   return AgentClient::Vms(list->vms().begin(), list->vms().end());
@@ -192,13 +209,14 @@ Status AgentClient::expect_restart(bool expected) const {
 }
 
 Result<api::Template> AgentClient::create_template(const api::TemplatePiece::Header& header,
-                                                   const PageSource& pages) const {
+                                                   const PageSource& pages, uint64_t id) const {
   api::Template reply;
   Status read;
   const Status sent = order([&](grpc::ClientContext& context) {
     const auto writer = stub_->CreateTemplate(&context, &reply);
     api::TemplatePiece first;
     *first.mutable_header() = header;
+    first.set_id(id);
     if (writer->Write(first) && pages) read = upload(pages, *writer);
     if (!read.ok()) context.TryCancel();
     writer->WritesDone();
@@ -258,6 +276,12 @@ Status AgentClient::delete_template(const std::string& name, bool force,
 }
 
 Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& request) const {
+  ASSIGN_OR_RETURN(Made made, create_with_uids(request));
+  return std::move(made.vms);
+}
+
+Result<AgentClient::Made> AgentClient::create_with_uids(
+    const api::CreateVmsRequest& request) const {
   constexpr size_t kPieceBytes = kMiB;
   if (request.ByteSizeLong() > kPieceBytes) {
     const std::string bytes = request.SerializeAsString();
@@ -273,10 +297,14 @@ Result<AgentClient::Vms> AgentClient::create_vms(const api::CreateVmsRequest& re
       writer->WritesDone();
       return writer->Finish();
     });
-    if (sent.ok()) return to_vms(sanitized(std::move(reply)));
+    if (sent.ok()) return to_made(sanitized(std::move(reply)));
     if (!absl::IsUnimplemented(sent)) return sent;  // An agent of an earlier release lacks it.
   }
-  return to_vms(order(&Stub::CreateVms, request));
+  return to_made(order(&Stub::CreateVms, request));
+}
+
+Result<AgentClient::Vms> AgentClient::resume_made(const Uids& vms) const {
+  return to_vms(order(&Stub::ResumeVms, to_order(vms)));
 }
 
 Result<AgentClient::Vms> AgentClient::pause_vms(const Names& names) const {
@@ -302,8 +330,10 @@ Status AgentClient::check_deletion(const Names& names) const {
   return absl::IsUnimplemented(checked) ? ok() : checked;  // An older agent cannot be asked.
 }
 
-Status AgentClient::delete_vms(const Names& names) const {
-  return with_doubt_about_deletion(work(&Stub::DeleteVms, to_request(names)).status());
+Status AgentClient::delete_vms(const Uids& vms, bool if_present) const {
+  api::VmOrder request = to_order(vms);
+  request.set_if_present(if_present);
+  return with_doubt_about_deletion(work(&Stub::DeleteVms, request).status());
 }
 
 Status AgentClient::revive_vm(const api::ReviveVmRequest& request) const {

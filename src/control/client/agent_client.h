@@ -4,6 +4,7 @@
 #include <grpcpp/client_context.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -27,6 +28,12 @@ class AgentClient {
 
   using Names = std::vector<std::string>;
   using Vms = std::vector<api::Vm>;
+  // Particular VMs, by name. A uid of 0 is not known, and stands for whichever VM has the name.
+  using Uids = std::map<std::string, uint64_t>;
+  struct Made {
+    Vms vms;
+    Uids uids;
+  };
   // Takes the next bytes of a stream. An error ends the call.
   using Sink = std::function<Status(std::string_view bytes)>;
   // Gives the next whole pages of a template, at most 1 MiB, or nothing at the end.
@@ -54,7 +61,7 @@ class AgentClient {
   Status expect_restart(bool expected) const;  // An agent of an earlier version does nothing.
   // `pages` is left out for a generated template.
   Result<api::Template> create_template(const api::TemplatePiece::Header& header,
-                                        const PageSource& pages = {}) const;
+                                        const PageSource& pages = {}, uint64_t id = 0) const;
   Result<api::Template> fetch_template(const api::FetchTemplateRequest& request,
                                        const std::stop_token& stop = {}) const;
   Status undo_fetch(const api::FetchTemplateRequest& request) const;
@@ -65,13 +72,15 @@ class AgentClient {
   // The fleet's last copy needs `force`.
   Status delete_template(const std::string& name, bool force, bool only_if_unused = false) const;
   Result<Vms> create_vms(const api::CreateVmsRequest& request) const;
+  Result<Made> create_with_uids(const api::CreateVmsRequest& request) const;
+  Result<Vms> resume_made(const Uids& vms) const;
   Result<Vms> pause_vms(const Names& names) const;
   Result<Vms> resume_vms(const Names& names) const;
   // Either of those, as an order that can be undone by its `id`.
   Result<Vms> set_paused(const Names& names, bool paused, uint64_t id) const;
   Status undo_order(const Names& names, uint64_t id) const;
   Status check_deletion(const Names& names) const;
-  Status delete_vms(const Names& names) const;
+  Status delete_vms(const Uids& vms, bool if_present = false) const;
   Status revive_vm(const api::ReviveVmRequest& request) const;
   // Gives the claim that stands. An agent of an earlier release keeps none, and so grants any.
   Result<api::HookClaim> claim_hook(const api::HookClaim& claim) const;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "base/random.h"
 #include "control/client/parallel.h"
 #include "hypervisor/simulated/scenario/layout.h"
 
@@ -18,7 +19,7 @@ struct Side {
   AgentClient agent;
   std::set<std::string> templates_held_before;
   std::vector<std::string> new_templates;
-  AgentClient::Names new_vms;
+  AgentClient::Uids new_vms;
 };
 
 Result<Side> side_of(const Client& client, const std::string& host) {
@@ -59,7 +60,7 @@ class Builder {
   Status make_guests();
   Status resume_guests();
   // Gives `failure`, with a word on anything that could not be removed.
-  Status undo(const Status& failure);
+  Status undo(Registry& registry, const Status& failure);
 
   const api::Vm& vm(const std::string& name) const { return vms_.at(name); }
 
@@ -67,6 +68,7 @@ class Builder {
   Side& side(bool destination) { return sides_[destination ? 1 : 0]; }
   Status make_sets(const std::vector<const GuestSet*>& sets);
 
+  const uint64_t id_ = fresh_seed() | 1;  // Tells its templates from those of other commands.
   const Scenario& scenario_;
   const std::set<std::string> new_names_;
   std::vector<Side> sides_;
@@ -81,7 +83,7 @@ Status Builder::make_templates(const PageFile* content) {
   }
   const auto results = map_in_parallel(jobs, [&](const auto& job) {
     const auto& [where, spec] = job;
-    return make_template(where->agent, *spec, spec->file_content ? content : nullptr).status();
+    return make_template(where->agent, *spec, spec->file_content ? content : nullptr, id_).status();
   });
   Status first_failure;
   for (size_t i = 0; i < jobs.size(); ++i) {
@@ -113,22 +115,22 @@ Status Builder::make_sets(const std::vector<const GuestSet*>& sets) {
   const auto results = map_in_parallel(sets, [&](const GuestSet* set) {
     api::CreateVmsRequest request = request_for(*set, guests_of(*set));
     request.set_paused(true);
-    return side(set->on_destination).agent.create_vms(request);
+    request.set_template_id(id_);
+    return side(set->on_destination).agent.create_with_uids(request);
   });
   Status first_failure;
   for (size_t i = 0; i < sets.size(); ++i) {
     first_failure.Update(results[i].status());
-    for (const api::Vm& vm : results[i].value_or(Vms())) {
-      side(sets[i]->on_destination).new_vms.push_back(vm.name());
-      vms_[vm.name()] = vm;
-    }
+    if (!results[i].ok()) continue;
+    side(sets[i]->on_destination).new_vms.insert(results[i]->uids.begin(), results[i]->uids.end());
+    for (const api::Vm& vm : results[i]->vms) vms_[vm.name()] = vm;
   }
   return first_failure;
 }
 
 Status Builder::resume_guests() {
   const auto results = map_in_parallel(sides_, [](const Side& side) -> Result<Vms> {
-    return side.new_vms.empty() ? Vms() : side.agent.resume_vms(side.new_vms);
+    return side.new_vms.empty() ? Vms() : side.agent.resume_made(side.new_vms);
   });
   for (const Result<Vms>& running : results) {
     RETURN_IF_ERROR(running.status());
@@ -137,13 +139,35 @@ Status Builder::resume_guests() {
   return ok();
 }
 
-Status Builder::undo(const Status& failure) {
+// A host passes over the VMs that it lacks, whether they have been deleted or have moved.
+Status check_gone(Registry& registry, const AgentClient::Uids& vms) {
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> all, registry.vms());
+  for (const records::Vm& vm : all) {
+    if (const auto made = vms.find(vm.name()); made != vms.end() && made->second == vm.uid())
+      return error(Code::kFailedPrecondition, "VM {} is on host {}", vm.name(), vm.host());
+  }
+  return ok();
+}
+
+Status Builder::undo(Registry& registry, const Status& failure) {
   Status removed;
   for (const Side& side : sides_) {
-    if (!side.new_vms.empty()) removed.Update(side.agent.delete_vms(side.new_vms));
+    if (!side.new_vms.empty()) {
+      removed.Update(side.agent.delete_vms(side.new_vms, /*if_present=*/true));
+      if (removed.ok()) removed = check_gone(registry, side.new_vms);
+    }
     for (const std::string& name : side.new_templates) {
-      // Of one that the fleet had before, this copy may have become the last.
-      removed.Update(side.agent.delete_template(name, /*force=*/new_names_.contains(name)));
+      api::FetchTemplateRequest request;
+      request.set_name(name);
+      request.set_id(id_);
+      request.set_was_new(new_names_.contains(name));
+      const Status undone = side.agent.undo_fetch(request);
+      removed.Update(
+          absl::IsUnimplemented(undone)
+              ? error(undone.code(),
+                      "host {} keeps template {}, since its agent is of an earlier release",
+                      side.agent.host(), name)
+              : undone);
     }
   }
   if (removed.ok()) return failure;
@@ -167,14 +191,14 @@ Status check_names_are_free(const Client& client, const AgentClient::Names& name
 }  // namespace
 
 Result<api::Template> make_template(const AgentClient& agent, const TemplateSpec& spec,
-                                    const PageFile* content) {
+                                    const PageFile* content, uint64_t id) {
   api::TemplatePiece::Header header;
   header.set_name(spec.name);
   header.set_pages(spec.pages);
-  if (content != nullptr) return agent.create_template(header, content->source_for(spec));
+  if (content != nullptr) return agent.create_template(header, content->source_for(spec), id);
   header.mutable_generated()->set_seed(spec.seed);
   header.mutable_generated()->set_zero_fraction(spec.zero_fraction);
-  return agent.create_template(header);
+  return agent.create_template(header, {}, id);
 }
 
 api::CreateVmsRequest request_for(const GuestSet& set, const std::vector<WorkloadSpec>& guests) {
@@ -226,7 +250,7 @@ Result<Vms> apply_scenario(const Client& client, const Scenario& scenario,
   Status built = builder.make_templates(content ? &*content : nullptr);
   if (built.ok()) built = builder.make_guests();
   if (built.ok() && !options.paused) built = builder.resume_guests();
-  if (!built.ok()) return builder.undo(built);
+  if (!built.ok()) return builder.undo(client.registry(), built);
 
   Vms vms;
   for (const std::string& name : names) vms.push_back(builder.vm(name));

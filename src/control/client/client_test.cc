@@ -28,6 +28,7 @@ struct Script {
   api::Vm::State state = api::Vm::RUNNING;  // Of all its VMs.
   grpc::Status check_of_deletion;
   grpc::Status deletion;
+  api::VmOrder last_deletion;
   grpc::Status pause;
   std::string busy;  // No order can be undone for this VM.
   std::map<uint64_t, api::Vm::State> before_order;
@@ -75,8 +76,9 @@ class ScriptedAgent : public api::Agent::Service {
     for (api::Vm& vm : *list->mutable_vms()) vm.set_state(locked->state);
     return {};
   }
-  grpc::Status DeleteVms(grpc::ServerContext*, const api::Names*, api::Empty*) override {
+  grpc::Status DeleteVms(grpc::ServerContext*, const api::VmOrder* order, api::Empty*) override {
     const auto locked = script();
+    locked->last_deletion = *order;
     if (locked->deletion.ok()) locked->vms.clear();
     return locked->deletion;
   }
@@ -226,6 +228,20 @@ TEST_F(ClientTest, DeletesNothingUnlessItCanDeleteAll) {
   must(delete_vms(client_, {"web", "db"}, true));
   EXPECT_EQ(b_.vms_left(), 0);
   EXPECT_THAT(registry_.vm("db"), FailsWith(Code::kNotFound, "db"));
+}
+
+TEST_F(ClientTest, ADeletionIsForTheVmsThatItHasFound) {
+  add_vm(a_, "db");
+  add_vm(b_, "web");
+  EXPECT_THAT(delete_vms(client_, {"db"}, false, {{"db", 2}}), FailsWith(Code::kNotFound, "anew"));
+  must(delete_vms(client_, {"web", "db"}, false));
+  EXPECT_THAT(a_.script()->last_deletion.uids(), testing::ElementsAre(testing::Pair("db", 1)));
+  EXPECT_TRUE(a_.script()->last_deletion.if_present());
+
+  add_vm(b_, "cache");
+  must(delete_vms(client_, {"cache"}, false));
+  EXPECT_THAT(b_.script()->last_deletion.uids(), testing::ElementsAre(testing::Pair("cache", 1)));
+  EXPECT_FALSE(b_.script()->last_deletion.if_present());  // It may have moved.
 }
 
 TEST_F(ClientTest, DeletesNothingIfOneHostWouldRefuse) {

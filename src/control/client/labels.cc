@@ -54,10 +54,17 @@ Result<std::map<std::string, Labels>> read_labels(Store& store, std::span<const 
 
 Status change_labels(Store& store, const records::Vm& vm, const LabelChange& change) {
   return until_applied([&]() -> Result<bool> {
-    ASSIGN_OR_RETURN(const Snapshot snapshot, read_keys(store, {&vm, 1}));
+    const std::string key = keys::vm(vm.name());
+    ASSIGN_OR_RETURN(const Snapshot snapshot,
+                     store.read({KeyRange::only(key), KeyRange::only(keys::labels(vm.name()))}));
+    // A later VM of the same name keeps its labels under the same key.
+    records::Vm current;
+    if (!snapshot.has(key) || !current.ParseFromString(snapshot.value_of(key)) ||
+        current.uid() != vm.uid())
+      return error(Code::kNotFound, "VM {} has just been deleted", vm.name());
     Labels labels = change.set;
     labels.merge(labels_in(snapshot, vm));
-    for (const std::string& key : change.removed) labels.erase(key);
+    for (const std::string& removed : change.removed) labels.erase(removed);
     return try_write(store, replacement(snapshot, vm, labels));
   });
 }

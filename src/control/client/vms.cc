@@ -18,6 +18,7 @@ namespace caravan {
 namespace {
 
 using Names = AgentClient::Names;
+using Uids = AgentClient::Uids;
 using Vms = AgentClient::Vms;
 
 // A VM's record, and what the owner that it names has to say.
@@ -467,6 +468,15 @@ bool is_silent(const Sighting& sighting) {
   return sighting.owner == Sighting::Owner::kSilent || sighting.remembered;
 }
 
+Uids uids_of(const Names& names, const std::vector<Sighting>& sightings) {
+  Uids uids;
+  for (const Sighting& each : sightings) {
+    if (std::ranges::count(names, each.record.name()) > 0)
+      uids[each.record.name()] = each.record.uid();
+  }
+  return uids;
+}
+
 // Each host that is told ends its VMs now, and records the event. The rest end them when they find
 // the tombstones. Gives the VMs of hosts that were told, and did not do it.
 Names end_deleted(const Client& client, Orders orders, const std::vector<Sighting>& deleted) {
@@ -480,7 +490,10 @@ Names end_deleted(const Client& client, Orders orders, const std::vector<Sightin
   std::erase_if(orders, [](const auto& order) { return order.second.empty(); });
   std::vector<records::Vm> unrecorded = records_of(deleted);
   Names lingering;
-  for (size_t i = 0; const Status& ended : order_all(orders, &AgentClient::delete_vms)) {
+  const auto end = [&](const auto& order) {
+    return order.first.delete_vms(uids_of(order.second, deleted), /*if_present=*/true);
+  };
+  for (size_t i = 0; const Status& ended : map_in_parallel(orders, end)) {
     const Names& names = orders[i++].second;
     if (ended.ok()) {
       std::erase_if(unrecorded, [&](const records::Vm& vm) {
@@ -523,10 +536,15 @@ Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
 }
 
 // False if a VM may have moved since it was looked for, and so none has been deleted.
-Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Names& lingering) {
+Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Uids& meant,
+                           Names& lingering) {
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings, look_for(client, names));
   NamesByHost by_host;
   for (const Sighting& each : sightings) {
+    uint64_t& uid = meant[each.record.name()];
+    if (uid == 0) uid = each.record.uid();
+    if (uid != each.record.uid())
+      return error(Code::kNotFound, "VM {} has just been deleted, and made anew", each.vm.name());
     RETURN_IF_ERROR(check_not_migrating(each.vm));
     if (each.moved_to && !force) {
       return error(
@@ -547,7 +565,7 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
   ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
   const auto needs_force = [](const Sighting& each) { return is_silent(each) || each.moved_to; };
   if (orders.size() == 1 && std::ranges::none_of(sightings, needs_force)) {
-    RETURN_IF_ERROR(orders.front().first.delete_vms(orders.front().second));
+    RETURN_IF_ERROR(orders.front().first.delete_vms(uids_of(names, sightings)));
   } else {
     ASSIGN_OR_RETURN(const bool written, tombstone_with_consent(client, orders, sightings));
     if (!written) return false;
@@ -630,14 +648,16 @@ Result<Vms> resume_vms(const Client& client, const Names& names) {
   return set_paused(client, names, false);
 }
 
-Result<Names> delete_vms(const Client& client, const Names& names, bool force) {
+Result<Names> delete_vms(const Client& client, const Names& names, bool force, const Uids& meant) {
   if (const size_t count = std::set(names.begin(), names.end()).size();
       count > Registry::kMaxGroup) {
     return invalid("at most {} VMs can be deleted at a time, not {}; split them",
                    Registry::kMaxGroup, count);
   }
   Names lingering;
-  RETURN_IF_ERROR(until_applied([&] { return try_to_delete(client, names, force, lingering); }));
+  Uids uids = meant;
+  RETURN_IF_ERROR(
+      until_applied([&] { return try_to_delete(client, names, force, uids, lingering); }));
   return lingering;
 }
 

@@ -40,8 +40,10 @@ Result<std::vector<api::Vm>> resume_vms(const Client& client,
                                         const std::vector<std::string>& names);
 // With `force`, a VM whose host does not answer is removed from the registry. Gives those whose
 // hosts had agreed, and then failed to end them. Such a host does so when it reads of the deletion.
+// NOT_FOUND if a name stands for another VM than the one that is `meant`.
 Result<std::vector<std::string>> delete_vms(const Client& client,
-                                            const std::vector<std::string>& names, bool force);
+                                            const std::vector<std::string>& names, bool force,
+                                            const AgentClient::Uids& meant = {});
 // Runs the copy that `host` has quarantined, unless another host has the VM or, without `force`,
 // does not answer.
 Status revive_vm(const Client& client, const std::string& name, const std::string& host,

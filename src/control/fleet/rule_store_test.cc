@@ -44,6 +44,8 @@ TEST_P(RuleStore, LabelsAreChangedOneByOneAndDoNotPassToALaterVm) {
   records::Vm namesake = vms_[0];
   namesake.set_uid(namesake.uid() + 100);
   EXPECT_THAT(labels_of(namesake), IsEmpty());
+  EXPECT_THAT(change_labels(*store_, namesake, {{{"tier", "2"}}}),
+              FailsWith(Code::kNotFound, "deleted"));
   must(erase_labels(*store_, {&namesake, 1}));
   EXPECT_EQ(format_labels(labels_of(vms_[0])), "tier=1");
   must(erase_labels(*store_, vms_));

@@ -18,7 +18,7 @@ Result<PageMap> page_map_of(const BenchHost& host, const TemplateSpec& image) {
   guest.set_boot(to_boot_string(probe));
   RETURN_IF_ERROR(host.agent.create_vms(request).status());
   ASSIGN_OR_RETURN(PageMap map, page_map_of(host, probe.name, image.pages));
-  RETURN_IF_ERROR(host.agent.delete_vms({probe.name}));
+  RETURN_IF_ERROR(host.agent.delete_vms({{probe.name, 0}}));
   return map;
 }
 

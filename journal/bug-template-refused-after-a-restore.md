@@ -12,15 +12,14 @@ If one has the other bytes, the refusal is final. If the name comes free first, 
 
 **Cost.** The state folder has a new kind of file, which earlier releases ignore. An old file can get its name back if the newer template is deleted before any of its holders has answered, as it would if its host came back after that deletion.
 
-## A host's own old record set its file aside
+## Still open
 
-**How it showed.** A host that has no VM, or has rebooted, has its templates only on disk when its agent starts. If the only record of the name was then its own, and differed from its file, the file stayed refused until an operator renamed it.
+A host that has no VM, or has rebooted, has its templates only on disk when its agent starts. If the only record of the name is then its own, and differs from its file, it cannot tell an old etcd from an old folder.
+The file stays refused until an operator renames it, and is not deleted without `--force`. The tests are `test_a_template_gets_its_name_back_from_its_own_hosts_record` and the one that follows it.
 
-**Cause.** The agent could not tell an old etcd from an old folder.
+**A fix that was undone.** In a9cf7a2 a file noted a revision of etcd, and won over a record that had not been written since. But revisions begin again when etcd loses its data.
+An independent tester gave the name other bytes after such a loss, and then put back a folder from before it. The stale file took the name in silence, and `vm create` made VMs of the wrong bytes.
+That is worse than a refusal which keeps the file and says so. `test_a_file_from_before_etcd_lost_its_data_takes_no_name_from_a_newer_template` fails with that fix, and passes without it. No release wrote that field.
 
-**Fix.** A file's label notes a revision of etcd at which the name stood for no other bytes, and a copy inherits that. If the host's own record has not been written since, the record is the older one, and is dropped.
-Another host's record leads to a dispute, as before.
-
-**Tests.** `test_a_template_gets_its_name_back_from_its_own_hosts_record` and the one that follows it. `test_a_second_refusal_under_one_name_keeps_the_first_file` came by its two refusals through this defect, and now puts old files back instead.
-
-**Cost.** The label has a new field, which earlier releases ignore. A file that one of those wrote is refused as before. If etcd's revisions have gone back, and a folder from before that is put back later, its file can take the name from a newer template that no other host holds.
+**What is left to try.** Digests do not order the two either, since a name can get its earlier bytes again, and clocks can be set back. Each record would need a random mark of its own, and the folder a list of the marks that its host has withdrawn.
+That changes two formats, and we have not tried it.

@@ -423,6 +423,11 @@ def test_a_forced_deletion_reaches_a_host_that_has_yet_to_rejoin(cluster, tmp_pa
     assert not cluster.vms() and cluster.hosts["c"].copies() == 0
 
 
+class ItIsUntrue(AssertionError):
+    """A defect of journal/open.md."""
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
 def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_path):
     a = cluster.add_host("a")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
@@ -433,9 +438,11 @@ def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_pa
     newer = held_templates(cluster)
     restore(cluster, backup)
     a.start()
-    assert held_templates(cluster) == newer
+    if held_templates(cluster) != newer:
+        raise ItIsUntrue("the newer file has been refused")
 
 
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
 def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     a, _ = cluster.add_hosts("a", "b")
     generate = ("template", "create", "web", "--size", "1MiB", "--host")
@@ -447,11 +454,27 @@ def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     newer = [each for each in held_templates(cluster) if each["host"] == "a"]
     restore(cluster, backup)
     a.start()
-    assert held_templates(cluster) == newer
+    if held_templates(cluster) != newer:
+        raise ItIsUntrue("the newer file has been refused")
 
 
-class ItIsUntrue(AssertionError):
-    """A defect of journal/open.md."""
+def test_a_file_from_before_etcd_lost_its_data_takes_no_name_from_a_newer_template(cluster):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    for _ in range(40):  # So the old etcd's revisions are ahead of the new one's.
+        etcdctl(cluster, "operator", "put", "/caravan/padding", "")
+    cluster.cli(*generate, 1)
+    file = a.state_dir / "templates" / "web"
+    older = file.read_bytes()
+    restore(cluster)
+    a.start()
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    a.kill()
+    file.write_bytes(older)
+    a.start()
+    assert not held_templates(cluster)
+    assert file.with_name("web~refused").read_bytes() == older
 
 
 @pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted"])

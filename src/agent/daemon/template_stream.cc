@@ -174,7 +174,6 @@ Result<Fetched> receive_template(Host& host, Templates& templates, const Templat
 
   api::TemplateFile label = label_of(order.identity);
   label.set_frames(std::min<uint64_t>(reply.label().frames(), order.identity.pages));
-  label.set_named_at(reply.label().named_at());
   if (const TemplateHeader& theirs = reply.label().header(); theirs.has_generated()) {
     label.mutable_header()->mutable_generated()->set_seed(theirs.generated().seed());
     label.mutable_header()->mutable_generated()->set_zero_fraction(

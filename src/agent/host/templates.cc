@@ -75,18 +75,17 @@ Result<api::Template> Templates::create(const std::function<bool(api::TemplatePi
   const TemplateHeader& header = *label.mutable_header() = piece.header();
   RETURN_IF_ERROR(check_header(header));
   note_request(header.name(), piece.id());
-  ASSIGN_OR_RETURN(const Registry::TemplateName name, host_.registry.template_name(header.name()));
-  const std::optional<records::Template>& known = name.meaning;
-  label.set_named_at(raw(name.as_of));
-  if (known) label.set_digest(known->digest());
-  if (known && known->pages() != header.pages()) return name_taken(header.name());
+  const Result<records::Template> known = host_.registry.find_template(header.name());
+  if (known.status().code() != Code::kNotFound) RETURN_IF_ERROR(known.status());
+  if (known.ok()) label.set_digest(known->digest());
+  if (known.ok() && known->pages() != header.pages()) return name_taken(header.name());
 
   const Locked locked(host_.lock);
   TemplateImage image = uploaded_image(piece, read);
   Pins frames(host_.store());
   RETURN_IF_ERROR(import_template(host_, image, identity_of(label), frames));
   ASSIGN_OR_RETURN(*label.mutable_digest(), image.digest());
-  if (known && known->digest() != label.digest()) return name_taken(header.name());
+  if (known.ok() && known->digest() != label.digest()) return name_taken(header.name());
   return keep(label, frames, Origin::kCreated);
 }
 
@@ -422,15 +421,7 @@ Status Templates::load(const std::string& name, bool name_recorded) {
     note_problem(name, File::State::kDamaged, message_of(loaded));
     return ok();
   }
-  Status recorded = record(host_, identity);
-  // If this host's own record is older than the file, it is etcd that is out of date.
-  if (absl::IsAlreadyExists(recorded) && name_recorded && label.named_at() != 0) {
-    RETURN_IF_ERROR(unlocked(host_, [&] {
-      const Revision named_at{static_cast<int64_t>(label.named_at())};
-      return host_.registry.drop_template_older_than(host_.self, name, named_at);
-    }));
-    recorded = record(host_, identity);
-  }
+  const Status recorded = record(host_, identity);
   if (recorded.code() == Code::kAlreadyExists) {
     open_dispute(name);
     refuse(name);
@@ -588,10 +579,7 @@ Status Templates::repair_file(const std::string& name) {
 
 // The claim on its name keeps the template held, and so its entry and its frames as they are.
 Status Templates::write_from_memory(const TemplateIndex::Entry& entry) {
-  api::TemplateFile label = label_of(entry.identity);
-  const auto earlier = files_.find(entry.identity.name);
-  if (earlier != files_.end() && identity_of(earlier->second.label) == entry.identity)
-    label.set_named_at(earlier->second.label.named_at());
+  const api::TemplateFile label = label_of(entry.identity);
   const std::span<const FrameId> frames = entry.frames.slots();
   TemplateImage image = template_image_of(host_, frames);
   RETURN_IF_ERROR(unlocked(host_, [&] { return check_digest(image, label.digest()); }));

@@ -22,6 +22,18 @@ A tombstone for an earlier epoch counts because `vm delete --force` signs the sn
 So a host's own tombstone for an earlier epoch no longer counts. The test is `test_a_replayed_tombstone_does_not_stop_a_revived_vm`.
 The cost is that a VM may run on if its agent dies in the middle of deleting it, just after a restore that has set its record back. That command has failed, and has said that the VM may have been deleted.
 
+## The rule then kept VMs stopped that were together already
+
+**How it showed.** An independent tester labelled two VMs of one host as `--apart`, drained it, and killed the destination at the commit. Each copy's revival was refused on account of the other, with advice to move a VM that was in quarantine.
+
+**Cause.** A revival asked as if for a new VM, but a rule only forbids VMs to come together.
+
+**Fix.** Nothing bars a copy from a host at which the rules count its VM already, since its place has been kept there. That holds for as long as the migration is open, which it is while its source has copies in quarantine.
+
+**Tests.** `test_but_not_those_that_were_moving_together` and `test_nor_one_whose_place_has_been_kept_for_it`.
+
+**Cost.** A revival that meets a rule makes a few more reads. If etcd has forgotten the migration, nothing shows that two VMs were together, and the second needs `--ignore-rules`.
+
 ## Still open
 
 The replay still works with a tombstone that an operator signed, as `--force` and a deletion on several hosts leave.

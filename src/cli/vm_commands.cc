@@ -173,7 +173,7 @@ Result<Report> remove(const Client& client, const DeleteFlags& flags) {
   return Report{json, text};
 }
 
-// A revival brings the VM to the copy's host, unless it is recorded there already.
+// A revival brings the VM to the copy's host, unless the rules count it there already.
 Result<Clearance> clearance_to_revive(const Client& client, const QuarantineFlags& flags) {
   ASSIGN_OR_RETURN(const std::vector<api::Rule> rules, read_rules(client.store()));
   if (rules.empty()) return Clearance();
@@ -188,7 +188,13 @@ Result<Clearance> clearance_to_revive(const Client& client, const QuarantineFlag
   RETURN_IF_ERROR(vm.status());
   if (vm->host() == flags.host) return Clearance();
   ASSIGN_OR_RETURN(const auto labels, read_labels(client.store(), {&*vm, 1}));
-  return ask_clearance(client, bindings_of(flags.name, labels.at(flags.name), rules), flags.host);
+  const Bindings bound = bindings_of(flags.name, labels.at(flags.name), rules);
+  ASSIGN_OR_RETURN(Clearance clearance, ask_clearance(client, bound, flags.host));
+  if (clearance.obstacle.empty()) return clearance;
+  ASSIGN_OR_RETURN(const RuleMap there, read_rule_map(client, flags.host));
+  if (std::ranges::count(there.on(flags.host), flags.name, &Binding::vm) > 0)
+    clearance.obstacle.clear();
+  return clearance;
 }
 
 Result<Report> revive(const Client& client, const QuarantineFlags& flags) {

@@ -5,6 +5,7 @@ import shutil
 import pytest
 import test_second_copies
 from harness import FAILED, apply_herd, wait_until
+from harness.daemon import process_state
 from test_amnesia import create, restore, start_agents
 from test_forced_deletions import outlive, plant
 from test_forged_endings import restart, uid_of, value_of
@@ -142,10 +143,41 @@ def test_a_revival_keeps_vms_apart(cluster, hosts, vm):
     wait_until(lambda: a.show()["vms_set_aside"], "the quarantine")
     cluster.cli("host", "uncordon", "a")
     create(cluster, "other", "a")
-    cluster.cli("vm", "label", vm, "other", "role=db")
-    cluster.cli("rule", "create", "databases", "--apart", "role=db")
+    label_apart(cluster, vm, "other")
     assert "rule databases" in cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
     cluster.cli("vm", "revive", vm, "--host", "a", "--ignore-rules")
+
+
+def label_apart(cluster, *vms):
+    cluster.cli("vm", "label", *vms, "role=db")
+    cluster.cli("rule", "create", "databases", "--apart", "role=db")
+
+
+def test_but_not_those_that_were_moving_together(cluster, hosts, vm):
+    _, b = hosts
+    create(cluster, "other", "a")
+    label_apart(cluster, vm, "other")
+    id = drain_until(cluster, "confirmed")
+    b.kill()
+    give_up_on_b(cluster, id)
+    b.start()
+    for name in (vm, "other"):
+        cluster.cli("vm", "revive", name, "--host", "a")
+    assert cluster.placement() == {("a", "running")}
+
+
+def test_nor_one_whose_place_has_been_kept_for_it(cluster, hosts, vm):
+    _, b = hosts
+    create(cluster, "other", "a")
+    label_apart(cluster, vm, "other")
+    (b.directory / "confirmed").touch()
+    cluster.begin("migrate", vm, "--to", "b", "--mode", "postcopy")
+    wait_until(lambda: process_state(b.pid) == "T", "the commit")
+    b.kill()
+    (migration,) = cluster.cli("migration", "list")
+    give_up_on_b(cluster, migration["id"])
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")
+    assert cluster.placement() == {("a", "running")}
 
 
 def replay_a_tombstone(cluster, hosts, vm, by_operator):

@@ -25,3 +25,15 @@ The test is `test_nor_if_the_host_has_lost_its_state_folder_since_it_returned`. 
 
 **Its cost.** `HookClaim` has a new field, and an agent writes its list when it first starts. If a roll has changed runners, a host whose folder is newer than the roll needs a `fleet retry`, even without a restore.
 So does one that has never had a hook, and was upgraded to this release during the roll. A state folder that is itself put back from a backup passes for a whole one, so the guide still deletes the snapshot's rolls.
+
+## The third fix made a retry run no hook
+
+**How it showed.** An independent tester had a hook wipe its host and fail while the agent was down. `fleet retry` and `fleet resume` then marked the host `interrupted`, though etcd was never restored, and only a second retry ran the hook.
+
+**Cause.** The host's list had to reach back to the start of the roll, although the operator had since answered for the earlier hook.
+
+**Fix.** A retry of a host that was left cordoned notes its time, and the list need only reach back to that. To waive the check for every retried host would let a restore repeat the retry's own hook.
+
+**Tests.** `test_one_retry_runs_the_hook_of_a_host_that_it_had_wiped` and the one that follows it.
+
+**Cost.** Such a host's `started_unix_ms` is now the time of the retry, and the log counts its service from then. If its wiped agent starts only after the retry, it still needs a second one, since a restore leaves just the same.

@@ -252,7 +252,7 @@ Result<Report> cancel(const Client& client, const SteerFlags& flags) {
 
 Result<Report> retry(const Client& client, const SteerFlags& flags) {
   ASSIGN_OR_RETURN(const Roll roll, change(client, flags, "retry", [&](Roll& stored) {
-                     return retry_hosts(stored, flags.hosts);
+                     return retry_hosts(stored, flags.hosts, unix_ms());
                    }));
   return report(roll);
 }

@@ -210,3 +210,32 @@ def test_nor_if_the_host_has_lost_its_state_folder_since_it_returned(cluster, fl
     cluster.cli("fleet", "retry", "oslo1")
     cluster.cli("fleet", "resume")
     assert fleet.hooked() == ["oslo0", "oslo1", "oslo1"]
+
+
+def retry_a_hook_that_wiped_its_host_and_failed(cluster, fleet):
+    fleet.add_site("oslo", full=0, spares=1)
+    host, held = cluster.hosts["oslo0"], fleet.hold("oslo0")
+    mended = cluster.directory / "mended"
+    first = fleet.start("roll", "--exec", f"{fleet.hook}; test -e {mended}")
+    wait_until(fleet.hooked, "the first hook")
+    host.kill_agent()
+    shutil.rmtree(host.state_dir / "hooks")
+    held.unlink()
+    wait_until(lambda: not first.running(), "the roll to fail")
+    host.start()
+    mended.touch()
+    cluster.cli("fleet", "retry", "oslo0")
+
+
+def test_one_retry_runs_the_hook_of_a_host_that_it_had_wiped(cluster, fleet):
+    retry_a_hook_that_wiped_its_host_and_failed(cluster, fleet)
+    cluster.cli("fleet", "resume")
+    assert fleet.hooked() == ["oslo0", "oslo0"]
+
+
+def test_unless_the_host_may_have_forgotten_the_hook_of_that_retry_too(cluster, fleet):
+    """A restore to just after the retry leaves the same."""
+    retry_a_hook_that_wiped_its_host_and_failed(cluster, fleet)
+    restart_agent(cluster, "oslo0", without_claims=True)
+    cluster.cli("fleet", "resume", expect=FAILED)
+    assert fleet.hooked() == ["oslo0"] and fleet.steps()["oslo0"] == "interrupted"

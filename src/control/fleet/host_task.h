@@ -25,8 +25,8 @@ struct HostTask {
   api::RollHost host;  // Cordoned, unless it is to be refilled.
   const std::atomic<Directive>& directive;
   uint64_t claimant = 0;  // For the host's next hook.
-  // When the roll began, unless this runner has had it all along. etcd may have been restored
-  // since.
+  // When the roll began, or an operator last asked for this host's hook again, unless this runner
+  // has had the roll all along. etcd may have been restored since.
   std::optional<int64_t> unseen_since_unix_ms;
 
   // OK once the host has no VM and no copy of one, and none can arrive.

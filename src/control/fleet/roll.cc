@@ -370,7 +370,7 @@ Status cancel_roll(Roll& roll, const std::string& by) {
   return ok();
 }
 
-Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
+Status retry_hosts(Roll& roll, const std::vector<std::string>& names, int64_t now_ms) {
   RETURN_IF_ERROR(check_not_ended(roll));
   std::vector<RollHost*> chosen;
   for (const std::string& name : names) {
@@ -384,6 +384,7 @@ Status retry_hosts(Roll& roll, const std::vector<std::string>& names) {
     finish(*host, RollHost::PENDING, "", 0);
     host->set_half_serviced(host->cordoned());
     host->set_turn(host->turn() + 1);
+    if (host->half_serviced()) host->set_started_unix_ms(now_ms);
     host->clear_failed_attempts();
     host->clear_retry_unix_ms();
     host->clear_absent_since_unix_ms();

@@ -80,7 +80,7 @@ Status pause_roll(api::Roll& roll, const std::string& by);
 Status resume_roll(api::Roll& roll);
 Status cancel_roll(api::Roll& roll, const std::string& by);
 // Gives stuck hosts a new turn, hook included. No names means all that failed or were skipped.
-Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names);
+Status retry_hosts(api::Roll& roll, const std::vector<std::string>& names, int64_t now_ms);
 // Takes their hooks as done, and goes on to wait for their return.
 Status accept_hosts(api::Roll& roll, const std::vector<std::string>& names);
 

@@ -156,7 +156,7 @@ TEST_F(RollTest, AHostWhoseHookHasFailedStaysCordonedThoughItsRetryNeverGetsToTh
   const auto retry = [&] {
     ASSERT_EQ(member("a0").step(), RollHost::FAILED);
     EXPECT_TRUE(member("a0").cordoned());
-    must(retry_hosts(roll_, {"a0"}));
+    must(retry_hosts(roll_, {"a0"}, 0));
     must(resume_roll(roll_));
     tick();
   };
@@ -185,8 +185,8 @@ TEST_F(RollTest, LeavesAHookThatNobodySawEndToTheOperator) {
   EXPECT_TRUE(member("a0").cordoned());
   EXPECT_EQ(roll_.state(), Roll::INCOMPLETE);
 
-  EXPECT_THAT(retry_hosts(roll_, {"a2"}), FailsWith(Code::kInvalidArgument, "a2"));
-  must(retry_hosts(roll_, {"a0"}));
+  EXPECT_THAT(retry_hosts(roll_, {"a2"}, 0), FailsWith(Code::kInvalidArgument, "a2"));
+  must(retry_hosts(roll_, {"a0"}, 0));
   must(accept_hosts(roll_, {"a1"}));
   must(resume_roll(roll_));
   tick();
@@ -219,7 +219,7 @@ TEST_F(RollTest, RemembersAHostsTemplatesUntilTheirLossIsAccepted) {
   fleet_["a0"].clear_templates();
   end("a0", failure_);  // Its hook has wiped it, and then failed.
 
-  must(retry_hosts(roll_, {"a0"}));
+  must(retry_hosts(roll_, {"a0"}, 0));
   must(resume_roll(roll_));
   tick();
   end("a0");
@@ -308,7 +308,7 @@ TEST_F(RollTest, ASkippedHostIsNoFailureAndCanBeTriedAgain) {
   EXPECT_EQ(member("a0").reason(), "rule dongle keeps licence where it is");
 
   rules_ = {};
-  must(retry_hosts(roll_, {}));
+  must(retry_hosts(roll_, {}, 0));
   must(resume_roll(roll_));
   tick();
   EXPECT_THAT(under_way(), ElementsAre("a0>a1"));

@@ -307,7 +307,10 @@ class Runner {
     const uint64_t claimant = claimants_.try_emplace(host.name(), fresh_seed()).first->second;
     HostTask task{client_, stored_.roll.id(), name_,   stored_.roll.options(),
                   host,    directive_,        claimant};
-    if (!first_) task.unseen_since_unix_ms = stored_.roll.started_unix_ms();
+    if (!first_) {
+      task.unseen_since_unix_ms =
+          host.half_serviced() ? host.started_unix_ms() : stored_.roll.started_unix_ms();
+    }
     std::vector<std::string> lodgers;
     if (const RollHost* const origin = find_host(stored_.roll, host.refill_from()))
       lodgers.assign(origin->lodgers().begin(), origin->lodgers().end());

@@ -34,6 +34,6 @@ The VM is `lost` only if the last of them denies it or has been deleted. Until t
 
 **Tests.** `test_a_vm_is_not_lost_before_its_host_has_rejoined` and the three that follow it.
 
-**Cost.** `VmList` has a new field, and the state folder a new file, `NAME.departures`, with the last 5,000 VMs. It is written before a migration's end is reported, but not synced.
+**Cost.** `VmList` has a new field. The notes are in `NAME.trails`, and on a sound disk they are written before a migration's end is reported.
 A source that has lost that file, or was of an earlier release at the move, denies the VM as before, so the guide still says to wait for all agents. A forced deletion reaches only the last host that is known.
 A VM that is `lost` by the word of several hosts is `unknown` again while one of them is silent.

@@ -1,4 +1,4 @@
-"""An agent whose log is not read, or whose disks are full or read-only."""
+"""An agent whose log is not read, or whose disks are full, are read-only or hang."""
 
 import fcntl
 import os
@@ -79,6 +79,22 @@ def test_an_agent_starts_with_a_state_folder_that_it_cannot_write(cluster, small
     cluster.cli("vm", "create", "new", "--host", "a", "--template", "web")
     for vm in cluster.vms().values():
         assert GuestClient(vm["address"])("SET", 0, "served")
+
+
+def test_a_state_folder_that_hangs_holds_up_no_drain_listing_or_stop(cluster):
+    """Whoever opens a pipe that nobody reads waits as for a frozen disk, but can be killed."""
+    hosts = cluster.add_hosts("a", "b")
+    cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB")
+    cluster.cli("vm", "create", "vm", "--host", "a", "--template", "web")
+    for host in hosts:
+        for suffix in ("trails", "peers~", "up"):
+            os.mkfifo(host.state_dir / "pipe")
+            os.rename(host.state_dir / "pipe", host.state_dir / f"{host.name}.{suffix}")
+
+    assert cluster.cli("drain", "a", "--to", "b")["state"] == "committed"
+    assert cluster.placement() == {("b", "running")}
+    for host in hosts:
+        host.kill_agent(signal.SIGTERM)
 
 
 def add_host_on(disk, cluster, name):

@@ -15,7 +15,6 @@
 #include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
-#include "agent/host/departures.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "agent/host/trails.h"
@@ -252,9 +251,13 @@ bool every_vm_has_a_process(Host& host) {
     if (alive.ok()) reconciler.attend();
   }
   spdlog::info("stopping; the VMs run on");
-  uptime.note_stopped();
+  const BackgroundCall<bool> noted(host.platform, [&] {  // The disk may hang.
+    uptime.note_stopped();
+    return true;
+  });
   migrations.cancel_all(fmt::format("the agent on {} was stopped", host.name()));
-  host.departures->save();
+  host.trails->flush();
+  std::ignore = noted.result(1s);
   events.note({"agent-stopped", "its VMs run on"});
   events.flush();
   host.registry.sign_off(host.self).IgnoreError();
@@ -315,9 +318,6 @@ bool every_vm_has_a_process(Host& host) {
   ports.open(host, templates, migrations, census);
   host.platform.spawn("templates", [&] {
     while (true) host.platform.sleep(templates.repair_files());
-  });
-  host.platform.spawn("departures", [&] {
-    for (;; host.platform.sleep(500ms)) host.departures->save();
   });
   keep_spare_threads(kThreadsOfAMigration);
   spdlog::info("listening on {} with {}", ports.api_address().to_string(),
@@ -381,7 +381,6 @@ Status run_agent(const AgentOptions& options) {
   if (!self.ok())
     self = join_fleet(registry, options, record, residents_of(lock, hypervisor), endings);
   if (!self.ok() && !absl::IsAlreadyExists(self.status())) quit(self.status());
-  DepartureLog departures(options.state_dir / (options.name + ".departures"));
   Trails trails(options.state_dir / (options.name + ".trails"));
   NativeFolder unmade(options.state_dir / (options.name + ".unmade"));
   Host host{platform,
@@ -392,7 +391,6 @@ Status run_agent(const AgentOptions& options) {
             options.labels,
             guest_log(options),
             options.security,
-            &departures,
             &trails,
             &unmade};
   if (!self.ok()) {

@@ -34,11 +34,13 @@ Result<Fd> Peers::listen(Endpoint on) {
 void Peers::note(const std::string& peer, const std::string& address) {
   const Result<Endpoint> said = Endpoint::parse(address);
   const std::string text = said.ok() ? said->to_string() : "";
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool known = addresses_.contains(peer);
   if (peer == host_ || (!known && addresses_.size() > kMostPeers)) return;
   callers_.insert(peer);
-  if (std::exchange(addresses_[peer], text) != text || !known) write();
+  if (std::exchange(addresses_[peer], text) != text || !known) writer_.request();
+  lock.unlock();
+  writer_.flush();
 }
 
 void Peers::introduce(const std::string& peer, const std::string& address) {
@@ -48,12 +50,12 @@ void Peers::introduce(const std::string& peer, const std::string& address) {
   const auto [entry, added] = addresses_.try_emplace(peer);
   const bool news = entry->second.empty() && said.ok();
   if (news) entry->second = said->to_string();
-  if (added || news) write();
+  if (added || news) writer_.request();
 }
 
 void Peers::forget(const std::string& peer) {
   const MutexLock lock(mutex_);
-  if (peer != host_ && !callers_.contains(peer) && addresses_.erase(peer) > 0) write();
+  if (peer != host_ && !callers_.contains(peer) && addresses_.erase(peer) > 0) writer_.request();
 }
 
 std::set<std::string> Peers::names() const {
@@ -70,16 +72,18 @@ std::string Peers::address_of(const std::string& peer) const {
   return addresses_.contains(peer) ? addresses_.at(peer) : "";
 }
 
-void Peers::save() const {
-  const MutexLock lock(mutex_);
-  write();
+void Peers::save() {
+  writer_.request();
+  writer_.flush();
 }
 
-// A migration waits for this, so it does not wait for the disk.
 void Peers::write() const {
+  MutexLock lock(mutex_);
+  const std::map<std::string, std::string> addresses = addresses_;
+  lock.unlock();
   const std::string draft = file_.string() + "~";
   std::ofstream lines(draft);
-  for (const auto& [name, address] : addresses_)
+  for (const auto& [name, address] : addresses)
     lines << name << ' ' << (address.empty() ? kUnknown : address) << '\n';
   if (lines.flush() && std::rename(draft.c_str(), file_.c_str()) == 0) return;
   std::remove(draft.c_str());

@@ -11,6 +11,7 @@
 #include <set>
 #include <string>
 
+#include "base/background_writer.h"
 #include "base/mutex.h"
 #include "base/socket.h"
 
@@ -34,16 +35,17 @@ class Peers {
   std::set<std::string> names() const;
   std::string address_of(const std::string& peer) const;  // Empty if it is not known.
   // For the next agent, once the state folder is there.
-  void save() const;
+  void save();
 
  private:
-  void write() const REQUIRES(mutex_);
+  void write() const;
 
   const std::string host_;
   const std::filesystem::path file_;
   mutable Mutex mutex_;
   std::map<std::string, std::string> addresses_ GUARDED_BY(mutex_);  // This host's among them.
   std::set<std::string> callers_ GUARDED_BY(mutex_);
+  BackgroundWriter writer_{[this] { write(); }};
 };
 
 }  // namespace caravan

@@ -5,8 +5,8 @@
 
 #include "agent/daemon/census.h"
 #include "agent/daemon/describe.h"
-#include "agent/host/departures.h"
 #include "agent/host/quarantine.h"
+#include "agent/host/trails.h"
 #include "agent/host/vm_factory.h"
 #include "agent/host/vms.h"
 #include "base/units.h"
@@ -301,7 +301,7 @@ grpc::Status Service::ListVms(Context* context, const api::Names* request, api::
     std::set<std::string> lacking(request->names().begin(), request->names().end());
     for (const api::Vm& vm : list.vms()) lacking.erase(vm.name());
     for (const std::string& name : lacking) {
-      if (const auto left = host_->departures->find(name)) *list.add_departures() = *left;
+      for (const auto& left : host_->trails->departures(name)) *list.add_departures() = left;
     }
     return list;
   });
@@ -419,7 +419,7 @@ grpc::Status Service::WatchMigration(Context* context, const api::Name* request,
     api::Migration status = outbound->status();
     while (!is_final(status) && writer->Write(status)) status = outbound->next_status(status);
     if (!is_final(status)) return ok();
-    host_->departures->save();  // The caller may switch the host off next.
+    host_->trails->flush();  // The caller may switch the host off next.
     writer->Write(status);
     return ok();
   });

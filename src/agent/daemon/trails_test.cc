@@ -43,6 +43,7 @@ TEST_F(TrailsTest, AHostThatMayYetGetTheVmHasNotAnsweredForIt) {
   trails.note_arrival(arrival_);
   trails.note_departure(departure_);
   for (const char* host : {"a", "c"}) trails.note_answer(host, departure_);
+  trails.flush(1min);
   EXPECT_THAT(Trails(file_).unanswered(vm_), ElementsAre("c"));
   EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("a", "c"));
 }
@@ -72,6 +73,27 @@ TEST_F(TrailsTest, ALeadIsFollowedOnceInAnEpoch) {
   EXPECT_TRUE(trails.follow("d", move_of("x", "b", "c", 9).vms(0)));
 }
 
+TEST_F(TrailsTest, TheLastDepartureIsThatOfTheLatestCommit) {
+  api::Migration status;
+  status.add_committed_vms("x");
+  Trails trails(file_, /*most=*/3);
+  trails.note_departure(move_of("x", "b", "e", 6));
+  for (const auto& move : {move_of("x", "b", "a", 4), departure_, move_of("x", "b", "a", 1)})
+    trails.note_commit(move, status);
+  const auto expect_it_in_the_file = [&] {
+    const std::vector<api::VmList::Departure> found = Trails(file_).departures("x");
+    ASSERT_EQ(found.size(), 1);
+    EXPECT_EQ(found[0].destination(), "a");
+    EXPECT_EQ(found[0].epoch(), 4);
+  };
+  trails.flush(1min);
+  expect_it_in_the_file();
+  trails.note_departure(move_of("x", "b", "e", 6));
+  trails.flush(1min);
+  trails.make_durable();  // It is written anew.
+  expect_it_in_the_file();
+}
+
 TEST_F(TrailsTest, ALineThatWasCutShortSpoilsNoOther) {
   std::ofstream(file_) << "x 7 z 1 op";
   Trails(file_).note_arrival(arrival_);
@@ -82,6 +104,7 @@ TEST_F(TrailsTest, WhatCouldNotBeWrittenIsWrittenLater) {
   const std::filesystem::path file = folder_.path() / "missing" / "b.trails";
   Trails trails(file);
   trails.note_arrival(arrival_);
+  trails.flush(1min);
   must(make_folder(file.parent_path()));
   trails.make_durable();
   EXPECT_THAT(hosts_of(Trails(file), "x"), ElementsAre("a"));
@@ -91,6 +114,7 @@ TEST_F(TrailsTest, TheHostOfAnEntryThatIsDroppedMayHaveHadAnyVm) {
   Trails trails(file_, /*most=*/1);
   trails.note_departure(departure_);
   trails.note_departure(move_of("later", "b", "d"));
+  trails.flush(1min);
   trails.make_durable();
   EXPECT_THAT(hosts_of(Trails(file_), "x"), ElementsAre("c"));
   EXPECT_THAT(hosts_of(Trails(file_), "later"), ElementsAre("d", "c"));

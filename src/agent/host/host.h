@@ -15,7 +15,6 @@
 
 namespace caravan {
 
-class DepartureLog;
 class Trails;
 
 // What every part of a running agent works with. It lasts as long as the process.
@@ -28,9 +27,8 @@ struct Host {
   const std::map<std::string, std::string> labels;
   const std::filesystem::path guest_log;
   const Security security;
-  DepartureLog* const departures = nullptr;  // A simulated host has none.
-  Trails* const trails = nullptr;            // Nor has it these.
-  Folder* const unmade = nullptr;            // For the notes of unmade_vms.h, if it keeps any.
+  Trails* const trails = nullptr;  // A simulated host has none.
+  Folder* const unmade = nullptr;  // For the notes of unmade_vms.h, if it keeps any.
   // The drain that is emptying this host, which takes no VMs meanwhile.
   std::string drain GUARDED_BY(host_lock);
 

@@ -1,6 +1,8 @@
 #include "agent/host/losses.h"
 
-#include "agent/host/departures.h"
+#include <algorithm>
+
+#include "agent/host/trails.h"
 
 namespace caravan {
 namespace {
@@ -16,9 +18,10 @@ Status record_losses(Host& host) {
     });
   }
   std::erase_if(vms, [&](const records::Vm& record) {  // etcd has forgotten that these have moved.
-    const auto left =
-        host.departures != nullptr ? host.departures->find(record.name()) : std::nullopt;
-    return left && left->uid() == record.uid() && left->epoch() >= record.epoch();
+    return host.trails != nullptr &&
+           std::ranges::any_of(host.trails->departures(record.name()), [&](const auto& left) {
+             return left.uid() == record.uid() && left.epoch() >= record.epoch();
+           });
   });
   return host.registry.record_lacking(host.self, vms);
 }

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "agent/host/departures.h"
 #include "agent/host/fault_points.h"
 #include "agent/host/quarantine.h"
 #include "agent/host/trails.h"
@@ -292,7 +291,7 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
       status.set_state(api::Migration::UNCONFIRMED);
   }
   if (!is_final(status)) withhold_missing(status);
-  if (host_.departures != nullptr) host_.departures->note(record_, status);
+  if (host_.trails != nullptr) host_.trails->note_commit(record_, status);
   const MutexLock lock(mutex_);
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());
@@ -371,8 +370,8 @@ void Outbound::publish() {
   const int noted = status_.committed_vms_size();
   status_ = source_->status();
   status_.set_state(state);
-  if (host_.departures != nullptr && status_.committed_vms_size() != noted)
-    host_.departures->note(record_, status_);
+  if (host_.trails != nullptr && status_.committed_vms_size() != noted)
+    host_.trails->note_commit(record_, status_);
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status_.set_wire_bytes(traffic->sent);
     status_.set_reverse_wire_bytes(traffic->received);

@@ -18,6 +18,13 @@ constexpr const char* kAnyVm = "*";
 // One of these ends each line, so a line that was cut short does not count.
 constexpr const char* kAnswered = "answered";
 constexpr const char* kOpen = "open";
+constexpr const char* kLeft = "left";
+
+constexpr size_t kMostUnwrittenBytes = 4 << 20;
+
+std::string line_of(const auto& key, uint64_t epoch, const char* state) {
+  return fmt::format("{} {} {} {} {}\n", key.name, key.uid, key.host, epoch, state);
+}
 
 Status sync(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const Fd file, open_file(path, O_RDONLY | O_NONBLOCK));
@@ -33,11 +40,12 @@ Trails::Trails(std::filesystem::path file, size_t most) : file_(std::move(file))
     Key key;
     uint64_t epoch = 0;
     std::string state;
-    if (std::istringstream(line) >> key.name >> key.uid >> key.host >> epoch >> state &&
-        (state == kAnswered || state == kOpen) && check_name("host", key.host).ok())
-      set(key, epoch, state == kAnswered);
+    if (!(std::istringstream(line) >> key.name >> key.uid >> key.host >> epoch >> state) ||
+        !check_name("host", key.host).ok())
+      continue;
+    if (state == kAnswered || state == kOpen) set(key, epoch, state == kAnswered);
+    if (state == kLeft) set_left(key, epoch);
   }
-  synced_ = changes_;
 }
 
 void Trails::note_departure(const records::Migration& move) {
@@ -47,11 +55,27 @@ void Trails::note_departure(const records::Migration& move) {
 void Trails::note_arrival(const records::Migration& move) { note(move.status().source(), move, 0); }
 
 void Trails::note(const std::string& host, const records::Migration& move, uint64_t moves) {
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   std::string lines;
   for (const records::Vm& vm : move.vms()) {
     if (check_name("VM", vm.name()).ok())
       lines += set({vm.name(), vm.uid(), host}, vm.epoch() + moves, /*answered=*/false);
+  }
+  append(lines);
+  lock.unlock();
+  flush();
+}
+
+void Trails::note_commit(const records::Migration& move, const api::Migration& status) {
+  const std::set<std::string_view> committed(status.committed_vms().begin(),
+                                             status.committed_vms().end());
+  const std::string& host = move.status().destination();
+  if (committed.empty() || !check_name("host", host).ok()) return;
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : move.vms()) {
+    if (committed.contains(vm.name()) && check_name("VM", vm.name()).ok())
+      lines += set_left({vm.name(), vm.uid(), host}, vm.epoch());
   }
   append(lines);
 }
@@ -68,6 +92,22 @@ std::vector<api::VmList::Lead> Trails::leads(const std::string& name) const {
     }
   }
   return leads;
+}
+
+std::vector<api::VmList::Departure> Trails::departures(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  std::vector<api::VmList::Departure> departures;
+  for (const auto& [key, entry] : trail_of(name)) {
+    if (!entry.left_in_epoch) continue;
+    if (departures.empty() || departures.back().uid() != key.uid) departures.emplace_back();
+    api::VmList::Departure& last = departures.back();
+    if (*entry.left_in_epoch < last.epoch()) continue;
+    last.set_name(name);
+    last.set_uid(key.uid);
+    last.set_epoch(*entry.left_in_epoch);
+    last.set_destination(key.host);
+  }
+  return departures;
 }
 
 void Trails::note_answer(const std::string& host, const records::Migration& claim) {
@@ -152,9 +192,8 @@ std::set<std::string> Trails::take_due() {
 void Trails::make_durable() {
   changed_.wait(10s);
   MutexLock lock(mutex_);
-  const uint64_t changes = changes_;
-  if (changes == synced_ && !incomplete_) return;
-  const bool anew = incomplete_ || changes - compacted_ > most_;
+  if (!std::exchange(unsynced_, false) && !incomplete_) return;
+  const bool anew = incomplete_ || changes_ - compacted_ > most_;
   const std::string text = anew ? compact() : "";
   const uint64_t written = changes_;
   lock.unlock();
@@ -162,7 +201,6 @@ void Trails::make_durable() {
   if (status.ok() && !anew) status = sync(std::filesystem::absolute(file_).parent_path());
   lock.lock();
   if (status.ok()) {
-    synced_ = written;
     // What was appended meanwhile may have gone with the old file.
     if (anew) incomplete_ = changes_ != written;
   } else {
@@ -176,16 +214,39 @@ std::string Trails::set(const Key& key, uint64_t epoch, bool answered) {
   entry.epoch = std::max(entry.epoch, epoch);
   entry.answered = answered;
   entry.serial = ++changes_;
-  return fmt::format("{} {} {} {} {}\n", key.name, key.uid, key.host, entry.epoch,
-                     answered ? kAnswered : kOpen);
+  return line_of(key, entry.epoch, answered ? kAnswered : kOpen);
+}
+
+std::string Trails::set_left(const Key& key, uint64_t epoch) {
+  Entry& entry = entries_[key];
+  // A migration may be reported on for long after its VM has come back, and has left again.
+  if (entry.left_in_epoch >= epoch) return "";
+  entry.left_in_epoch = epoch;
+  entry.epoch = std::max(entry.epoch, epoch + 1);
+  entry.serial = ++changes_;
+  return line_of(key, epoch, kLeft);
 }
 
 void Trails::append(const std::string& lines) {
   if (lines.empty()) return;
-  const std::string text = '\n' + lines;  // The last write may have been cut short.
-  const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK);
+  if (unwritten_.size() < kMostUnwrittenBytes) {
+    unwritten_ += lines;
+  } else {
+    incomplete_ = true;
+  }
+  writer_.request();
+}
+
+void Trails::write_appended() {
+  MutexLock lock(mutex_);
+  // The last write may have been cut short.
+  const std::string text = '\n' + std::exchange(unwritten_, {});
+  lock.unlock();
+  const Result<Fd> file = open_file(file_, O_WRONLY | O_CREAT | O_APPEND);
   const bool whole =
       file.ok() && ::write(file->get(), text.data(), text.size()) == std::ssize(text);
+  lock.lock();
+  unsynced_ = true;
   if (!whole && !std::exchange(incomplete_, true)) {
     spdlog::warn("cannot write {}, so the next agent may not know where VMs have gone",
                  file_.string());
@@ -201,6 +262,7 @@ std::string Trails::compact() {
   for (size_t left = all.size(); const auto& [key, entry] : all) {
     if (left-- <= most_) {
       text += set(key, entry.epoch, entry.answered);
+      if (entry.left_in_epoch) text += line_of(key, *entry.left_in_epoch, kLeft);
     } else {
       entries_.erase(key);
       set({kAnyVm, 0, key.host}, 0, /*answered=*/true);

@@ -3,14 +3,17 @@
 // A VM's *trail* on this host names the other hosts that may have had a copy of it: the other end
 // of each of its migrations, and those that such a host has named in turn. It stays when the VM has
 // left. Both ends note a migration before any of it is sent, so from any copy the trails lead to
-// every other, whatever etcd has forgotten or has been made to say.
+// every other, whatever etcd has forgotten or has been made to say. A disk can lose the latest
+// notes, though, so a trail never shows that a VM has not gone somewhere.
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/background_writer.h"
 #include "base/mutex.h"
 #include "base/notifier.h"
 #include "proto/agent.pb.h"
@@ -19,17 +22,24 @@
 
 namespace caravan {
 
-// Thread-safe. What is noted is in the file at once, and on the disk a moment later. A host whose
-// disk has failed must still be drained, so nothing waits for that.
+// Thread-safe. What is noted is in the file a moment later, and then on the disk. A host whose
+// disk hangs must still be drained, so no caller but that of `make_durable` touches the file.
 class Trails {
  public:
   // Beyond `most` entries, the oldest are remembered only as hosts that may have had any VM.
   explicit Trails(std::filesystem::path file, size_t most = 50'000);
 
+  // These two flush, so call them without the host's lock.
   void note_departure(const records::Migration& move);
   void note_arrival(const records::Migration& move);
+  // The VMs that `status` calls committed have left.
+  void note_commit(const records::Migration& move, const api::Migration& status);
+  void flush(Duration patience = BackgroundWriter::kPatience) { writer_.flush(patience); }
+
   // Of every VM that has had the name.
   std::vector<api::VmList::Lead> leads(const std::string& name) const;
+  // The last move that has taken each of those away.
+  std::vector<api::VmList::Departure> departures(const std::string& name) const;
 
   // The rest is for hosts that compare their VMs (agent/daemon/rivals.h).
 
@@ -53,8 +63,9 @@ class Trails {
   struct Entry {
     uint64_t epoch = 0;  // The latest that the host is known to have had, or been offered.
     bool answered = false;
-    uint64_t asked_in_epoch = 0;  // It is not in the file.
-    uint64_t serial = 0;          // Gives their order.
+    std::optional<uint64_t> left_in_epoch;  // When the VM last moved from here to the host.
+    uint64_t asked_in_epoch = 0;            // It is not in the file.
+    uint64_t serial = 0;                    // Gives their order.
   };
   struct Key {
     std::string name;
@@ -65,9 +76,11 @@ class Trails {
   };
 
   void note(const std::string& host, const records::Migration& move, uint64_t moves);
-  // Returns its line of the file.
+  // These two return their line of the file.
   std::string set(const Key& key, uint64_t epoch, bool answered) REQUIRES(mutex_);
+  std::string set_left(const Key& key, uint64_t epoch) REQUIRES(mutex_);
   void append(const std::string& lines) REQUIRES(mutex_);
+  void write_appended();
   std::string compact() REQUIRES(mutex_);
   std::vector<std::pair<Key, Entry>> trail_of(const std::string& name) const REQUIRES(mutex_);
 
@@ -78,9 +91,11 @@ class Trails {
   std::map<Key, Entry> entries_ GUARDED_BY(mutex_);
   std::set<std::string> due_ GUARDED_BY(mutex_);
   uint64_t changes_ GUARDED_BY(mutex_) = 0;
-  uint64_t synced_ GUARDED_BY(mutex_) = 0;      // The changes that are on the disk.
-  uint64_t compacted_ GUARDED_BY(mutex_) = 0;   // Those that there were at the last compaction.
+  uint64_t compacted_ GUARDED_BY(mutex_) = 0;  // The changes at the last compaction.
+  std::string unwritten_ GUARDED_BY(mutex_);
+  bool unsynced_ GUARDED_BY(mutex_) = false;
   bool incomplete_ GUARDED_BY(mutex_) = false;  // The file must be written anew.
+  BackgroundWriter writer_{[this] { write_appended(); }};
 };
 
 }  // namespace caravan

@@ -28,3 +28,19 @@ A host that has been deleted, has lost its state folder or runs an earlier relea
 **Cost.** More revivals take `--force`: those above, and any of a VM that was once on a host which etcd has forgotten for good. So does a copy that was stopped as a second copy, if one of the VM's hosts cannot say where it sent it.
 The state folder has one more file, `HOST.trails`, which keeps the latest 50,000 entries. Older ones are kept only as hosts that may have had any VM. `VmList` and `ReviveVmRequest` have new fields, and a command line of an earlier release does not check.
 A migration does not wait for the disk, because a host with a bad disk must be drained. So a host that cannot write the file, loses power before the kernel has, or gets an older folder back from a backup can forget a VM's last move and still remember an earlier one. It logs a failure to write, and tries again every 10 s.
+
+## And past a trail that was out of date
+
+**How it showed.** An independent tester of the trails had the host between forget its last move, once through a folder that took no write and once through a backup. After etcd had lost its data, `vm revive` without `--force` ran the VM a second time.
+
+**Cause.** The command took any entry about the VM as proof that the host remembered all of them. No file can show that it is the latest.
+
+**Fix.** A trail is now only ever a reason to refuse. If etcd may have forgotten hosts, the command also needs proof from the copies, which are in memory and cannot be out of date (`check_went_no_further`).
+The VM has never moved, or the other end of its migration has the twin of the copy in quarantine, or the source's agent ended before it had given leave. The next agent notes that last fact with the copy.
+A copy that was stopped at rest needs no proof while etcd has one of the VM's earlier migrations to or from that host.
+
+**Test.** The case `backup` of `test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten`.
+`test_a_revival_keeps_vms_apart` ended with a revival that nothing shows to be safe, so that now has `--force`. The test also checks that `--force` overrides no rule.
+
+**Cost.** After a restore it takes `--force` to revive a copy whose destination had leave and has no copy now, or whose twin has been discarded. So it does for a copy that was stopped at rest, once its migrations have left the history.
+`VmList.Copy` has one more field, and so has what an agent keeps with a guest. An earlier agent leaves that as zeros, so a lent copy that it has put in quarantine takes `--force` too.

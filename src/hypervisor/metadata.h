@@ -62,6 +62,8 @@ struct Provenance {
   std::atomic<int64_t> undeleted_at_unix_ms;
   // The round in which this copy last ran ahead.
   FixedString<kMaxNameBytes> ran_ahead_in;
+  // The round in which it was lent, if its agent then ended without having given leave.
+  FixedString<kMaxNameBytes> without_leave_in;
 };
 
 inline uint32_t route_of(const std::string& source, const std::string& destination) {

@@ -477,7 +477,7 @@ def test_a_file_from_before_etcd_lost_its_data_takes_no_name_from_a_newer_templa
     assert file.with_name("web~refused").read_bytes() == older
 
 
-@pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted"])
+@pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted", "backup"])
 def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster, middle):
     a, _ = cluster.add_hosts("a", "c")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
@@ -488,6 +488,8 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
     a.kill_agent()
     b.thaw()
     wait_until(lambda: cluster.placement() == {("b", "running")}, "the VM to run on b")
+    trails = b.state_dir / "b.trails"
+    earlier = trails.read_bytes()
     cluster.cli("migrate", "vm", "--to", "c")
     on_c = GuestClient(cluster.vms()["vm"]["address"])
     assert on_c("SET", 0, "on c")
@@ -495,6 +497,8 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
         b.kill()
     if middle == "wiped":
         shutil.rmtree(b.state_dir)
+    if middle == "backup":
+        trails.write_bytes(earlier)
     restore(cluster)
     a.start()
     b.start()
@@ -504,6 +508,7 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
     assert a.show()["vms_set_aside"] == ["vm"]
 
     refusal = cluster.cli.error("vm", "revive", "vm", "--host", "a", expect=FAILED)
-    assert ("forgotten host c" if middle.startswith("re") else "host b cannot say") in refusal
+    why = "nothing shows" if middle == "backup" else "host b cannot say"
+    assert ("forgotten host c" if middle.startswith("re") else why) in refusal
     assert on_c("GETRANGE", 0, 0, 3) == b"on c"
     assert a.show()["vms_set_aside"] == ["vm"]

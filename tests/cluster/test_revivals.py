@@ -145,7 +145,10 @@ def test_a_revival_keeps_vms_apart(cluster, hosts, vm):
     create(cluster, "other", "a")
     label_apart(cluster, vm, "other")
     assert "rule databases" in cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
-    cluster.cli("vm", "revive", vm, "--host", "a", "--ignore-rules")
+    # b had leave and has no copy now, so nothing shows that the VM has not moved on.
+    forced = ("vm", "revive", vm, "--host", "a", "--force")
+    assert "rule databases" in cluster.cli.error(*forced, expect=FAILED)
+    cluster.cli(*forced, "--ignore-rules")
 
 
 def label_apart(cluster, *vms):

@@ -49,6 +49,8 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
   copy.set_migration(metadata.migration.str());
   copy.set_alive(vm.whole());
   copy.set_never_moved(metadata.route == 0);
+  copy.set_without_leave(metadata.standing == Standing::kLent && !copy.migration().empty() &&
+                         vm.provenance().without_leave_in.str() == copy.migration());
   return copy;
 }
 

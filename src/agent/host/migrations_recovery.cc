@@ -92,6 +92,8 @@ Status Migrations::recover() {
   const Locked locked(host_.lock);
   for (MigrationEntry& entry : unsettled) allow_for_older_source(host_, entry);
   for (const auto& vm : host_.hypervisor.select(awaits_outcome)) {
+    if (is_lent_without_leave(*vm))
+      vm->provenance().without_leave_in = vm->metadata().migration.str();
     vm->metadata().before_leave = false;  // What this agent asks of etcd may settle it otherwise.
     if (vm->metadata().quarantined) keep_in_quarantine(*vm);
   }

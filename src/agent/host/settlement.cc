@@ -74,19 +74,20 @@ void take_back_refused(Host& host, const records::Migration& record, const Terms
 
 }  // namespace
 
+bool is_lent_without_leave(const Vm& vm) {
+  // A copy in quarantine may have the mark from an earlier loan, or from an older layout.
+  return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave &&
+         !vm.metadata().quarantined;
+}
+
 void resume_guests_without_leave(Platform& platform, HostLock& lock, Hypervisor& hypervisor) {
-  const auto without_leave = [](const Vm& vm) {
-    // A copy in quarantine may have the mark from an earlier loan, or from an older layout.
-    return vm.metadata().standing == Standing::kLent && vm.metadata().before_leave &&
-           !vm.metadata().quarantined;
-  };
   const Locked locked(lock);
-  if (hypervisor.select(without_leave).empty()) return;
-  platform.spawn("homecoming", [&platform, &lock, &hypervisor, without_leave] {
+  if (hypervisor.select(is_lent_without_leave).empty()) return;
+  platform.spawn("homecoming", [&platform, &lock, &hypervisor] {
     platform.sleep(kLeaseWait);
     const Locked again(lock);
     // One that has an observer was lent anew by this agent.
-    for (const auto& vm : hypervisor.select(without_leave)) {
+    for (const auto& vm : hypervisor.select(is_lent_without_leave)) {
       if (vm->observer == nullptr) vm->take_residence();
     }
   });

@@ -62,6 +62,7 @@ class Settlement final : GuestObserver {
 std::vector<std::shared_ptr<Vm>> copies_left_by(const Host& host, const std::string& id)
     REQUIRES(host_lock);
 bool awaits_outcome(const Vm& vm);
+bool is_lent_without_leave(const Vm& vm);
 // Whether this record of the migration that the copy waits for agrees with all that the copy has
 // noted of it. One that does not can settle nothing of that copy.
 bool is_record_of(const Host& host, const records::Migration& record, const Vm& vm);

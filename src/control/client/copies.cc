@@ -113,6 +113,19 @@ Status check_trails(const Answers& answers, const std::string& host,
   return ok();
 }
 
+Status check_went_no_further(const Answers& answers, const std::string& host) {
+  const Copy& copy = answers.at(host).copy();
+  const auto has_twin = [&](const auto& answer) {
+    return answer.second.copy().uid() == copy.uid() && are_twins(answer.second.copy(), copy);
+  };
+  if (copy.never_moved() || copy.without_leave() || std::ranges::any_of(answers, has_twin))
+    return ok();
+  return error(Code::kFailedPrecondition,
+               "nothing shows that {} has not moved on to a host that etcd has forgotten: use "
+               "--force once `caravan host list` shows every host",
+               answers.at(host).vms(0).name());
+}
+
 uint64_t known_epoch(const Answers& answers, const std::string& host) {
   const uint64_t uid = answers.at(host).copy().uid();
   uint64_t epoch = 0;

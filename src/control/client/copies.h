@@ -28,6 +28,9 @@ using Answers = std::map<std::string, api::VmList>;
 // nobody else can say where it has sent it.
 Status check_trails(const Answers& answers, const std::string& host,
                     const std::set<std::string>& deleted, bool may_have_forgotten);
+// For when etcd may have forgotten hosts. No trail can show that the VM has not gone to one of
+// them, since it may be out of date. So this fails unless the copies themselves show that.
+Status check_went_no_further(const Answers& answers, const std::string& host);
 // The latest epoch that any host remembers of the VM on `host`.
 uint64_t known_epoch(const Answers& answers, const std::string& host);
 

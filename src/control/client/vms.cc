@@ -595,6 +595,18 @@ Result<bool> may_have_forgotten_hosts(const Client& client, const api::VmList::C
   return !read.ok();
 }
 
+// The same for a copy that no migration has left. One from before it was stopped will do.
+Result<bool> has_earlier_migration(const Client& client, const std::string& host,
+                                   const api::VmList::Copy& copy) {
+  if (!copy.migration().empty()) return false;
+  ASSIGN_OR_RETURN(const auto migrations, client.registry().migrations({.host = host}));
+  return std::ranges::any_of(migrations, [&](const MigrationEntry& entry) {
+    return std::ranges::any_of(entry.record.vms(), [&](const records::Vm& vm) {
+      return vm.uid() == copy.uid() && vm.epoch() <= copy.epoch();
+    });
+  });
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -708,6 +720,8 @@ Status revive_vm(const Client& client, const std::string& name, const std::strin
     ASSIGN_OR_RETURN(const Names accounted, asked_or_deleted(client, hosts));
     ASSIGN_OR_RETURN(const bool forgetful, may_have_forgotten_hosts(client, chosen.copy()));
     RETURN_IF_ERROR(check_trails(heard, host, {accounted.begin(), accounted.end()}, forgetful));
+    ASSIGN_OR_RETURN(const bool recalled, has_earlier_migration(client, host, chosen.copy()));
+    if (forgetful && !recalled) RETURN_IF_ERROR(check_went_no_further(heard, host));
     request.mutable_accounted_hosts()->Assign(accounted.begin(), accounted.end());
   }
   return agent.revive_vm(request);

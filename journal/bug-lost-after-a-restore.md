@@ -36,4 +36,16 @@ The VM is `lost` only if the last of them denies it or has been deleted. Until t
 
 **Cost.** `VmList` has a new field. The notes are in `NAME.trails`, and on a sound disk they are written before a migration's end is reported.
 A source that has lost that file, or was of an earlier release at the move, denies the VM as before, so the guide still says to wait for all agents. A forced deletion reaches only the last host that is known.
-A VM that is `lost` by the word of several hosts is `unknown` again while one of them is silent.
+
+## And then `lost` was not final
+
+**How it showed.** An independent tester of that fix let a VM move and die, and restored etcd. The VM was `lost`, and `unknown` again once either host's agent had stopped.
+
+**Cause.** A host noted its denial in etcd only if the VM was recorded on it and had not moved.
+
+**Fix.** The old host notes its denial together with the next host. That one reads the notes of the hosts on its trails, and notes its own denial in turn. A listing takes a silent host's note for its answer.
+A note names only a move that has committed, so a denial that follows it cannot come before the VM's arrival.
+
+**Test.** `test_one_that_has_died_there_stays_lost_while_its_hosts_are_away`.
+
+**Cost.** `hosts/HOST/lacks/` has a new kind of key, which earlier releases do not read. A host that denies a VM reads one more range for each host on its trails. One that has lost its state folder notes no such denial.

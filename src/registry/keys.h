@@ -17,6 +17,8 @@
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
+//   hosts/HOST/lacks/UID.EPOCH  the same, where etcd has forgotten a move of the VM: its name, and
+//                             then the host that it went to next and its epoch there, if it did
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/
 //   hosts/~provisos/edition   has a new value after each new rule, or change of labels under rules

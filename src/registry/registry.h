@@ -72,6 +72,13 @@ struct MigrationEntry : Decision {
 // What some keys must hold, by their names for keys::proviso. An empty value means no key.
 using Provisos = std::map<std::string, std::string>;
 
+// A host has no copy of a VM that was there in that epoch.
+struct Denial {
+  records::Vm vm;
+  bool recorded_here = true;  // If not, another host's denial has led here.
+  std::optional<records::Vm> moved_to;
+};
+
 struct MigrationFilter {
   std::string host;       // At either end, and not yet past that host's history. Empty is any.
   size_t limit = 0;       // The newest so many. 0 is all.
@@ -214,12 +221,16 @@ class Registry {
   // fails if the VM's owner is alive, and has given its word for it in the copy's `round`.
   Status revive_vm(const Incarnation& self, const records::Vm& vm, Epoch seen,
                    const std::string& round = "");
-  // Replaces the list of the VMs that are recorded on `self`, and of which it has no copy. No copy
-  // can come to it later in the same epoch, so that stays true while the host is away.
-  Status record_lacking(const Incarnation& self, std::span<const records::Vm> vms);
+  // Replaces the list of the VMs that are recorded on `self`, or have moved there since, and of
+  // which it has no copy. No copy can come to it later in the same epoch, so that stays true while
+  // the host is away.
+  Status record_lacking(const Incarnation& self, std::span<const Denial> denials);
+  // The VMs that have moved to `host`, by the lists of the `sources`.
+  Result<std::vector<records::Vm>> passed_on_to(const std::string& host,
+                                                const std::set<std::string>& sources);
   // Those of `vms` that are on their host's list.
-  Result<std::vector<records::Vm>> lacking_among(const std::string& host,
-                                                 std::vector<records::Vm> vms);
+  Result<std::vector<Denial>> lacking_among(const std::string& host,
+                                            const std::vector<records::Vm>& vms);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);

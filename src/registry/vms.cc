@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "registry/access.h"
 #include "registry/keys.h"
@@ -534,13 +535,42 @@ Status Registry::revive_vm(const Incarnation& self, const records::Vm& vm, Epoch
                "the record of VM {0} has just changed; see `caravan vm show {0}`", vm.name());
 }
 
-Status Registry::record_lacking(const Incarnation& self, std::span<const records::Vm> vms) {
+namespace {
+
+std::string key_of_forgotten(const std::string& host, const records::Vm& vm) {
+  return keys::lacks(host, fmt::format("{}.{}", vm.uid(), vm.epoch()));
+}
+
+// Where the VM went, by the value of such a key.
+std::optional<records::Vm> next_place(records::Vm vm, const std::string& value) {
+  std::string name;
+  std::string host;
+  uint64_t epoch = 0;
+  if (!(std::istringstream(value) >> name >> host >> epoch) || !check_name("VM", name).ok() ||
+      !check_name("host", host).ok() || epoch <= vm.epoch())
+    return std::nullopt;
+  if (vm.name().empty()) vm.set_name(name);
+  vm.set_host(host);
+  vm.set_epoch(epoch);
+  return vm;
+}
+
+}  // namespace
+
+Status Registry::record_lacking(const Incarnation& self, std::span<const Denial> denials) {
   ASSIGN_OR_RETURN(Snapshot listed, store_->read({KeyRange::under(keys::lacks(self.host))}));
   std::vector<Write> writes;
-  for (const records::Vm& vm : vms) {
-    const std::string key = keys::lacks(self.host, std::to_string(vm.uid()));
-    const std::string epoch = std::to_string(vm.epoch());
-    if (!listed.has(key, epoch)) writes.push_back({key, epoch});
+  std::map<std::string, std::string> wanted;
+  for (const auto& [vm, recorded_here, next] : denials) {
+    if (recorded_here && !next) {
+      wanted[keys::lacks(self.host, std::to_string(vm.uid()))] = std::to_string(vm.epoch());
+    } else {
+      wanted[key_of_forgotten(self.host, vm)] =
+          next ? fmt::format("{} {} {}", vm.name(), next->host(), next->epoch()) : vm.name();
+    }
+  }
+  for (const auto& [key, value] : wanted) {
+    if (!listed.has(key, value)) writes.push_back({key, value});
     listed.entries.erase(key);
   }
   for (const auto& [key, entry] : listed.entries) writes.push_back(Write::erase(key));
@@ -552,14 +582,44 @@ Status Registry::record_lacking(const Incarnation& self, std::span<const records
   return ok();
 }
 
-Result<std::vector<records::Vm>> Registry::lacking_among(const std::string& host,
-                                                         std::vector<records::Vm> vms) {
-  ASSIGN_OR_RETURN(const Snapshot listed, store_->read({KeyRange::under(keys::lacks(host))}));
-  std::erase_if(vms, [&](const records::Vm& vm) {
-    return vm.host() != host ||
-           !listed.has(keys::lacks(host, std::to_string(vm.uid())), std::to_string(vm.epoch()));
-  });
+Result<std::vector<records::Vm>> Registry::passed_on_to(const std::string& host,
+                                                        const std::set<std::string>& sources) {
+  std::vector<KeyRange> lists;
+  lists.reserve(sources.size());
+  for (const std::string& source : sources) lists.push_back(KeyRange::under(keys::lacks(source)));
+  std::vector<records::Vm> vms;
+  for (const auto some : batches_of<KeyRange>(lists, Transaction::kMaxOperations)) {
+    ASSIGN_OR_RETURN(const Snapshot listed, store_->read({some.begin(), some.end()}));
+    for (const auto& [key, entry] : listed.entries) {
+      uint64_t uid = 0;
+      uint64_t epoch = 0;
+      char dot = 0;
+      if (!(std::istringstream(key.substr(key.rfind('/') + 1)) >> uid >> dot >> epoch)) continue;
+      records::Vm vm;
+      vm.set_uid(uid);
+      vm.set_epoch(epoch);
+      if (const auto next = next_place(vm, entry.value); next && next->host() == host)
+        vms.push_back(*next);
+    }
+  }
   return vms;
+}
+
+Result<std::vector<Denial>> Registry::lacking_among(const std::string& host,
+                                                    const std::vector<records::Vm>& vms) {
+  ASSIGN_OR_RETURN(const Snapshot listed, store_->read({KeyRange::under(keys::lacks(host))}));
+  std::vector<Denial> denials;
+  for (const records::Vm& vm : vms) {
+    if (vm.host() != host) continue;
+    if (const auto found = listed.entries.find(key_of_forgotten(host, vm));
+        found != listed.entries.end()) {
+      denials.push_back({.vm = vm, .moved_to = next_place(vm, found->second.value)});
+    } else if (listed.has(keys::lacks(host, std::to_string(vm.uid())),
+                          std::to_string(vm.epoch()))) {
+      denials.push_back({.vm = vm});
+    }
+  }
+  return denials;
 }
 
 Result<records::Vm> Registry::vm(const std::string& name) {

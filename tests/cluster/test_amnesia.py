@@ -380,7 +380,7 @@ def test_a_drain_names_a_vm_that_its_source_lacks_and_another_host_keeps(cluster
     assert herd[0] in cluster.cli.run("drain", "b", "--to", "a").stdout.decode()
 
 
-def forget_moves(cluster, tmp_path, *route):
+def forget_moves(cluster, tmp_path, *route, dies=False):
     """etcd is left with the VM on `a`, which starts. It does not know of `c`."""
     a, _ = cluster.add_hosts("a", "b")
     create(cluster, "vm", "a")
@@ -389,6 +389,9 @@ def forget_moves(cluster, tmp_path, *route):
         cluster.add_host("c")
     for host in route:
         cluster.cli("migrate", "vm", "--to", host)
+    if dies:
+        os.kill(cluster.vms()["vm"]["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.vms()["vm"]["state"] == "lost", "the VM to be lost")
     restore(cluster, backup)
     a.start()
 
@@ -408,6 +411,24 @@ def test_nor_is_it_once_its_old_host_is_away_again(cluster, tmp_path):
     cluster.vms()
     cluster.hosts["a"].kill_agent()
     assert cluster.vms()["vm"]["state"] == "unknown"
+
+
+@pytest.mark.parametrize("route", ["b", "bc"])
+def test_one_that_has_died_there_stays_lost_while_its_hosts_are_away(cluster, tmp_path, route):
+    forget_moves(cluster, tmp_path, *route, dies=True)
+    for name in cluster.hosts.keys() - {"a"}:
+        cluster.hosts[name].start()
+    for host in cluster.hosts.values():
+        # A denial waits only a moment for etcd to take its note.
+        while_away = f"/caravan/hosts/{host.name}/lacks/"
+        wait_until(
+            lambda: cluster.vms()["vm"]["state"] == "lost"
+            and etcdctl(cluster, "operator", "get", "--prefix", while_away).stdout,
+            f"{host.name} to deny the VM",
+        )
+    for host in cluster.hosts.values():
+        host.kill_agent()
+        assert cluster.vms()["vm"]["state"] == "lost"
 
 
 def test_but_it_is_if_that_host_is_deleted(cluster, tmp_path):

@@ -1,7 +1,5 @@
 #include "agent/host/losses.h"
 
-#include <algorithm>
-
 #include "agent/host/trails.h"
 
 namespace caravan {
@@ -10,20 +8,31 @@ namespace {
 // A copy is here before its record says so. One that has left since has left that epoch behind.
 Status record_losses(Host& host) {
   ASSIGN_OR_RETURN(std::vector<records::Vm> vms, host.registry.vms_on(host.name()));
+  const size_t recorded = vms.size();
+  if (host.trails != nullptr) {  // A source tells of a move only once it has committed.
+    ASSIGN_OR_RETURN(const auto more,
+                     host.registry.passed_on_to(host.name(), host.trails->hosts()));
+    vms.insert(vms.end(), more.begin(), more.end());
+  }
+  std::vector<Denial> denials;
   {
     const Locked locked(host.lock);
-    std::erase_if(vms, [&](const records::Vm& record) REQUIRES(host_lock) {
-      const std::shared_ptr<Vm> vm = host.hypervisor.find(record.name());
-      return vm && (vm->runnable() || !vm->idle());
-    });
+    for (size_t index = 0; index < vms.size(); ++index) {
+      const std::shared_ptr<Vm> vm = host.hypervisor.find(vms[index].name());
+      if (!vm || (!vm->runnable() && vm->idle()))
+        denials.push_back({.vm = vms[index], .recorded_here = index < recorded});
+    }
   }
-  std::erase_if(vms, [&](const records::Vm& record) {  // etcd has forgotten that these have moved.
-    return host.trails != nullptr &&
-           std::ranges::any_of(host.trails->departures(record.name()), [&](const auto& left) {
-             return left.uid() == record.uid() && left.epoch() >= record.epoch();
-           });
-  });
-  return host.registry.record_lacking(host.self, vms);
+  for (Denial& denial : denials) {
+    if (host.trails == nullptr) break;
+    for (const api::VmList::Departure& left : host.trails->departures(denial.vm.name())) {
+      if (left.uid() != denial.vm.uid() || left.epoch() < denial.vm.epoch()) continue;
+      records::Vm& next = denial.moved_to.emplace(denial.vm);  // etcd has forgotten that move.
+      next.set_host(left.destination());
+      next.set_epoch(left.epoch() + 1);
+    }
+  }
+  return host.registry.record_lacking(host.self, denials);
 }
 
 }  // namespace

@@ -110,6 +110,13 @@ std::vector<api::VmList::Departure> Trails::departures(const std::string& name) 
   return departures;
 }
 
+std::set<std::string> Trails::hosts() const {
+  const MutexLock lock(mutex_);
+  std::set<std::string> hosts;
+  for (const auto& [key, entry] : entries_) hosts.insert(key.host);
+  return hosts;
+}
+
 void Trails::note_answer(const std::string& host, const records::Migration& claim) {
   const MutexLock lock(mutex_);
   std::string lines;

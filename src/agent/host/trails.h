@@ -40,6 +40,7 @@ class Trails {
   std::vector<api::VmList::Lead> leads(const std::string& name) const;
   // The last move that has taken each of those away.
   std::vector<api::VmList::Departure> departures(const std::string& name) const;
+  std::set<std::string> hosts() const;  // On the trail of any VM.
 
   // The rest is for hosts that compare their VMs (agent/daemon/rivals.h).
 

@@ -104,10 +104,11 @@ Status recall_denials(const Client& client, const std::string& silent,
     if (sighting.record.host() == silent) records.push_back(sighting.record);
   }
   ASSIGN_OR_RETURN(const auto lacking, client.registry().lacking_among(silent, records));
-  for (const records::Vm& record : lacking) {
+  for (const Denial& denial : lacking) {
     Sighting& sighting = *std::ranges::find(
-        sightings, record.name(), [](const Sighting& each) { return each.record.name(); });
-    sighting = sighting_in(api::VmList(), record);
+        sightings, denial.vm.name(), [](const Sighting& each) { return each.record.name(); });
+    sighting = sighting_in(api::VmList(), denial.vm);
+    sighting.moved_to = denial.moved_to;
     sighting.remembered = true;
   }
   return ok();
@@ -216,10 +217,15 @@ Status allow_for_moves(const Client& client, std::map<std::string, Sighting>& si
       ASSIGN_OR_RETURN(const Snapshot known,
                        client.store().read({KeyRange::only(keys::incarnation(host)),
                                             KeyRange::only(keys::host_record(host))}));
+      std::vector<Sighting> seen;
       for (const std::string& name : asked.at(host)) {
+        seen.push_back(sighting_in(is_deleted(known, host) ? api::VmList() : answer,
+                                   *sightings.at(name).moved_to));
+      }
+      if (!answer.ok()) RETURN_IF_ERROR(recall_denials(client, host, seen));
+      for (const Sighting& there : seen) {
+        const std::string& name = there.record.name();
         Sighting& sighting = sightings.at(name);
-        const Sighting there =
-            sighting_in(is_deleted(known, host) ? api::VmList() : answer, *sighting.moved_to);
         if (there.owner != Sighting::Owner::kDeniesIt) continue;
         sighting.moved_to = there.moved_to;
         if (there.moved_to) next[there.moved_to->host()].push_back(name);

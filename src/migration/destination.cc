@@ -198,13 +198,13 @@ void Destination::on_tick(wire::Heartbeat& heartbeat) {
 }
 
 void Destination::on_new_link() {
+  for (const GuestIndex guest : group().indexes()) {
+    if (borrower_) borrower_->retell_waits(guest);
+  }
   if (!suspended()) {
     if (const std::optional<Abort> last = last_word()) return encode(*last, send());
     encode(Failing{fmt::format("the migration is over on {}", terms().destination)}, send());
     return;
-  }
-  for (const GuestIndex guest : group().indexes()) {
-    if (borrower_) borrower_->retell_waits(guest);
   }
   for (auto& [guest, unasked] : unasked_) unasked.returned_at = kNever;
   wire::Resumed& resumed = *send().mutable_resumed();

@@ -96,7 +96,10 @@ void Report::hear_waits(const wire::Header& header) {
 
 void Report::follow(GuestIndex guest) {
   const source_loan::State& loan = protocol_.loan(guest);
-  if (is<Pausing>(loan)) stalls_.pause(guest, source_.now());
+  if (is<Pausing>(loan)) {
+    stalls_.pause(guest, source_.now());
+    if (source_.group()[guest]->paused()) stalls_.leave_out(guest);
+  }
   if (const auto* const lent = std::get_if<Lent>(&loan)) {
     stalls_.hand_over(guest, lent->loan);
     if (lent->has_leave) given_leave_.insert(guest);

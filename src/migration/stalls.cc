@@ -30,8 +30,10 @@ void Stalls::redirect(GuestIndex guest, Instant now, Duration round_trip) {
 }
 
 void Stalls::settle(GuestIndex guest, Instant now) {
-  if (std::optional<Trip>& trip = guests_[guest].trip)
-    trip->settled_at = trip->settled_at.value_or(now);
+  std::optional<Trip>& trip = guests_[guest].trip;
+  if (!trip || trip->settled_at) return;
+  trip->settled_at = now;
+  trip->clock_offset = clock_offset_;
 }
 
 // It was sent after the one that it answers had come, and before it came itself. A queue on either
@@ -44,12 +46,16 @@ void Stalls::hear(const wire::Heartbeat& heartbeat, Instant now, Duration round_
   const Duration least =
       heartbeat.echo_ns() == 0 ? Duration::min() : answered + held + round_trip / 2 - sent;
   clock_offset_ = std::min(std::max(clock_offset_.value_or(most), least), most);
+  round_trip_ = round_trip;
 }
 
 void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
-  const Instant at =
-      clock_offset_ ? std::min(instant_of(waits.at_ns()) + *clock_offset_, now) : now;
-  if (of_all) news_at_ = at;
+  const auto sent_at = [&](std::optional<Duration> offset) {
+    return offset ? std::min(instant_of(waits.at_ns()) + *offset, now) : now;
+  };
+  if (sent_at(clock_offset_) - news_at_ > kShortestLease)
+    silence_ = {news_at_, sent_at(clock_offset_)};
+  if (of_all) news_at_ = sent_at(clock_offset_);
   for (const wire::Waits::Guest& news : waits.guests()) {
     if (news.guest() >= guests_.size()) continue;
     Guest& guest = guests_[GuestIndex{news.guest()}];
@@ -58,10 +64,15 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
     // A client that was never sent there has waited here.
     if (!trip.redirected_at && news.over()) continue;
 
+    const Instant at = sent_at(trip.clock_offset ? trip.clock_offset : clock_offset_);
+    // A destination that stood still may have held a client for longer, but has stopped no guest.
+    const Instant end = trip.settled_at && *trip.settled_at < silence_.until
+                            ? std::max(*trip.settled_at, silence_.since) + kLapseGrace + round_trip_
+                            : kNever;
     // Returns when it began there.
     const auto note = [&](const wire::Waits::Span& wait) {
       const Instant since = at - duration_of(wait.began_us_ago());
-      const Instant until = since + duration_of(wait.lasted_us());
+      const Instant until = std::min(since + duration_of(wait.lasted_us()), end);
       guest.longest = std::max(guest.longest, until - trip.start_of(since));
       return since;
     };
@@ -76,7 +87,7 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
 }
 
 Stalls::Range Stalls::longest(const Guest& guest, Instant now) const {
-  if (!guest.trip) return {};
+  if (!guest.trip || guest.left_out) return {};
   const Trip& trip = *guest.trip;
   const Instant end = trip.settled_at.value_or(now);
   const Duration known = std::max(guest.longest, trip.redirected_at.value_or(end) - trip.paused_at);

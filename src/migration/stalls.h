@@ -28,6 +28,8 @@ class Stalls {
   void redirect(GuestIndex guest, Instant now, Duration round_trip);
   // It is known to run for good on one host or the other.
   void settle(GuestIndex guest, Instant now);
+  // It would not have run anyway.
+  void leave_out(GuestIndex guest) { guests_[guest].left_out = true; }
 
   // Each heartbeat shows a little more exactly how the destination's clock stands to this one.
   void hear(const wire::Heartbeat& heartbeat, Instant now, Duration round_trip);
@@ -49,6 +51,8 @@ class Stalls {
     std::optional<Instant> waiting_since;  // There, at the last news.
     bool accounted_for = false;
     std::optional<Instant> settled_at;
+    // As it was then. The clocks drift apart, and news of this trip may come much later.
+    std::optional<Duration> clock_offset;
 
     Instant start_of(Instant wait_since) const {
       return wait_since <= followed_by ? std::min(paused_at, wait_since) : wait_since;
@@ -57,6 +61,7 @@ class Stalls {
   struct Guest {
     std::optional<Trip> trip;
     Duration longest{};
+    bool left_out = false;
   };
   struct Range {
     Duration least{};
@@ -67,7 +72,9 @@ class Stalls {
 
   PerGuest<Guest> guests_;
   std::optional<Duration> clock_offset_;  // This clock less the destination's.
-  Instant news_at_{};                     // When the last heartbeat was sent.
+  Duration round_trip_{};
+  Instant news_at_{};  // When the last heartbeat was sent.
+  Span silence_{};     // The latest long time in which none was.
 };
 
 }  // namespace caravan

@@ -30,5 +30,33 @@ TEST(Stalls, KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem) {
   EXPECT_EQ(status.stall_ms().max(), 500);
 }
 
+TEST(Stalls, LateNewsFromASlowClockDoesNotShortenAStop) {
+  Stalls stalls(1);
+  const auto beat = [&](Duration there, Instant now) {
+    wire::Heartbeat heartbeat;
+    heartbeat.set_sent_ns(there.count());
+    heartbeat.set_echo_ns(now.time_since_epoch().count());
+    stalls.hear(heartbeat, now, 0ms);
+  };
+  beat(1s, kStart);
+  stalls.pause(kGuest, kStart);
+  stalls.hand_over(kGuest, 1);
+  stalls.redirect(kGuest, kStart, 0ms);
+  stalls.settle(kGuest, kStart + 500ms);
+
+  beat(1s + 9700ms, kStart + 10s);
+  wire::Waits waits;
+  waits.set_at_ns((1s + 9700ms) / 1ns);
+  wire::Waits::Guest& news = *waits.add_guests();
+  news.set_loan(1);
+  news.set_over(true);
+  news.set_waiting_for_us(9700ms / 1us);
+  stalls.hear(waits, /*of_all=*/true, kStart + 10s);
+
+  api::Migration status;
+  stalls.describe(status, kStart + 11s, /*on_lease=*/false, [](GuestIndex) { return false; });
+  EXPECT_EQ(status.stall_ms().max(), 500);
+}
+
 }  // namespace
 }  // namespace caravan

@@ -1,5 +1,6 @@
 // What a report says of the guests' longest stop.
 
+#include "sim/formats.h"
 #include "sim/stage.h"
 
 namespace caravan::sim {
@@ -196,6 +197,86 @@ TEST_F(Stall, LeavesOutTheTimeAtHomeBeforeAHandoverThatIsLost) {
   world.scheduler.sleep(1ms);
   EXPECT_EQ(finish(), Migration::COMMITTED);
   EXPECT_LT(move->ending->stall_ms().max(), 1000);
+}
+
+TEST_F(Stall, EndsAtHomeThoughAFrozenDestinationHeldAReply) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++etcd_cuts(destination);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  held = every(Kind::kApplied);
+  Client writer = client(vms[0]);
+  ASSERT_FALSE(writer.write(1, 50ms));
+  ASSERT_GT(count(Kind::kApplied), 0);
+  const std::vector frozen{&destination.agent().process(), &copy(vms[0], destination).process()};
+  for (Process* const process : frozen) ++process->freezes;
+  held = nothing;
+  world.scheduler.sleep(1900ms);
+  ASSERT_TRUE(live_on(source, vms, 0s));
+  --etcd_cuts(destination);
+  for (Process* const process : frozen) world.scheduler.thaw(*process);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(400), testing::Lt(1000)));
+}
+
+TEST_F(Stall, LeavesOutAGuestThatAnOperatorHasPaused) {
+  ASSERT_TRUE(pause(source, vms[0], true).ok());
+  held = bulk_frames;
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kRunning) == 1);
+  cut_link(1);
+  world.scheduler.sleep(2s);
+  cut_link(0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
+  ASSERT_TRUE(move->ending->has_stall_ms());
+  EXPECT_EQ(move->ending->stall_ms().max(), 0);
+}
+
+// The source would take a heartbeat without it to mean that no client waits.
+TEST_F(Stall, NewsIsRepeatedOnANewLinkThoughTheDestinationHasGivenUp) {
+  options.set_commit_each(true);
+  start(vms, Options::POSTCOPY);
+  const auto listed = [&] { return list_in(world.etcd, round_id(move->id, 1)).has_value(); };
+  ASSERT_TRUE(world.await(listed, 2s, 1us));
+  held = [](const Crossing& crossing) { return !crossing.forward; };
+  ++etcd_cuts(source);
+  world.kill(copy(vms[0], destination));
+  ASSERT_TRUE(world.await([&] { return count(Kind::kWord) > 0; }, 2s, 1us));
+  ++etcd_cuts(destination);
+  AWAIT(count(Kind::kReturned) == 1);
+  world.scheduler.sleep(50ms);
+
+  const Filter news = [](const Crossing& crossing) {
+    return !crossing.header.heartbeat().tally().waits().guests().empty();
+  };
+  const int told = count(news);
+  world.network.circuit_of(move->id)->reset();
+  EXPECT_TRUE(world.await([&] { return count(news) > told; }, 500ms));
+  cut_etcd(0);
+  finish();
+}
+
+TEST_F(Stall, IsNotGivenWhileTheSourceIsInDoubtOfAGuestThatHasMovedOn) {
+  Machine& third = world.add_machine(kRoomy);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cut_link(1);
+  world.scheduler.sleep(5s);
+  etcd_cuts(destination) = etcd_cuts(third) = 0;
+  ASSERT_TRUE(live_on(destination, vms, 5s));
+  world.scheduler.sleep(5s);
+  ASSERT_TRUE(migrate(destination, third, vms, Options()).ok());
+  world.scheduler.sleep(5s);
+  EXPECT_FALSE(report().has_stall_ms());
+  etcd_cuts(source) = 0;
+  cut_link(0);
+  EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
 }  // namespace

@@ -94,7 +94,9 @@ bool Standstill::stall_is_rightly_unknown(const Move& move, const api::Migration
     const std::string& name = member.life->spec.name;
     const bool gone = std::ranges::count(status.committed_vms(), name) > 0 ||
                       (!member.round.empty() && !member.life->record);
-    return (gone && !watches_[move.id].moved_by_word.contains(name)) ||
+    // The source may still be in doubt when the guest sets out on its next migration.
+    const bool gone_on = !gone && member.taken_over_by != nullptr && member.life->move != &move;
+    return ((gone || gone_on) && !watches_[move.id].moved_by_word.contains(name)) ||
            source_awaits_outcome(move, member);
   };
   return !status.has_stall_ms() && std::ranges::any_of(move.members, unheard);

@@ -26,6 +26,10 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A process that is only stopped can part its group,** against P8. The source must lack etcd, so that the destination ends that copy after 2 s, and must then be silent for 3 s. Every other choice risks a copy or silences VMs
    ([bug-redial-parts-a-group.md](bug-redial-parts-a-group.md#what-cannot-be-mended)). The test is `RunningAhead.AStoppedProcessAndAShortCutPartNoGroup`.
+1. **After eight minutes in doubt, an old address does not answer `MOVED` after the commit.** The news of a commit does not say how old it is, so to renew the redirection on it could name another VM's address
+   ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.
+1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone
+   ([bug-own-page-needs-an-agent.md](bug-own-page-needs-an-agent.md)). The test is `KnownDefect.AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone`.
 
 ### A drain ends that should go on
 
@@ -38,6 +42,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
 1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk. Our fix let a stale file take a name, so it was undone
    ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#still-open)). The tests are `test_a_template_gets_its_name_back_from_its_own_hosts_record` and the one that follows it.
+1. **A write that was undone at the end of a loan still costs its page its sharing,** against P7. The page is sent again as a private one
+   ([bug-undone-write-splits-a-page.md](bug-undone-write-splits-a-page.md)). The test is `KnownDefect.AWriteThatWasUndoneCostsItsPageNoSharing`.
 
 ### A report is untrue
 

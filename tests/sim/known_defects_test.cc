@@ -1,0 +1,68 @@
+// Defects of journal/open.md. Each test fails only at the check that shows its defect.
+
+#include <gtest/gtest-spi.h>
+
+#include "sim/stage.h"
+
+namespace caravan::sim {
+namespace {
+
+using api::Migration;
+
+class KnownDefect : public Stage {};
+
+TEST_F(KnownDefect, AnOldAddressRedirectsAfterNineMinutesInDoubt) {
+  const Names vms = make_guests(1);
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  cut_etcd(1);
+  release();
+  AWAIT(copy(vms[0], destination).is(Standing::kInDoubt));
+  cut_link(1);
+  world.scheduler.sleep(9min);
+  --etcd_cuts(destination);
+  ASSERT_TRUE(live_on(destination, vms, 10s));
+  --etcd_cuts(source);
+  cut_link(0);
+  ASSERT_EQ(finish(), Migration::COMMITTED);
+
+  Client asker = client(vms[0]);
+  asker.read(1, 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asker.redirects(), 1), "redirects");
+}
+
+TEST_F(KnownDefect, AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone) {
+  const std::string vm = make_guests(1)[0];
+  ASSERT_TRUE(write(vm, 3));
+  const WorkloadSpec idle{.set = "clones", .writes_per_s = 0, .reads_per_s = 0};
+  ASSERT_TRUE(remove(source, clone_set(source, vm, idle, 1).value()[0]).ok());
+  ASSERT_TRUE(write(vm, 2));
+  world.scheduler.sleep(10s);
+
+  ++source.agent().process().freezes;
+  ASSERT_TRUE(write(vm, 2));
+  const bool answered = write(vm, 3);
+  world.scheduler.thaw(source.agent().process());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+}
+
+TEST_F(KnownDefect, AWriteThatWasUndoneCostsItsPageNoSharing) {
+  const Names vms = make_guests(2);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kReady) == 1);
+  source.holds_thread = [](std::string_view thread, Gap) { return thread == "work"; };
+  AWAIT(count(Kind::kDigests) == 2);
+  held = every(Kind::kCheckpoints);
+  ASSERT_FALSE(client(vms[0]).write(3, 10ms));
+  ASSERT_TRUE(live_on(source, {vms[0]}, 2s));
+  ASSERT_EQ(frame(vms[0], source, 3), frame(vms[1], source, 3));
+  ASSERT_EQ(finish(), Migration::COMMITTED);
+
+  ASSERT_EQ(frame(vms[0], destination, 2), frame(vms[1], destination, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame(vms[0], destination, 3), frame(vms[1], destination, 3)),
+                          "frame");
+}
+
+}  // namespace
+}  // namespace caravan::sim

@@ -143,8 +143,6 @@ class Registry {
   // ALREADY_EXISTS if the name stands for other bytes.
   Status hold_template(const Incarnation& self, const records::Template& record);
   Status drop_template(const Incarnation& self, const std::string& name);
-  // Leaves a record that has been written after that revision.
-  Status drop_template_older_than(const Incarnation& self, const std::string& name, Revision since);
   // FAILED_PRECONDITION unless another host has the same bytes, and is alive, at the moment of the
   // write. So of two last holders that ask at once, one is refused. A record proves no copy, so
   // that host must also have just said that its file is sound, which `vouches` asks it.
@@ -152,11 +150,6 @@ class Registry {
   Status drop_template_unless_last(const Incarnation& self, const records::Template& record,
                                    const Vouches& vouches);
   Result<records::Template> find_template(const std::string& name);
-  struct TemplateName {
-    std::optional<records::Template> meaning;  // None if the name is free.
-    Revision as_of = Revision::kNone;
-  };
-  Result<TemplateName> template_name(const std::string& name);
   Result<std::vector<std::string>> template_names();
   // Those that are alive.
   Result<std::vector<HostEntry>> holders_of(const std::string& name);

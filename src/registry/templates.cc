@@ -94,11 +94,6 @@ Status Registry::drop_template(const Incarnation& self, const std::string& name)
   });
 }
 
-Status Registry::drop_template_older_than(const Incarnation& self, const std::string& name,
-                                          Revision since) {
-  return try_write(*store_, dropping(self, name, since)).status();
-}
-
 Status Registry::drop_template_unless_last(const Incarnation& self, const records::Template& record,
                                            const Vouches& vouches) {
   return until_applied([&]() -> Result<bool> {
@@ -111,17 +106,11 @@ Status Registry::drop_template_unless_last(const Incarnation& self, const record
 }
 
 Result<records::Template> Registry::find_template(const std::string& name) {
-  ASSIGN_OR_RETURN(const TemplateName found, template_name(name));
-  if (found.meaning) return *found.meaning;
-  return error(Code::kNotFound, "no template is named '{}'; see `caravan template list`", name);
-}
-
-Result<Registry::TemplateName> Registry::template_name(const std::string& name) {
   ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 1));
-  TemplateName answer{.as_of = found.revision};
-  if (found.entries.empty()) return answer;
-  ASSIGN_OR_RETURN(answer.meaning, decode<records::Template>(found, found.entries.begin()->first));
-  return answer;
+  if (found.entries.empty()) {
+    return error(Code::kNotFound, "no template is named '{}'; see `caravan template list`", name);
+  }
+  return decode<records::Template>(found, found.entries.begin()->first);
 }
 
 Result<std::vector<std::string>> Registry::template_names() {

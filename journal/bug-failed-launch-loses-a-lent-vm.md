@@ -9,6 +9,7 @@ A cancel then ended the copy on the destination, the source freed its own, and t
 A process that dies before it has booted leaves the copy as whole as it was, even if that has come home meanwhile. Until it has a process, such a VM is `unknown` with a note, and a drain does not take its host for empty.
 
 The tester of this fix found that an orderly stop of the agent still lost such a VM. The agent now goes on until the VM has a process or has left.
+Another found that it still did so if the process died just as the agent stopped. A process that is dying or has not booted now counts as none, and the agent looks again as it exits.
 
 **The tests.** `test_an_agent_does_not_stop_while_a_lent_vm_waits_for_a_process`, `Loan.AndATimeInWhichNoProcessCanBeStarted` and `Loan.AndAnyNumberOfProcessesThatDieBeforeTheyHaveBooted` fail without it.
 

@@ -16,3 +16,6 @@ A second common name would not have helped, since an earlier release refuses a c
 
 **What it leaves.** A name that an earlier release has issued again shares its user with the revoked certificates until it is next revoked.
 etcd 3.4.23 checks nobody's rights inside a nested transaction, which is a known issue of its own. Only a restart of the members ends that for a connection that is open.
+
+**What the fix broke at first.** An independent tester of this fix found that an agent of `3bd9e5b` obeyed a revoked `ada#1` whose certificate another copy of the authority's folder had renewed. That release takes the whole of `ada#1` for the name, and so looked for another lineage.
+A revocation now lists that one too, which costs one more entry for each later generation. `RevocationsTest.ALaterGenerationIsAlsoListedAsAnEarlierReleaseKnowsIt` fails without it.

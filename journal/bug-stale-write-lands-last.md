@@ -38,3 +38,5 @@ Now only a reply that could have left counts against a connection. If a write do
 `Guest.ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly` and `Guest.ALeftoverThatHasBeenOvertakenIsNeverExecuted` fail without that.
 The cost is that a client which closes its sending side, and then takes no reply for half a second, may get none to its last requests if another writes to one of their pages. They have not been executed.
 At first that befell a client that read at full speed too, as the tester of this fix found. Such a client now keeps its place, and the other's write waits (`Guest.NorIsOneOvertakenWhoseClientIsStillReading`).
+Another tester found that a reader of under 3 MB/s was still taken for none, since a full socket is slow to report room. The guest now looks at the socket's queue (`Process.AClientThatHasHungUpAndReadsSlowlyKeepsItsPlace`).
+So a slow reader can hold up the writes to the pages that it has yet to write itself, for as long as it reads.

@@ -278,9 +278,16 @@ Status revoke_certificates(const fs::path& directory, const std::set<Principal>&
       return error(Code::kNotFound, "{} has issued no certificate to {}; see `caravan certs list`",
                    directory.string(), describe(holder));
     }
-    entries.insert(lineage_of(holder, before.generation_for(holder)));
-    for (const std::string& serial : serials.at(holder))
-      entries.insert({serial, lineage_of(holder, generation_of(serial))});
+    std::set<uint32_t> generations{before.generation_for(holder)};
+    for (const std::string& serial : serials.at(holder)) {
+      entries.insert(serial);
+      generations.insert(generation_of(serial));
+    }
+    for (const uint32_t generation : generations) {
+      // An earlier release takes the whole of "ada#1" for the holder's name.
+      const Principal as_user{holder.role, EtcdUser::of(holder, generation).name};
+      entries.insert({lineage_of(holder, generation), lineage_of(as_user, generation)});
+    }
   }
   return write_revocations(directory, entries, before.dates).status();
 }

@@ -58,6 +58,14 @@ TEST_F(RevocationsTest, ANameCanBeGivenOutAndRevokedAgainAndAgain) {
   }
 }
 
+TEST_F(RevocationsTest, ALaterGenerationIsAlsoListedAsAnEarlierReleaseKnowsIt) {
+  revoke(folder_, kAda);
+  must(issue_certificate(folder_, kAda));
+  revoke(folder_, kAda);
+  const Revocations listed = must(merge_revocations(folder_, ""));
+  EXPECT_TRUE(listed.lineages.contains(lineage_of({kAda.role, kAda.name + "#1"}, 1)));
+}
+
 TEST_F(RevocationsTest, ALongerListFromAnotherCopyUndoesNothing) {
   ASSERT_TRUE(judge_->offer_revocations(revoke(folder_, kAda)));
   must(issue_certificate(copy_.path(), kA));

@@ -56,19 +56,23 @@ def test_a_destination_at_the_limit_says_so(cluster, limit):
     assert cluster.placement() == {("a", "running")}
 
 
-def test_an_agent_does_not_stop_while_a_lent_vm_waits_for_a_process(cluster):
+@pytest.mark.parametrize("shortage", ["descriptors", "stack"])
+def test_an_agent_does_not_stop_while_a_lent_vm_waits_for_a_process(cluster, shortage):
+    """Without descriptors no process starts, and without a stack each dies before it boots."""
     a, _ = cluster.add_hosts("a", "b")
     apply_herd(cluster, count=1)
     pid = cluster.vms()["web-0"]["pid"]
     cluster.begin_slow_drain("--mode", "postcopy")
-    limits = resource.prlimit(a.pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(a.pid, resource.RLIMIT_NOFILE, (16, limits[1]))
+    kind = resource.RLIMIT_STACK if shortage == "stack" else resource.RLIMIT_NOFILE
+    limits = resource.prlimit(a.pid, kind)
+    resource.prlimit(a.pid, kind, (1024 if shortage == "stack" else 16, limits[1]))
     os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: "gets no new process" in a.log(), "the agent to try")
+    if shortage == "descriptors":
+        wait_until(lambda: "gets no new process" in a.log(), "the agent to try")
     os.kill(a.pid, signal.SIGTERM)
     wait_until(lambda: "the agent stops once" in a.log() or not a.running(), "the agent to hear")
     assert a.running()
-    resource.prlimit(a.pid, resource.RLIMIT_NOFILE, limits)
+    resource.prlimit(a.pid, kind, limits)
     wait_until(lambda: not a.running(), "the agent to stop")
     a.start()
     wait_until(lambda: cluster.placement() == {("a", "running")}, "the VM to be back")

@@ -216,11 +216,15 @@ void report_setback(EventLog& events, Revision from, Revision to) {
   quit(why);
 }
 
-// Nothing but this agent holds the memory of one that has none.
+// Nothing but this agent is sure to hold its memory.
+bool lacks_a_process(const Vm& vm) {
+  if (vm.relaunches > 0 && !vm.execution().booted()) return vm.whole();
+  return vm.outlives_process() && (!vm.alive() || vm.execution().dying());
+}
+
 bool every_vm_has_a_process(Host& host) {
   const Locked locked(host.lock);
-  const auto waiting =
-      host.hypervisor.select([](const Vm& vm) { return vm.whole() && !vm.alive(); });
+  const auto waiting = host.hypervisor.select(lacks_a_process);
   if (waiting.empty()) return true;
   spdlog::warn("the agent stops once VM {} has a process or has been drained, or it would be lost",
                waiting.front()->name());
@@ -262,6 +266,9 @@ bool every_vm_has_a_process(Host& host) {
   events.flush();
   host.registry.sign_off(host.self).IgnoreError();
   host.lock.lock();
+  host.lock.wait_until(
+      [&]() REQUIRES(host_lock) { return host.hypervisor.select(lacks_a_process).empty(); },
+      Duration::max());
   quit(ok());
 }
 

@@ -90,7 +90,7 @@ std::string_view Connection::output() const {
 }
 
 void Connection::sent(size_t bytes) {
-  sent_more_ = true;
+  note_reading();
   unsent_bytes_ -= bytes;
   if (output_.front().bytes.erase(0, bytes).empty()) output_.pop_front();
 }

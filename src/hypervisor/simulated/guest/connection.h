@@ -33,6 +33,7 @@ class Connection {
 
   std::string_view output() const;  // The next bytes that may leave, if any.
   void sent(size_t bytes);
+  void note_reading() { read_more_ = true; }  // Of bytes that were sent earlier.
   bool finished() const { return input_ended_ && !request_ && output_.empty(); }
 
   // The guest's side.
@@ -51,8 +52,8 @@ class Connection {
   void abandon();
   // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
   void retract(uint64_t kept, std::string_view instead);
-  // Whether any bytes have left since the last call.
-  bool has_sent_more() { return std::exchange(sent_more_, false); }
+  // Whether its client has taken any bytes since the last call.
+  bool has_read_more() { return std::exchange(read_more_, false); }
   size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
@@ -77,7 +78,7 @@ class Connection {
 
   std::list<Batch> output_;
   size_t unsent_bytes_ = 0;
-  bool sent_more_ = false;
+  bool read_more_ = false;
   uint64_t acknowledged_ = 0;
 };
 

@@ -115,7 +115,7 @@ void Guest::note_arrivals() {
   for (auto& [id, client] : clients_) {
     if (client.connection.request() != nullptr)
       client.waits_since = std::min(client.waits_since, runs_);
-    if (client.connection.has_sent_more()) client.reading_until = now_ + kReaderPatience;
+    if (client.connection.has_read_more()) client.reading_until = now_ + kReaderPatience;
     if (client.connection.hung_up()) client.hung_up_in = std::min(client.hung_up_in, runs_);
   }
 }

@@ -1,5 +1,6 @@
 #include "hypervisor/simulated/guest/process.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -89,7 +90,10 @@ class EventLoop {
     while (true) {
       accept_clients();
       bool received = false;
-      for (auto& [id, client] : clients_) received |= receive(client);
+      for (auto& [id, client] : clients_) {
+        received |= receive(client);
+        if (client.hung_up && !client.writable) see_if_reading(client);
+      }
       // The guest must know of every client that hung up before these requests were sent.
       const bool collected = std::exchange(heard_hang_up_, false) || received;
       if (collected) hear_of_hang_ups();
@@ -115,6 +119,7 @@ class EventLoop {
     bool writable = true;
     bool hung_up = false;  // The end of its input is somewhere in the socket.
     bool broken = false;
+    int queued = 0;  // In the socket, when that was last looked at.
 
     bool can_receive() const { return readable && connection.wants_input(); }
   };
@@ -159,6 +164,13 @@ class EventLoop {
     client.broken |= bytes < 0 && errno != EAGAIN;
     client.readable = bytes == std::ssize(buffer) || (bytes > 0 && client.hung_up);
     return bytes > 0;
+  }
+
+  // A full socket says that it has room only once a third of it has gone.
+  static void see_if_reading(Client& client) {
+    int queued = 0;
+    ::ioctl(client.socket.get(), SIOCOUTQ, &queued);
+    if (std::exchange(client.queued, queued) != queued) client.connection.note_reading();
   }
 
   // Returns whether it sent anything.

@@ -171,6 +171,31 @@ TEST_F(Process, NorOnOneThatHangsUpLaterWhicheverConnectedOrSpokeFirst) {
   }
 }
 
+TEST_F(Process, AClientThatHasHungUpAndReadsSlowlyKeepsItsPlace) {
+  const Fd reader = must(connect_to(address_, 1min));
+  std::string requests;
+  for (int i = 0; i < 4500; ++i) requests += "GET 1\n";
+  requests += "SET 0 old\nSET 2 end\n";
+  ASSERT_EQ(::write(reader.get(), requests.data(), requests.size()), requests.size());
+  ::shutdown(reader.get(), SHUT_WR);
+  ASSERT_TRUE(wait_for(reader.get(), POLLIN, 1min));
+  const Fd writer = must(connect_to(address_, 1min));
+  ASSERT_EQ(::write(writer.get(), "SET 0 new\nQUIT\n", 15), 15);
+
+  std::vector<char> buffer(32 * 1024);
+  Duration longest_pause{};
+  for (int reads = 0; reads < 50; ++reads) {
+    const Instant began = Clock::now();
+    std::this_thread::sleep_for(25ms);
+    ASSERT_GT(::read(reader.get(), buffer.data(), buffer.size()), 0);
+    longest_pause = std::max(longest_pause, Clock::now() - began);
+  }
+  if (longest_pause > 60ms) GTEST_SKIP() << "the machine is too busy for a steady reader";
+  EXPECT_TRUE(read_to_end(reader).ends_with("+OK\r\n+OK\r\n"));
+  EXPECT_EQ(read_to_end(writer), "+OK\r\n+OK\r\n");
+  EXPECT_EQ(redis_cli("GETRANGE 0 0 2"), "new\n");
+}
+
 TEST_F(Process, ProbesAClientThatIsSilent) {
   const Fd client = must(connect_to(address_, 1min));
   ASSERT_EQ(::write(client.get(), "PING\n", 5), 5);

@@ -49,3 +49,8 @@ A note names only a move that has committed, so a denial that follows it cannot 
 **Test.** `test_one_that_has_died_there_stays_lost_while_its_hosts_are_away`.
 
 **Cost.** `hosts/HOST/lacks/` has a new kind of key, which earlier releases do not read. A host that denies a VM reads one more range for each host on its trails. One that has lost its state folder notes no such denial.
+
+## A host that lies about a move
+
+An independent tester of that last fix found that any host could have a running VM listed `lost`, by saying in a key of its own that it had passed the VM on. A host now believes that only of a source from which its own trail shows the VM to have come.
+`test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on` fails without that. It costs one more read for each VM whose move etcd has forgotten.

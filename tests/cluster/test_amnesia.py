@@ -1,6 +1,7 @@
 """Agents restart while etcd is down, or after it has lost data. No guest may pay for that."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -9,7 +10,7 @@ import pytest
 from harness import FAILED, GuestClient, Writers, apply_herd, free_address, wait_until
 from harness.daemon import process_state
 from harness.etcd_guide import commands_under
-from harness.intruder import etcdctl
+from harness.intruder import decoded, etcdctl
 
 pytestmark = pytest.mark.sanitize
 
@@ -533,3 +534,22 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
     assert ("forgotten host c" if middle.startswith("re") else why) in refusal
     assert on_c("GETRANGE", 0, 0, 3) == b"on c"
     assert a.show()["vms_set_aside"] == ["vm"]
+
+
+def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on(cluster):
+    _, b, _ = cluster.add_hosts("a", "b", "c")
+    for name, host in {"vm": "a", "other": "c", "dead": "b"}.items():
+        create(cluster, name, host)
+    cluster.cli("migrate", "other", "--to", "b")
+    record = etcdctl(cluster, "operator", "get", "/caravan/vms/vm", "--print-value-only").stdout
+    uid = re.search(r"uid: (\d+)", decoded("records.Vm", record[:-1]))[1]
+    etcdctl(cluster, "host-c", "put", f"/caravan/hosts/c/lacks/{uid}.1", "vm b 2")
+    os.kill(cluster.vms()["dead"]["pid"], signal.SIGKILL)
+    denials = ("operator", "get", "--prefix", "/caravan/hosts/b/lacks/")
+    wait_until(
+        lambda: cluster.vms()["dead"]["state"] == "lost" and etcdctl(cluster, *denials).stdout,
+        "b to note what it lacks",
+    )
+    cluster.cli("migrate", "vm", "--to", "b")
+    b.kill_agent()
+    assert cluster.vms()["vm"]["state"] == "unknown"

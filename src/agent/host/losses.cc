@@ -1,9 +1,23 @@
 #include "agent/host/losses.h"
 
+#include <algorithm>
+
 #include "agent/host/trails.h"
 
 namespace caravan {
 namespace {
+
+// Any host can say that it has passed a VM on. That counts only if this one has seen it come.
+Result<bool> has_come(Host& host, const records::Vm& vm) {
+  std::set<std::string> sources;
+  for (const api::VmList::Lead& lead : host.trails->leads(vm.name())) {
+    if (lead.uid() == vm.uid() && lead.epoch() + 1 >= vm.epoch()) sources.insert(lead.host());
+  }
+  ASSIGN_OR_RETURN(const auto passed, host.registry.passed_on_to(host.name(), sources));
+  return std::ranges::any_of(passed, [&](const records::Vm& each) {
+    return each.uid() == vm.uid() && each.epoch() == vm.epoch();
+  });
+}
 
 // A copy is here before its record says so. One that has left since has left that epoch behind.
 Status record_losses(Host& host) {
@@ -12,7 +26,10 @@ Status record_losses(Host& host) {
   if (host.trails != nullptr) {  // A source tells of a move only once it has committed.
     ASSIGN_OR_RETURN(const auto more,
                      host.registry.passed_on_to(host.name(), host.trails->hosts()));
-    vms.insert(vms.end(), more.begin(), more.end());
+    for (const records::Vm& vm : more) {
+      ASSIGN_OR_RETURN(const bool came, has_come(host, vm));
+      if (came) vms.push_back(vm);
+    }
   }
   std::vector<Denial> denials;
   {

@@ -32,6 +32,10 @@ def _encode(kind, text):
     return _protoc(f"--encode=caravan.wire.{kind}", text.encode())
 
 
+def decoded(kind, data):
+    return _protoc(f"--decode=caravan.{kind}", data).decode()
+
+
 def encoded(kind, text):
     """A message such as `records.Vm`, from protobuf's text format."""
     return _protoc(f"--encode=caravan.{kind}", text.encode())

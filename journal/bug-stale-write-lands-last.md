@@ -34,9 +34,10 @@ The kernel now stamps each packet that the host receives, which was not timed. T
 An independent tester of the clients found that a write that was given up still landed last on a lent VM, in 31 of 40 trials with no fault, if other clients had left 16 MiB of replies unread.
 A closed connection with any unsent reply then held nobody up, although its reply was only held for a checkpoint. And a write that had been overtaken in that way was executed afterwards.
 
-Now only a reply that could have left counts against a connection. If a write does overtake one that such a client has left behind, the rest of that client's requests are dropped, so the rule has no exception.
+Now only a reply that could have left counts against a connection. If a write does overtake one that such a client has left behind, that one is answered with an error and is not executed, so the rule has no exception.
 `Guest.ALeftoverBehindAHeldReplyIsNotOvertakenThoughOthersReadSlowly` and `Guest.ALeftoverThatHasBeenOvertakenIsNeverExecuted` fail without that.
-The cost is that a client which closes its sending side, and then takes no reply for half a second, may get none to its last requests if another writes to one of their pages. They have not been executed.
+The cost is that a client which closes its sending side, and then takes no reply for half a second, gets that error if another writes to the same page.
 At first that befell a client that read at full speed too, as the tester of this fix found. Such a client now keeps its place, and the other's write waits (`Guest.NorIsOneOvertakenWhoseClientIsStillReading`).
 Another tester found that a reader of under 3 MB/s was still taken for none, since a full socket is slow to report room. The guest now looks at the socket's queue (`Process.AClientThatHasHungUpAndReadsSlowlyKeepsItsPlace`).
 So a slow reader can hold up the writes to the pages that it has yet to write itself, for as long as it reads.
+Until then an overtaken client lost all its remaining requests, with no error. A third tester showed that TCP hides a reader of under 300 kB/s, so now only the overtaken write is refused, and the others are executed.

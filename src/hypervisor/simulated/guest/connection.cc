@@ -59,14 +59,17 @@ void Connection::answer(Reply reply, uint64_t checkpoint) {
   }
   if (const auto page = hung_up_ && request_ ? page_written_by(*request_) : std::nullopt)
     leftovers_.at(*page) -= has_leftover(*page) ? 1 : 0;
-  reply.last ? cut_short() : parse_input();
+  if (reply.last) {
+    leftovers_ = {};
+    input_ended_ = true;
+    input_parsed_ = input_.size();
+  }
+  parse_input();
 }
 
-void Connection::cut_short() {
-  leftovers_ = {};
-  input_ended_ = true;
-  input_parsed_ = input_.size();
-  parse_input();
+void Connection::overtake(uint32_t page) {
+  leftovers_.at(page) = 0;
+  overtaken_.set(page);
 }
 
 void Connection::abandon() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -46,8 +47,9 @@ class Connection {
   // Answers request(). The reply is held until `checkpoint` is acknowledged; 0 always is.
   void answer(Reply reply, uint64_t checkpoint);
   void release(uint64_t acknowledged) { acknowledged_ = acknowledged; }
-  // Drops every request that has not been answered, and takes no more.
-  void cut_short();
+  // Its leftover writes to that page must not be executed.
+  void overtake(uint32_t page);
+  bool is_overtaken(uint32_t page) const { return overtaken_.test(page); }
   // Drops every request and reply, so that the connection is finished.
   void abandon();
   // Puts `instead` in the place of each reply that waits for a later checkpoint than `kept`.
@@ -75,6 +77,7 @@ class Connection {
   bool hung_up_ = false;
   bool input_ended_ = false;
   std::array<uint32_t, kClientPages> leftovers_{};
+  std::bitset<kClientPages> overtaken_;
 
   std::list<Batch> output_;
   size_t unsent_bytes_ = 0;

@@ -20,6 +20,8 @@ constexpr size_t kMaxUnsentBytesInAll = 16 * kMiB;
 
 // For so long, others wait for the leftovers of a client that takes none of its replies.
 constexpr Duration kReaderPatience = 500ms;
+constexpr const char* kOvertaken =
+    "-ERR not executed: a later write to this page went ahead while replies were unread\r\n";
 
 // This outlasts any lease, so that clients are sent home before they find the port closed.
 constexpr Duration kOutliveAgentBy = 3s;
@@ -265,8 +267,12 @@ void Guest::answer_requests(Answer answer) {
         break;
       }
       const size_t others = unsent - connection.unsent_bytes();
-      if (!answer(connection)) break;
-      if (page) cut_short_if_overtaken(deaf, *client, *page);
+      if (page && connection.is_overtaken(*page)) {
+        connection.answer({.bytes = kOvertaken, .stateless = true}, 0);
+      } else {
+        if (!answer(connection)) break;
+        if (page) note_overtaking(deaf, *client, *page);
+      }
       unsent = others + connection.unsent_bytes();
       client->waits_since = Client::kNotYet;
       ++answered;
@@ -275,11 +281,10 @@ void Guest::answer_requests(Answer answer) {
   if (answered == kRequestsPerBatch || (held_back && answered > 0)) effects_.wake_at = now_;
 }
 
-void Guest::cut_short_if_overtaken(std::span<Client* const> others, const Client& writer,
-                                   uint32_t page) {
+void Guest::note_overtaking(std::span<Client* const> others, const Client& writer, uint32_t page) {
   for (Client* const other : others) {
     if (other->connection.has_leftover(page) && other->place() < writer.place())
-      other->connection.cut_short();
+      other->connection.overtake(page);
   }
 }
 

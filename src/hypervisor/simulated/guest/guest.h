@@ -53,7 +53,7 @@ class Guest {
  private:
   // A client that gives up on a write hangs up, and may then write again by another connection. Its
   // first write must not land on its second, so no write overtakes one to the same page that a
-  // client has left behind, or else that one is dropped. Apart from that, the request that has
+  // client has left behind, or else that one is refused. Apart from that, the request that has
   // waited longest goes first.
   struct Client {
     static constexpr uint64_t kNotYet = std::numeric_limits<uint64_t>::max();
@@ -95,8 +95,7 @@ class Guest {
   // Offers one batch of requests to `answer`, which returns false if a connection's must wait.
   template <typename Answer>
   void answer_requests(Answer answer);
-  static void cut_short_if_overtaken(std::span<Client* const> others, const Client& writer,
-                                     uint32_t page);
+  static void note_overtaking(std::span<Client* const> others, const Client& writer, uint32_t page);
 
   const Endpoint address_;
   ControlBlock& control_;

@@ -371,11 +371,13 @@ TEST(Guest, ALeftoverThatHasBeenOvertakenIsNeverExecuted) {
   rig.start();
   std::string reads;
   for (int i = 0; i < 3000; ++i) reads += "GET 1\r\n";
-  rig.send(reads + "SET 0 old\r\n", 1);
+  rig.send(reads + "SET 0 old\r\nSET 2 end\r\n", 1);
   rig.guest->connection(1).end_input();
   rig.run_for(0s);
   EXPECT_EQ(rig.ask("SET 0 new"), "+OK\r\n");
-  while (!rig.take_output(1).empty()) rig.run_for(0s);
+  std::string replies;
+  for (std::string more; !(more = rig.take_output(1)).empty(); rig.run_for(0s)) replies += more;
+  EXPECT_TRUE(replies.ends_with("while replies were unread\r\n+OK\r\n"));
   EXPECT_TRUE(rig.guest->connection(1).finished());
   EXPECT_EQ(rig.ask("GETRANGE 0 0 2"), "$3\r\nnew\r\n");
 }

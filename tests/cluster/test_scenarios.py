@@ -125,3 +125,16 @@ def test_burst(cluster):
     keys = {"writes_per_s": 1000, "reads_per_s": 9000, "cow_fraction": 1, "burst": always}
     *_, split = run_writer(cluster, 400, **keys)
     assert len(split) == approx(200, rel=0.2)
+
+
+def test_one_that_fails_takes_back_a_template_whose_frames_an_older_vm_maps(cluster, tmp_path):
+    template = {"name": "web", "size": "32MiB"}
+    old = {"name": "old", "count": 1, "template": "web", "writes_per_s": 0}
+    cluster.apply(write_scenario(tmp_path / "old.toml", [template], [old]))
+    for each in cluster.cli("template", "list"):
+        cluster.cli("template", "delete", "web", "--host", each["host"], "--force")
+    large = {"name": "large", "count": 12, "template": "web", "private_fraction": 0.9}
+    scenario = write_scenario(tmp_path / "large.toml", [template], [large])
+    hosts = ("--source", "a", "--destination", "b")
+    assert "too full" in cluster.cli("scenario", "apply", scenario, *hosts, expect=None)["error"]
+    assert not any(each["held"] for each in cluster.cli("template", "list"))

@@ -172,10 +172,6 @@ Status Templates::remove(const std::string& name, bool force) {
 Status Templates::remove_if_unused(const std::string& name, bool force) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
-  return remove_unused(name, force);
-}
-
-Status Templates::remove_unused(const std::string& name, bool force) {
   // The caller means the copy that it has seen, and not a refused file of the same name.
   if (!copy_named(name))
     return error(Code::kNotFound, "host {} no longer holds template {}", host_.name(), name);
@@ -216,15 +212,17 @@ void Templates::note_request(const std::string& name, uint64_t id) {
 Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new) {
   const Locked locked(host_.lock);
   const NameClaim claim(host_.lock, claimed_, name);
+  const NameClaim no_new_users(host_.lock, pruning_, name);
   const auto fetch = undoable_.find(name);
-  if (fetch == undoable_.end() || fetch->second.id != id) {
+  if (fetch == undoable_.end() || fetch->second.id != id || in_use_.contains(name)) {
     return error(Code::kFailedPrecondition, "host {} keeps template {}, which others may count on",
                  host_.name(), name);
   }
+  if (!copy_named(name)) return ok();  // A refused file of that name is not the caller's.
   const bool force = was_new && !fetch->second.vouched;
   undoable_.erase(fetch);
   if (force) provisional_.insert(name);  // Or the host might vouch for it meanwhile.
-  Status removed = remove_unused(name, force);
+  Status removed = remove_claimed(name, force);
   provisional_.erase(name);
   return removed;
 }

@@ -95,7 +95,6 @@ class Templates {
       REQUIRES(host_lock);
   void undo_keep(const TemplateIdentity& identity, Origin origin, const Status& why)
       REQUIRES(host_lock);
-  Status remove_unused(const std::string& name, bool force) REQUIRES(host_lock);
   Status remove_claimed(const std::string& name, bool force) REQUIRES(host_lock);
   Status unrecord_unless_last(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status settle_record(const std::string& name) REQUIRES(host_lock);

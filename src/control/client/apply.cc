@@ -1,5 +1,7 @@
 #include "control/client/apply.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -150,11 +152,14 @@ Status check_gone(Registry& registry, const AgentClient::Uids& vms) {
 }
 
 Status Builder::undo(Registry& registry, const Status& failure) {
-  Status removed;
+  std::vector<std::string> left;
+  const auto note = [&](const Status& removed) {
+    if (!removed.ok()) left.push_back(message_of(removed));
+  };
   for (const Side& side : sides_) {
     if (!side.new_vms.empty()) {
-      removed.Update(side.agent.delete_vms(side.new_vms, /*if_present=*/true));
-      if (removed.ok()) removed = check_gone(registry, side.new_vms);
+      const Status deleted = side.agent.delete_vms(side.new_vms, /*if_present=*/true);
+      note(deleted.ok() ? check_gone(registry, side.new_vms) : deleted);
     }
     for (const std::string& name : side.new_templates) {
       api::FetchTemplateRequest request;
@@ -162,17 +167,16 @@ Status Builder::undo(Registry& registry, const Status& failure) {
       request.set_id(id_);
       request.set_was_new(new_names_.contains(name));
       const Status undone = side.agent.undo_fetch(request);
-      removed.Update(
-          absl::IsUnimplemented(undone)
-              ? error(undone.code(),
-                      "host {} keeps template {}, since its agent is of an earlier release",
-                      side.agent.host(), name)
-              : undone);
+      note(absl::IsUnimplemented(undone)
+               ? error(undone.code(),
+                       "host {} keeps template {}, since its agent is of an earlier release",
+                       side.agent.host(), name)
+               : undone);
     }
   }
-  if (removed.ok()) return failure;
+  if (left.empty()) return failure;
   return error(failure.code(), "{}; and some of what was made is still there: {}",
-               message_of(failure), message_of(removed));
+               message_of(failure), absl::StrJoin(left, "; and "));
 }
 
 // The agents would notice too, but only after gigabytes had been filled.

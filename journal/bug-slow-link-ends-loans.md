@@ -18,7 +18,7 @@ All of this can only shorten the leases that are asked for. How a lease is grant
 
 **Test.** `Trickle.NorOnALinkThatIsSlowFromTheStart`.
 
-**Cost.** No message has changed. The first part needs both agents to be of this release. On a slow, short path loans end sooner than they did.
+**Cost.** The first part needs both agents to be of this release. On a slow, short path loans end sooner than they did.
 
 ## The broken requests
 
@@ -27,13 +27,37 @@ And once it had rolled a guest back it ignored ordinary receipts, and waited for
 
 **Fix.** The destination keeps its clients for as long as it hears the source at all, until one of them has waited 900 ms, or 4.5 s on a long path (`Destination::hopeful_until`). A receipt releases its replies even after the rollback, since the source has applied that checkpoint.
 
-**Tests.** `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`, and `HeldReply.ButNotForOverASecond` for the bound.
+**Test.** `HeldReply.KeepsItsConnectionWhileTheHostsHearEachOtherLate`.
 
 **Cost.** If only the way back is cut and no last receipt comes, a client's connection is closed after 900 ms, where it was closed after 550 to 850 ms.
+
+## The fix broke requests that had been answered
+
+**How it showed.** An independent tester ran a post-copy of 4 VMs at 2 Mbit/s with a buffer of 600 ms, and no fault. With both fixes (fb84688) connections were closed with no reply in 9 of 17 drains, and with 3bd9e5b in none.
+It also happened with a new source and an old destination. The tester showed too that the exception which fb84688 had added to P4 was wider than its proof: it took in reads, idle connections, younger requests, and paths of 5 to 20 ms.
+
+**Cause.** The hosts now knew that the path was short, so the limit of 900 ms applied behind the copy's own queue. The oldest wait of a VM, even one that had since been answered, closed all its connections.
+An old destination got shorter leases from the source's early heartbeat, and closes connections by those.
+
+**Fix.** The destination keeps its clients for up to 4.5 s on any path, for as long as new answers to its heartbeats come no more than a lease and 150 ms apart. A cut of either way stops those answers, so it is noticed as soon as before, but for what was in the queue.
+The source lets a heartbeat go ahead of its copy only if the destination's `Accept` asks for that. The exception has been taken out of P4.
+With real processes the tester's case broke no request in 16 drains, nor in 4 to an old destination, nor in 3 at 4 Mbit/s there and 2 back. The longest silence was 1.08 s, and 1.11 s with the old destination.
+
+**Test.** `HeldReply.AndThoughThatTakesOverASecond`. It replaces `HeldReply.ButNotForOverASecond`, which demanded the broken request. That test's limit of 1 s lives on in the first test below.
+
+**Cost.** `Accept` has a new field, `sounds_path`, which earlier releases ignore. A client that lost its connection after 900 ms now waits for the queue, even if the link has been cut behind it.
+
+## Still open
+
+- Behind a deep queue on a short path, a client waits for over 1 s (`HeldReply.KeepsNoClientWaitingForOverASecond`).
+- A queue that makes a round trip of over 3 s ends the link, and one that holds every answer up for longer than a lease is taken for a cut. All of a lent VM's connections are then closed
+  (`HeldReply.KeepsItsConnectionBehindQueuesOfSeconds`, `HeldReply.KeepsItsConnectionIfAQueueFormsAtOnce`).
+
+The next section shows that one of the two must happen to a write whose checkpoint has been sent. It excuses nothing else: reads and idle connections could be sent home, and a drain could keep its own queue shorter.
 
 ## What no protocol can do
 
 Let a client's write be held on the destination, with its checkpoint sent, and let the way there have a queue of over a second. All that the destination hears in the next second was sent before the source could know of that write.
 So it sees the same whether the checkpoint is applied or lost, and whether or not the link has been cut behind that queue. It cannot acknowledge the write, which may be lost. It cannot answer `MOVED`, which says that nothing was executed, since the write may have been applied.
-If the link was cut, the client must reach its VM at home within the second. So the destination must close the connection in both cases, although in one of them the hosts still hear each other.
+If the link was cut, the client must reach its VM at home within the second. So the destination must either close the connection in both cases, although in one of them the hosts still hear each other, or keep the client waiting in both. It does the latter while answers come.
 Only a client that named its requests, so that the source could tell a repeat, would escape this, and Redis clients do not.

@@ -30,6 +30,10 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-no-redirect-after-long-doubt.md](bug-no-redirect-after-long-doubt.md)). The test is `KnownDefect.AnOldAddressRedirectsAfterNineMinutesInDoubt`.
 1. **Without an agent, a write to a page that was once shared waits, although it needs no frame.** Nothing lifts the page's protection when the others have gone
    ([bug-own-page-needs-an-agent.md](bug-own-page-needs-an-agent.md)). The test is `KnownDefect.AGuestWritesItsOwnPageWithoutAnAgentOnceItsCloneIsGone`.
+1. **Behind a deep queue on a short path, a lent VM's client waits for over 1 s,** against P4. For a write whose checkpoint has been sent, the only other choice is to break the request. Other requests could be sent home sooner, and the drain could keep its own queue shorter
+   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The test is `HeldReply.KeepsNoClientWaitingForOverASecond`.
+1. **A queue that holds every answer up for longer than a lease, or makes a round trip of over 3 s, breaks requests,** against P4. Reads and idle connections are closed too, though they could be sent home
+   ([bug-slow-link-ends-loans.md](bug-slow-link-ends-loans.md#still-open)). The tests are `HeldReply.KeepsItsConnectionBehindQueuesOfSeconds` and the one that follows it.
 
 ### A drain ends that should go on
 

@@ -126,6 +126,7 @@ bool Destination::consider_offer() {
     tick();  // The source answers this heartbeat before its copy fills the path.
     accept.set_retries_rounds(true);
     accept.set_retries_groups(true);
+    accept.set_sounds_path(true);
     *send().mutable_accept() = accept_.emplace(std::move(accept));
     return true;
   }
@@ -409,13 +410,17 @@ Instant Destination::patient_until(Instant lapse) const {
   return link_up() ? std::max(lapse, now() - unanswered_for() + lease() + kLapseGrace) : lapse;
 }
 
-// So will one that is only heard, however late. But the link may have been cut behind what is
-// heard, so that is waited for only as long as P4 lets a client wait.
+// So will one whose answers still come, however late. A broken request is worse than a late one, so
+// that is waited for as long as P4 lets a client wait on any path. One that is only heard may be
+// deaf, and gets no longer than P4 allows on this path.
 Instant Destination::hopeful_until(GuestIndex guest) const {
   if (!link_up() || destination_loan::stays(protocol_.loan(guest))) return {};
-  const Duration longest = may_be_nearby() ? kLongestWaitNearby + kLeaseSlack : 3 * kLongestLease;
+  constexpr Duration kLongestWait = 3 * kLongestLease;
+  const Duration longest = may_be_nearby() ? kLongestWaitNearby + kLeaseSlack : kLongestWait;
   const Instant since = std::min(now(), borrower_->client_waiting_since(guest));
-  return std::min(heard_at() + kShortestLease, since + longest);
+  const Instant answers_until = answer_came_at() + lease() + kLapseGrace - kLeaseSlack / 2;
+  return std::max(std::min(answers_until, since + kLongestWait),
+                  std::min(heard_at() + kShortestLease, since + longest));
 }
 
 // Of guests whose leases are over, and which are about to turn their clients away.

@@ -89,6 +89,7 @@ class Participant : public GuestObserver {
     return lease_for(liveness_.proven_round_trip(), liveness_.slowest_round_trip());
   }
   Duration unanswered_for() const { return liveness_.unanswered_for(now()); }
+  Instant answer_came_at() const { return liveness_.answer_came_at(); }
   bool beats() const { return beats_; }           // This tick's heartbeat will be sent.
   Instant heard_at() const { return heard_at_; }  // By the control lane.
   uint64_t bytes_sent() const { return bytes_sent_; }

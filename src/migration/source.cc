@@ -138,7 +138,9 @@ Status Source::on_accept(const wire::Accept& accept) {
   tell(Admitted{accept.retries_groups()   ? Retries::kGroupsToo
                 : accept.retries_rounds() ? Retries::kRounds
                                           : Retries::kNone});
-  tick();  // The copy waits for a heartbeat.
+  // An earlier release would break requests under the short leases that the empty path gives it.
+  if (!accept.sounds_path()) sounding_ = Sounding::kSent;
+  if (sounding_ == Sounding::kDue) tick();  // The copy waits for a heartbeat.
   return ok();
 }
 

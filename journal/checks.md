@@ -303,3 +303,4 @@ Promises 47 to 52 and 54 were judged by scripted cases alone. Nothing ran at ful
 Seed 910002419 failed at `3bd9e5b`, and the judge was wrong. A VM's process had died on both hosts after leave, and the destination had said so, so the source's abort ended no copy.
 The judge now allows such an abort only if the source has heard that, and the copy there is really gone. Seed 912013562 was the same.
 In seed 912015599 the judge took a copy for lost whose new process was killed before it had booted. It now knows that such a copy is whole, and so also objects if one is ended.
+In seed 3012 the new process had booted, but was killed while its agent still held it stopped. That copy is whole too, and the judge now knows it.

@@ -43,12 +43,13 @@ void Custody::agent_adopts(const Copy& copy) {
 }
 
 // A lent copy was not executing, so its memory is whole for as long as an agent holds it. Nor was
-// one whose new process had yet to boot.
+// one whose new process had yet to boot, or to be let go.
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
   if (holding == nullptr) return;
-  const bool unbooted = holding->relaunched && !copy.control().booted;
-  if (!unbooted && (holding->standing != Standing::kLent || copy.metadata().runs_ahead))
+  const bool unused =
+      holding->relaunched && (!copy.control().booted || copy.control().gate.stopped());
+  if (!unused && (holding->standing != Standing::kLent || copy.metadata().runs_ahead))
     holding->until = world_.scheduler.now();
   if (holding->agent->dead) drop(*holding);
 }

@@ -24,7 +24,7 @@ struct Holding {
   std::optional<Time> whole_since;  // One that arrives is whole once it has leave.
   std::optional<Time> until;        // When it was ended, or destroyed by faults.
   bool given_up = false;            // By an operator.
-  bool relaunched = false;          // Its latest process is not its first.
+  bool relaunched = false;          // Its latest process is a new one, and has yet to run.
 };
 
 // All that the oracle knows of one VM, whichever hosts it passes through.

@@ -37,6 +37,7 @@ void Oracle::copy_ran(Copy& copy, bool executed) {
     return;
   }
 
+  for (Holding& holding : life.holdings) holding.relaunched &= holding.copy != &copy;
   for (const Copy* const other : life.copies) {
     if (other == &copy || !other->may_execute()) continue;
     world_.chronicle.violation("P3: {} may execute on both {} and {}", copy.name(),

@@ -553,3 +553,19 @@ def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_o
     cluster.cli("migrate", "vm", "--to", "b")
     b.kill_agent()
     assert cluster.vms()["vm"]["state"] == "unknown"
+
+
+def test_a_deletion_is_not_reported_that_has_hit_an_earlier_vms_record(cluster):
+    cluster.add_hosts("a", "b")
+    create(cluster, "x", "a")
+    create(cluster, "y", "b")
+    earlier = etcdctl(cluster, "operator", "get", "/caravan/vms/x", "--print-value-only").stdout
+    cluster.cli("vm", "delete", "x")
+    create(cluster, "x", "a")
+    pid = cluster.vms()["x"]["pid"]
+    for key in ("/caravan/vms/x", "/caravan/vms-on/a/x"):  # As a restore would.
+        etcdctl(cluster, "operator", "put", key, input=earlier[:-1])
+    if "deleted" in cluster.cli("vm", "delete", "x", "y", expect=None):
+        wait_until(lambda: process_state(pid) in (None, "Z"), "the VM to end")
+    else:
+        assert "y" in cluster.vms() and process_state(pid) not in (None, "Z")

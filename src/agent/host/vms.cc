@@ -201,7 +201,16 @@ Status check_deletion(Host& host, const api::Names& names) {
   api::VmOrder order;
   *order.mutable_names() = names.names();
   const Locked locked(host.lock);
-  return find_doomed(host, order, owned).status();
+  ASSIGN_OR_RETURN(const Doomed doomed, find_doomed(host, order, owned));
+  // The caller's tombstone will go by the record, and would miss the VM.
+  for (const records::Vm& vm : doomed.records) {
+    const auto recorded = std::ranges::find(owned, vm.name(), &records::Vm::name);
+    if (recorded == owned.end() || recorded->uid() == vm.uid()) continue;
+    return error(Code::kFailedPrecondition,
+                 "etcd has the record of an earlier VM named {}; try again in half a minute",
+                 vm.name());
+  }
+  return ok();
 }
 
 Status delete_vms(Host& host, const api::VmOrder& order) {

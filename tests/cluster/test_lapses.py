@@ -10,6 +10,7 @@ import time
 import pytest
 import redis
 from harness import BIN, DONE, FAILED, MIB, GuestClient, apply_herd, wait_until
+from harness.intruder import etcdctl
 
 
 @contextlib.contextmanager
@@ -148,8 +149,14 @@ def test_a_host_does_not_deny_a_vm_that_it_is_creating(cluster, tmp_path):
     a.command[0] = shutil.copy(BIN / "caravan", tmp_path)
     a.start()
     assert cluster.vms()["x"]["state"] == "lost"
+    record = etcdctl(cluster, "operator", "get", "/caravan/vms/x", "--print-value-only").stdout
+    keys = ("/caravan/vms/x", "/caravan/vms-on/a/x")
+    for key in keys:  # A creation does not begin if its name is taken.
+        etcdctl(cluster, "operator", "del", key)
     with command(cluster, *creation):
         wait_until((tmp_path / "started").exists, "its process")
+        for key in keys:
+            etcdctl(cluster, "operator", "put", key, input=record[:-1])
         vm = cluster.vms()["x"]
         assert (vm["state"], vm["note"]) == ("unknown", "it is being created")
     os.unlink(a.command[0])

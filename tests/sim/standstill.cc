@@ -95,7 +95,8 @@ bool Standstill::stall_is_rightly_unknown(const Move& move, const api::Migration
     const bool gone = std::ranges::count(status.committed_vms(), name) > 0 ||
                       (!member.round.empty() && !member.life->record);
     // The source may still be in doubt when the guest sets out on its next migration.
-    const bool gone_on = !gone && member.taken_over_by != nullptr && member.life->move != &move;
+    const bool gone_on =
+        !gone && member.taken_over_by == move.destination && member.life->move != &move;
     return ((gone || gone_on) && !watches_[move.id].moved_by_word.contains(name)) ||
            source_awaits_outcome(move, member);
   };

@@ -304,3 +304,46 @@ Seed 910002419 failed at `3bd9e5b`, and the judge was wrong. A VM's process had 
 The judge now allows such an abort only if the source has heard that, and the copy there is really gone. Seed 912013562 was the same.
 In seed 912015599 the judge took a copy for lost whose new process was killed before it had booted. It now knows that such a copy is whole, and so also objects if one is ended.
 In seed 3012 the new process had booted, but was killed while its agent still held it stopped. That copy is whole too, and the judge now knows it.
+
+| at | fresh seeds | failed | why |
+| --- | ---: | ---: | --- |
+| `3bd9e5b` | 53,000 | 6 | Three were those errors of the judge, and three [understated a stall](bug-stall-too-short.md). |
+| `a7a75ab` | 90,000 | 11 | Five understated a stall. In four the judge wanted a figure that was rightly missing. In two it objected to a leave, as it had wrongly done in seed 443, but we did not trace those two. |
+
+None showed a lost copy. A million seeds have not been run in this round.
+
+## Independent testers, from `3bd9e5b` on
+
+As before, three testers took a part of the system each, and the others attacked recent fixes and judged the changes to existing tests. The load was 50 to 210 on 32 cores.
+
+| at | the saved check, on fresh seeds | migrations | faults | requests | broken promises |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `3bd9e5b` | 120 trials | 939 | 1,163 | 22.5 million | 0 |
+| `a7a75ab` | 21 trials | 159 | 179 | not counted | 0 |
+| `7781f2a` | 52 trials | 397 | 454 | 10.2 million | 0 |
+
+At `3bd9e5b` the same judge also saw 67 trials with separate clocks or aimed at the commit, two of which [overstated a stall](bug-stall-too-long.md).
+At `7781f2a`, 139 of the 145 reproductions held as they are written. Three more held once etcd was started and asked as the guide says, and the other three with `411e67d` in place of the older release that they build.
+
+| part | what was run | finds |
+| --- | --- | ---: |
+| The core | The trials above, 22 storms with a checker of another tester's, and scripted cases | 8 |
+| Clients and connectors | 17,000 racing commands, 8.8 million checked replies, and 27 odd scenarios | 6 |
+| The operator's tools | 141 upgrades, 47 rolls, 37 restores, 36 renewals and 123 sequences of revivals and deletions | 7 |
+| The fixes up to `302cf06` | Three testers, also with fleets that were mixed with `3bd9e5b` | 10 |
+| The fixes up to `7781f2a` | Three testers | 7 |
+
+No random trial lost an acknowledged write or ran a VM twice. Scripted cases did, and these were the worst.
+
+| what was found | what became of it |
+| --- | --- |
+| A lent VM was lost if one attempt to give it a new process failed. | [Mended](bug-failed-launch-loses-a-lent-vm.md). |
+| `vm delete` destroyed a later VM of the same name, with no fault. | [Mended](bug-order-hit-a-namesake.md). |
+| `host delete --force` gave a revived VM to its stale copy, and a tombstone destroyed a VM that had just arrived. | Mended in `790d06c`. |
+| `vm revive` ran a VM twice past a host whose state folder was out of date. | Mended in `0b1465b`. |
+| A failed `scenario apply` deleted the last copy of a template that another command had confirmed. | [Mended](bug-failed-scenario-deleted-templates.md). |
+
+Of the 17 finds in fixes, 13 were worse than what `3bd9e5b` did. One fix was undone, and the rest were mended again, but for one that is [open](open.md#defects).
+
+`LumenfieldOnALongLink` allows a stall of 90 ms. It gave 90.6 ms at `7781f2a`, and 79 ms after the next change, which was not aimed at it. Over twelve seeds of that drain the worst stall was 70 to 92 ms at `3bd9e5b`, and 73 to 96 ms at `7781f2a`.
+So the fixes have cost some 5 ms there, for a reason that we do not know, and the limit lies within the spread.

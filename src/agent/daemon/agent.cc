@@ -265,7 +265,7 @@ bool every_vm_has_a_process(Host& host) {
   events.note({"agent-stopped", "its VMs run on"});
   events.flush();
   host.registry.sign_off(host.self).IgnoreError();
-  host.lock.lock();
+  const Locked locked(host.lock);
   host.lock.wait_until(
       [&]() REQUIRES(host_lock) { return host.hypervisor.select(lacks_a_process).empty(); },
       Duration::max());

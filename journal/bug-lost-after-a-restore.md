@@ -54,3 +54,4 @@ A note names only a move that has committed, so a denial that follows it cannot 
 
 An independent tester of that last fix found that any host could have a running VM listed `lost`, by saying in a key of its own that it had passed the VM on. A host now believes that only of a source from which its own trail shows the VM to have come.
 `test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on` fails without that. It costs one more read for each VM whose move etcd has forgotten.
+Another tester showed that a host which was only offered the VM, in a move that was cancelled, is still believed. That is open, and `3bd9e5b` did not have it. A trail would have to tell an arrival from an offer, which we have not tried.

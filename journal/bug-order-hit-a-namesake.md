@@ -16,3 +16,4 @@ A `DeleteVms` that follows the tombstones, or undoes a scenario, passes over the
 **The cost.** The API has three new fields. An agent of an earlier release ignores them, and the command line of one sends none, so the fix holds only once both are upgraded.
 If a restored etcd has an earlier VM's record for a name, `vm delete` fails until the host has corrected the record.
 An independent tester of this fix found that a deletion over two hosts exited with 0 instead, and left that VM running. The host now refuses before anything is written (`test_a_deletion_is_not_reported_that_has_hit_an_earlier_vms_record`).
+A `vm pause` over several hosts is refused for those seconds too. If the earlier record names another host, the deletion still exits with 0, as a third tester found. That is open, and we have tried no fix.

@@ -321,6 +321,7 @@ As before, three testers took a part of the system each, and the others attacked
 | `3bd9e5b` | 120 trials | 939 | 1,163 | 22.5 million | 0 |
 | `a7a75ab` | 21 trials | 159 | 179 | not counted | 0 |
 | `7781f2a` | 52 trials | 397 | 454 | 10.2 million | 0 |
+| `a74fd4b`, after the last fixes | 33 trials | 220 | 241 | 6.5 million | 0 |
 
 At `3bd9e5b` the same judge also saw 67 trials with separate clocks or aimed at the commit, two of which [overstated a stall](bug-stall-too-long.md).
 At `7781f2a`, 139 of the 145 reproductions held as they are written. Three more held once etcd was started and asked as the guide says, and the other three with `411e67d` in place of the older release that they build.
@@ -332,6 +333,7 @@ At `7781f2a`, 139 of the 145 reproductions held as they are written. Three more 
 | The operator's tools | 141 upgrades, 47 rolls, 37 restores, 36 renewals and 123 sequences of revivals and deletions | 7 |
 | The fixes up to `302cf06` | Three testers, also with fleets that were mixed with `3bd9e5b` | 10 |
 | The fixes up to `7781f2a` | Three testers | 7 |
+| The fixes up to `a74fd4b` | One tester | 2 |
 
 No random trial lost an acknowledged write or ran a VM twice. Scripted cases did, and these were the worst.
 
@@ -343,7 +345,7 @@ No random trial lost an acknowledged write or ran a VM twice. Scripted cases did
 | `vm revive` ran a VM twice past a host whose state folder was out of date. | Mended in `0b1465b`. |
 | A failed `scenario apply` deleted the last copy of a template that another command had confirmed. | [Mended](bug-failed-scenario-deleted-templates.md). |
 
-Of the 17 finds in fixes, 13 were worse than what `3bd9e5b` did. One fix was undone, and the rest were mended again, but for one that is [open](open.md#defects).
+Of the 19 finds in fixes, 14 were worse than what `3bd9e5b` did. One fix was undone, and the rest were mended again, but for two that are [open](open.md#defects).
 
 `LumenfieldOnALongLink` allows a stall of 90 ms. It gave 90.6 ms at `7781f2a`, and 79 ms after the next change, which was not aimed at it. Over twelve seeds of that drain the worst stall was 70 to 92 ms at `3bd9e5b`, and 73 to 96 ms at `7781f2a`.
 So the fixes have cost some 5 ms there, for a reason that we do not know, and the limit lies within the spread.

@@ -536,14 +536,12 @@ def test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten(cluster
     assert a.show()["vms_set_aside"] == ["vm"]
 
 
-def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on(cluster):
-    _, b, _ = cluster.add_hosts("a", "b", "c")
-    for name, host in {"vm": "a", "other": "c", "dead": "b"}.items():
-        create(cluster, name, host)
-    cluster.cli("migrate", "other", "--to", "b")
+def state_after_a_lie(cluster, epoch):
+    """`c` says that it has passed the VM on to `b`. The VM then moves there, and `b` goes away."""
+    create(cluster, "dead", "b")
     record = etcdctl(cluster, "operator", "get", "/caravan/vms/vm", "--print-value-only").stdout
     uid = re.search(r"uid: (\d+)", decoded("records.Vm", record[:-1]))[1]
-    etcdctl(cluster, "host-c", "put", f"/caravan/hosts/c/lacks/{uid}.1", "vm b 2")
+    etcdctl(cluster, "host-c", "put", f"/caravan/hosts/c/lacks/{uid}.{epoch}", f"vm b {epoch + 1}")
     os.kill(cluster.vms()["dead"]["pid"], signal.SIGKILL)
     denials = ("operator", "get", "--prefix", "/caravan/hosts/b/lacks/")
     wait_until(
@@ -551,8 +549,47 @@ def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_o
         "b to note what it lacks",
     )
     cluster.cli("migrate", "vm", "--to", "b")
-    b.kill_agent()
-    assert cluster.vms()["vm"]["state"] == "unknown"
+    cluster.hosts["b"].kill_agent()
+    return cluster.vms()["vm"]["state"]
+
+
+def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on(cluster):
+    cluster.add_hosts("a", "b", "c")
+    create(cluster, "vm", "a")
+    create(cluster, "other", "c")
+    cluster.cli("migrate", "other", "--to", "b")
+    assert state_after_a_lie(cluster, 1) == "unknown"
+
+
+# Whether `b` has noted the lie by the time that it goes away is a race, so this may pass.
+@pytest.mark.xfail(raises=ItIsUntrue, reason="a trail does not tell an offer from an arrival")
+def test_nor_can_one_that_was_once_offered_the_vm(cluster):
+    cluster.add_hosts("a", "b", "c")
+    cluster.cli("template", "create", "large", "--host", "b", "--size", "8MiB")
+    cluster.cli("vm", "create", "vm", "--host", "b", "--template", "large", "--writes-per-s", 0)
+    id = cluster.begin("migrate", "vm", "--to", "c", "--bandwidth", "1mbit", "--mode", "precopy")
+    cluster.wait_for_migration(id, lambda status: status["state"] == "copying")
+    cluster.cli("migration", "cancel", id)
+    cluster.outcome(id)
+    cluster.cli("migrate", "vm", "--to", "a")
+    if state_after_a_lie(cluster, 2) != "unknown":
+        raise ItIsUntrue("it is called lost")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="only the recorded host is asked")
+def test_a_deletion_after_a_restore_ends_a_vm_that_was_made_anew_elsewhere(cluster, tmp_path):
+    cluster.add_hosts("a", "b")
+    create(cluster, "x", "b")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("vm", "delete", "x")
+    create(cluster, "x", "a")
+    pid = cluster.vms()["x"]["pid"]
+    restore(cluster, backup)
+    cluster.hosts["b"].start()
+    deleted = "deleted" in cluster.cli("vm", "delete", "x", expect=None)
+    cluster.hosts["a"].start()
+    if deleted and cluster.vms().get("x", {}).get("pid") == pid:
+        raise ItIsUntrue("it runs on")
 
 
 def test_a_deletion_is_not_reported_that_has_hit_an_earlier_vms_record(cluster):

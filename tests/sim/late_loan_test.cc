@@ -148,6 +148,7 @@ TEST_F(HeldReply, KeepsNoClientWaitingForOverASecond) {
   writer.write(1, 5s);
   const Duration waited = world.scheduler.now() - asked_at;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited, 1s), "waited");
+  EXPECT_LT(waited, 1500ms);  // One round trip is all that the defect excuses.
   empty_queues();
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }

@@ -349,3 +349,5 @@ Of the 19 finds in fixes, 14 were worse than what `3bd9e5b` did. One fix was und
 
 `LumenfieldOnALongLink` allows a stall of 90 ms. It gave 90.6 ms at `7781f2a`, and 79 ms after the next change, which was not aimed at it. Over twelve seeds of that drain the worst stall was 70 to 92 ms at `3bd9e5b`, and 73 to 96 ms at `7781f2a`.
 So the fixes have cost some 5 ms there, for a reason that we do not know, and the limit lies within the spread.
+
+The planted bug `list-not-held-back` stopped being a bug when `d5dc653` held the list back in a second place. It now takes the rule out of both, and seed 144 catches it. No independent tester has looked at that change.

@@ -39,11 +39,16 @@ def output_of(*command, **options):
 
 
 def process_state(pid):
-    """Its letter in `ps`, or None if it is gone."""
+    """Its letter in `ps`, or None if it is gone. It is a zombie only once every thread has ended.
+
+    `ps` says so as soon as the first has, while the others may still hold its files and ports.
+    """
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:  # It may end at any moment.
         return None
+    state, threads = fields[0], int(fields[17])
+    return "R" if state == "Z" and threads > 1 else state
 
 
 def _living_members(groups):

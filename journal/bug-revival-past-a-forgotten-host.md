@@ -44,3 +44,15 @@ A copy that was stopped at rest needs no proof while etcd has one of the VM's ea
 
 **Cost.** After a restore it takes `--force` to revive a copy whose destination had leave and has no copy now, or whose twin has been discarded. So it does for a copy that was stopped at rest, once its migrations have left the history.
 `VmList.Copy` has one more field, and so has what an agent keeps with a guest. An earlier agent leaves that as zeros, so a lent copy that it has put in quarantine takes `--force` too.
+
+## And with a copy that 411e67d had lent
+
+**How it showed.** An independent tester of the operator's tools ended a source's agent of 411e67d at the commit, as an upgrade does, and then had etcd lose its data. Under the new agent, `vm revive` without `--force` ran the stale copy beside the true one.
+
+**Cause.** The agent said that a copy had never moved if it had no route, and that switches off every check above. An agent of 411e67d notes no route.
+
+**Fix.** A copy has never moved only if it is also in its first epoch, and names no migration.
+
+**Test.** `test_a_copy_that_an_earlier_agent_lent_is_not_revived_past_a_forgotten_host`. The tester's two scripts, which use the real 411e67d, are now refused too.
+
+**Cost.** After etcd has lost data, such a copy takes `--force`, as the guide already said.

@@ -1,5 +1,6 @@
 """What `vm revive` heeds and advises, and what a revival leaves behind."""
 
+import mmap
 import shutil
 
 import pytest
@@ -216,3 +217,24 @@ def test_a_replayed_tombstone_does_not_stop_a_revived_vm(cluster, hosts, vm):
 def test_nor_does_one_that_an_operator_signed(cluster, hosts, vm):
     runs = replay_a_tombstone(cluster, hosts, vm, by_operator=True)
     promise(runs, "an order from before the revival has stopped the VM")
+
+
+def erase_route(pid, name):
+    """An agent of 411e67d leaves zeros there. It is the end of the copy's `Metadata`."""
+    with open(f"/proc/{pid}/fd/5", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
+        end = region.find(name.encode().ljust(63, b"\0")) + 160
+        assert any(region[end - 4 : end])
+        region[end - 4 : end] = bytes(4)
+
+
+def test_a_copy_that_an_earlier_agent_lent_is_not_revived_past_a_forgotten_host(cluster, hosts, vm):
+    a, _ = hosts
+    pid = cluster.vms()[vm]["pid"]
+    commit_unseen_by_a(cluster, hosts)
+    erase_route(pid, vm)
+    (a.state_dir / "a.trails").unlink()  # It keeps none.
+    restore(cluster)
+    a.start()
+    assert a.show()["vms_set_aside"] == [vm]
+    assert "--force" in cluster.cli.error("vm", "revive", vm, "--host", "a", expect=FAILED)
+    cluster.cli("vm", "revive", vm, "--host", "a", "--force")

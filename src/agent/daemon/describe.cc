@@ -5,6 +5,7 @@
 #include <set>
 
 #include "agent/host/quarantine.h"
+#include "agent/host/reconciler.h"
 #include "agent/host/trails.h"
 
 namespace caravan {
@@ -48,7 +49,8 @@ api::VmList::Copy describe_copy(const Vm& vm) REQUIRES(host_lock) {
   copy.set_epoch(raw(metadata.epoch) - (copy.arrived() ? 1 : 0));
   copy.set_migration(metadata.migration.str());
   copy.set_alive(vm.whole());
-  copy.set_never_moved(metadata.route == 0);
+  // An agent of 411e67d notes no route, and a copy that it has lent may be in its first epoch.
+  copy.set_never_moved(!may_have_rival(vm) && copy.migration().empty());
   copy.set_without_leave(metadata.standing == Standing::kLent && !copy.migration().empty() &&
                          vm.provenance().without_leave_in.str() == copy.migration());
   return copy;

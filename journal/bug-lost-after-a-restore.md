@@ -30,7 +30,7 @@ It was listed as `lost`, the guide said to delete it, and `vm revive` could stil
 **Cause.** Its old host kept no note of a VM that had left, and etcd may not even know of the new one, so nobody could be asked.
 
 **Fix.** A source notes each VM that has left, with its epoch and its destination, and says so when it denies the VM. If the record is no later than that, a listing asks the destination, which may name a further host.
-The VM is `lost` only if the last of them denies it or has been deleted. Until then it is `unknown`, and `vm delete` refuses it. With `--force`, it leaves a tombstone for that host too.
+The VM is `lost` only if the last of them denies it. Until then it is `unknown`, and `vm delete` refuses it. With `--force`, it leaves a tombstone for that host too.
 
 **Tests.** `test_a_vm_is_not_lost_before_its_host_has_rejoined` and the three that follow it.
 

@@ -432,10 +432,30 @@ def test_one_that_has_died_there_stays_lost_while_its_hosts_are_away(cluster, tm
         assert cluster.vms()["vm"]["state"] == "lost"
 
 
-def test_but_it_is_if_that_host_is_deleted(cluster, tmp_path):
+def test_the_host_that_it_has_moved_to_is_deleted_only_by_force_and_with_it(cluster, tmp_path):
     forget_moves(cluster, tmp_path, "b")
+    assert "has the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
+    assert cluster.vms()["vm"]["state"] == "unknown"
+    assert cluster.cli("host", "delete", "b", "--force")["lost_vms"] == ["vm"]
+    assert not cluster.vms()
+    cluster.hosts["b"].start()
+    assert not cluster.vms() and cluster.hosts["b"].copies() == 0
+
+
+def test_a_deletion_of_that_host_before_the_move_does_not_make_it_lost(cluster, tmp_path):
+    a, b = cluster.add_hosts("a", "b")
+    b.kill_agent(signal.SIGTERM)
     cluster.cli("host", "delete", "b")
-    assert cluster.vms()["vm"]["state"] == "lost"
+    create(cluster, "vm", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    b.start()
+    cluster.cli("migrate", "vm", "--to", "b")
+    restore(cluster, backup)
+    a.start()
+    assert cluster.vms()["vm"]["state"] == "unknown"
+    assert "moved to host b" in cluster.cli.error("vm", "delete", "vm", expect=FAILED)
+    b.start()
+    assert cluster.placement() == {("b", "running")}
 
 
 def test_a_forced_deletion_reaches_a_host_that_has_yet_to_rejoin(cluster, tmp_path):

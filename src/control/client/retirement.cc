@@ -9,6 +9,7 @@
 #include "control/client/hosts.h"
 #include "control/client/labels.h"
 #include "control/client/templates.h"
+#include "control/client/vms.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/ownership.h"
@@ -182,6 +183,28 @@ Status bequeath(const Client& client, const records::Vm& vm, const std::string& 
   return try_write(store, bequest).status();
 }
 
+// As a forced `vm delete` would. The host ends these VMs too, should it return.
+Status give_up(const Client& client, std::span<const ForgottenMove> moves) {
+  for (const auto some : batches_of(moves, Registry::kMaxGroup)) {
+    std::vector<records::Vm> recorded;
+    std::vector<records::Vm> moved;
+    for (const ForgottenMove& move : some) {
+      recorded.push_back(move.recorded);
+      moved.push_back(move.moved_to);
+    }
+    ASSIGN_OR_RETURN(const bool written,
+                     client.registry().tombstone_unless_moving(recorded, {}, {}, moved));
+    if (!written) {
+      return error(Code::kFailedPrecondition,
+                   "a VM that had moved to host {} has just been recorded anew; see `caravan vm "
+                   "list`, and try again",
+                   moved.front().host());
+    }
+    erase_labels(client.store(), recorded).IgnoreError();
+  }
+  return ok();
+}
+
 Status drop_template(const Client& client, const Incarnation& seized, const std::string& name,
                      bool force) {
   Registry& registry = client.registry();
@@ -197,11 +220,6 @@ Status drop_template(const Client& client, const Incarnation& seized, const std:
 
 Result<Losses> delete_host(const Client& client, const std::string& name, bool force) {
   Registry& registry = client.registry();
-  const auto appraise = [&]() -> Result<Estate> {
-    ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
-    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
-    return estate;
-  };
   ASSIGN_OR_RETURN(const bool running, agent_runs(client, name));
   if (running) {
     return error(
@@ -209,12 +227,23 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
         "the agent of host {} is running: drain the host, stop its agent, and then delete it",
         name);
   }
+  ASSIGN_OR_RETURN(const std::vector<ForgottenMove> arrivals, forgotten_moves_to(client, name));
+  const auto appraise = [&]() -> Result<Estate> {
+    ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
+    for (const ForgottenMove& move : arrivals) {
+      if (std::ranges::count(estate.losses.vms, move.recorded.name()) == 0)
+        estate.losses.vms.push_back(move.recorded.name());
+    }
+    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
+    return estate;
+  };
   // The first look keeps a refusal from changing anything. After the second, the host's agent
   // can add nothing.
   RETURN_IF_ERROR(appraise().status());
   ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
   ASSIGN_OR_RETURN(Estate estate, appraise());
 
+  RETURN_IF_ERROR(give_up(client, arrivals));
   for (const records::Vm& vm : std::exchange(estate.vms, {})) {
     if (const auto heir = estate.heirs.find({vm.uid(), vm.epoch()}); heir != estate.heirs.end()) {
       RETURN_IF_ERROR(bequeath(client, vm, heir->second));

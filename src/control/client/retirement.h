@@ -11,7 +11,7 @@ namespace caravan {
 
 // What goes with a host.
 struct Losses {
-  std::vector<std::string> vms;         // That it owns, or of which it has a copy in quarantine.
+  std::vector<std::string> vms;         // That it has, whether they run or are in quarantine.
   std::vector<std::string> templates;   // That no live host holds.
   std::vector<std::string> migrations;  // That are open, and that no live host is left to settle.
 };

@@ -214,14 +214,9 @@ Status allow_for_moves(const Client& client, std::map<std::string, Sighting>& si
     const NamesByHost asked = std::exchange(next, {});
     ASSIGN_OR_RETURN(const auto answers, call_each_host(client, asked, &AgentClient::look_up));
     for (const auto& [host, answer] : answers) {
-      ASSIGN_OR_RETURN(const Snapshot known,
-                       client.store().read({KeyRange::only(keys::incarnation(host)),
-                                            KeyRange::only(keys::host_record(host))}));
       std::vector<Sighting> seen;
-      for (const std::string& name : asked.at(host)) {
-        seen.push_back(sighting_in(is_deleted(known, host) ? api::VmList() : answer,
-                                   *sightings.at(name).moved_to));
-      }
+      for (const std::string& name : asked.at(host))
+        seen.push_back(sighting_in(answer, *sightings.at(name).moved_to));
       if (!answer.ok()) RETURN_IF_ERROR(recall_denials(client, host, seen));
       for (const Sighting& there : seen) {
         const std::string& name = there.record.name();
@@ -365,6 +360,13 @@ Result<std::vector<Sighting>> look_in_rosters(const Client& client,
   std::ranges::inplace_merge(sightings, first_asked, {},
                              [](const Sighting& each) { return each.record.name(); });
   return sightings;
+}
+
+Result<std::vector<Sighting>> survey(const Client& client, const std::vector<records::Vm>& records,
+                                     size_t most_asked) {
+  std::set<std::string_view> spanned;
+  for (const records::Vm& vm : records) spanned.insert(vm.host());
+  return spanned.size() > most_asked ? look_in_rosters(client, records) : look_for(client, records);
 }
 
 using Orders = std::vector<std::pair<AgentClient, Names>>;
@@ -635,14 +637,25 @@ Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
     });
   }
   if (filter.limit > 0 && records.size() > filter.limit) records.resize(filter.limit);
-  std::set<std::string_view> spanned;
-  for (const records::Vm& vm : records) spanned.insert(vm.host());
-  return to_vms(client, spanned.size() > filter.most_asked ? look_in_rosters(client, records)
-                                                           : look_for(client, records));
+  return to_vms(client, survey(client, records, filter.most_asked));
 }
 
 Result<Vms> show_vms(const Client& client, const Names& names) {
   return to_vms(client, look_for(client, names));
+}
+
+Result<std::vector<ForgottenMove>> forgotten_moves_to(const Client& client,
+                                                      const std::string& host) {
+  ASSIGN_OR_RETURN(std::vector<records::Vm> records, client.registry().vms());
+  std::erase_if(records, [&](const records::Vm& vm) { return vm.host() == host; });
+  ASSIGN_OR_RETURN(const std::vector<Sighting> sightings,
+                   survey(client, records, kMostOwnersAsked));
+  std::vector<ForgottenMove> moves;
+  for (const Sighting& each : sightings) {
+    if (each.moved_to && each.moved_to->host() == host)
+      moves.push_back({each.record, *each.moved_to});
+  }
+  return moves;
 }
 
 Status check_not_migrating(const api::Vm& vm) {

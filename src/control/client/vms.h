@@ -28,6 +28,16 @@ Result<std::vector<api::Vm>> list_vms(const Client& client, const VmFilter& filt
 // In the order given, without repeats. NOT_FOUND if any does not exist.
 Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<std::string>& names);
 
+// A move that etcd has forgotten.
+struct ForgottenMove {
+  records::Vm recorded;
+  records::Vm moved_to;
+};
+// Of the VMs that are recorded on other hosts, those that a listing follows to `host` and no
+// further.
+Result<std::vector<ForgottenMove>> forgotten_moves_to(const Client& client,
+                                                      const std::string& host);
+
 // A VM that is moving is its migration's alone. The error names the migration.
 Status check_not_migrating(const api::Vm& vm);
 

@@ -39,5 +39,22 @@ TEST_F(Deletion, LikeAnyOrderForAnEarlierVmSparesItsNamesake) {
   EXPECT_TRUE(write(vm, 0));
 }
 
+TEST_F(Deletion, DoesNotTakeAVmThatHasJustLeftForLost) {
+  const Names vms = make_guests(1);
+  api::VmOrder order;
+  order.add_names(vms[0]);
+  const auto deletion = [&](Agent& agent) {
+    // The VM leaves while the answer to the first read is on its way.
+    world.etcd.on_step = [&, steps = 0](const std::string& host) mutable {
+      if (host != source.name() || ++steps != 3) return;
+      world.scheduler.spawn([&] { start(vms, Options::POSTCOPY); });
+      CHECK(world.await([&] { return move != nullptr && move->ending.has_value(); }, 2s));
+    };
+    return delete_vms(agent.host(), order);
+  };
+  EXPECT_THAT(source.call(deletion), FailsWith(Code::kFailedPrecondition, "has just moved"));
+  EXPECT_TRUE(live_on(destination, vms, 1s));
+}
+
 }  // namespace
 }  // namespace caravan::sim

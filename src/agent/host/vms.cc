@@ -12,6 +12,7 @@
 #include "base/threads.h"
 #include "base/units.h"
 #include "registry/deletion.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -76,12 +77,12 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
 struct Doomed {
   std::vector<records::Vm> records;
   std::vector<std::shared_ptr<Vm>> vms;
+  std::vector<records::Vm> absent;  // Those of the records that have no VM here.
 };
 
 Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
                            const std::vector<records::Vm>& owned) REQUIRES(host_lock) {
-  std::vector<records::Vm> records;
-  std::vector<std::shared_ptr<Vm>> vms;
+  Doomed doomed;
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     const auto recorded = std::ranges::find(owned, name, &records::Vm::name);
     const Result<std::shared_ptr<Vm>> alive = host.owned(name);
@@ -96,11 +97,29 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
       return namesake(host, name);
     }
     if (alive.ok()) {
-      ASSIGN_OR_RETURN(vms.emplace_back(), host.idle(name));
+      ASSIGN_OR_RETURN(doomed.vms.emplace_back(), host.idle(name));
+    } else {
+      doomed.absent.push_back(record);
     }
-    records.push_back(record);
+    doomed.records.push_back(record);
   }
-  return Doomed{std::move(records), std::move(vms)};
+  return doomed;
+}
+
+// Their records were read before they were found absent, so they need not be lost.
+Status check_none_has_left(Host& host, const std::vector<records::Vm>& absent) {
+  if (absent.empty()) return ok();
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
+  for (const records::Vm& vm : absent) {
+    const auto is_it = [&](const records::Vm& each) { return same_place(each, vm); };
+    if (std::ranges::any_of(owned, is_it)) continue;
+    const Result<records::Vm> now = host.registry.vm(vm.name());
+    if (absl::IsNotFound(now.status())) continue;
+    RETURN_IF_ERROR(now.status());
+    if (now->uid() == vm.uid())
+      return error(Code::kFailedPrecondition, "VM {} has just moved; try again", vm.name());
+  }
+  return ok();
 }
 
 }  // namespace
@@ -222,13 +241,17 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
-  host.lock.unlocked([&] { removed = host.registry.tombstone_vms(doomed.records); });
+  host.lock.unlocked([&] {
+    removed = check_none_has_left(host, doomed.absent);
+    if (removed.ok())
+      removed = with_doubt_about_deletion(host.registry.tombstone_vms(doomed.records));
+  });
   for (const auto& vm : vms) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
   wait_for_frames(host);
-  return with_doubt_about_deletion(removed);
+  return removed;
 }
 
 Status dump_vm(Host& host, const std::string& name, const ChunkWriter& write) {

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import FAILED, MIB, PAGE, frames_of, wait_until
+from harness.gate import Gate
 from harness.intruder import WireStream, connect, data_address
 
 pytestmark = pytest.mark.sanitize
@@ -244,6 +245,29 @@ def test_not_even_force_prunes_the_last_copy_of_what_vms_map_elsewhere(cluster, 
     pruning = cluster.cli("template", "prune", "--force")
     assert [each["host"] for each in pruning["last_copies"]] == holders(cluster) == ["b"]
     assert_gives(cluster, "c", image)
+
+
+def test_nor_if_the_vm_moves_while_the_hosts_are_asked(cluster, image):
+    cluster.cli(*create("user", "a"))
+    cluster.cli("migrate", "user", "--to", "b")
+    with Gate(cluster) as gate:
+        gate.close_at(rb"/caravan/templates/web")
+        words = ("template", "prune", "--host", "a", "--force", "--etcd", gate.url)
+        with cluster.cli.daemon(cluster.directory / "prune", *words) as prune:
+            gate.wait_until_closed()
+            # It lists the hosts once to find the holders, and again to know whom to ask.
+            for close in (gate.close_at, gate.close_after):
+                close(rb"/caravan/hosts/\xff")
+                gate.open()
+                gate.wait_until_closed()
+            prune.freeze()
+            gate.open()
+            cluster.add_host("c")
+            cluster.cli("migrate", "user", "--to", "c")
+            cluster.hosts["b"].wait_for_frames(0)
+            prune.thaw()
+            wait_until(lambda: not prune.running(), "the command to end")
+    assert holders(cluster) == ["a"]
 
 
 def test_prunes_at_once_leave_a_copy(cluster, image):

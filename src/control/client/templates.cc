@@ -8,12 +8,16 @@
 
 #include "base/random.h"
 #include "control/client/parallel.h"
+#include "registry/keys.h"
+#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
 
 using Names = std::set<std::string>;
 using Templates = std::vector<api::Template>;
+
+constexpr int kMostLooks = 3;
 
 Result<Templates> unused_on(const Client& client, const api::Host& host) {
   const AgentClient agent = client.agent(host.name(), host.address());
@@ -72,17 +76,34 @@ Result<Names> in_use_on(const Client& client, const api::Host& host) {
   return names;
 }
 
+// The hosts answer at different moments, so a VM that moves meanwhile can be missed by both of its.
+bool has_only_vms_of(const Ownership& after, const Ownership& before) {
+  return std::ranges::all_of(after.vms(), [&](const auto& vm) {
+    const auto earlier = before.vms().find(vm.first);
+    return earlier != before.vms().end() && same_place(earlier->second, vm.second);
+  });
+}
+
 // Those of `names` whose last copy may go. A drain takes VMs to a host that maps their template
 // without holding it, and the template is no less in use for that.
 Result<Names> dispensable_among(const Client& client, Names names) {
-  if (names.empty()) return names;
-  ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
-  for (const Result<Names>& used :
-       map_in_parallel(hosts, [&](const api::Host& host) { return in_use_on(client, host); })) {
-    RETURN_IF_ERROR(used.status());
-    for (const std::string& name : *used) names.erase(name);
+  const auto read_owners = [&] {
+    return Ownership::read(client.store(), {KeyRange::under(keys::vm())});
+  };
+  for (int look = 0; look < kMostLooks; ++look) {
+    if (names.empty()) return names;
+    ASSIGN_OR_RETURN(const Ownership before, read_owners());
+    ASSIGN_OR_RETURN(const std::vector<api::Host> hosts, published_hosts(client));
+    for (const Result<Names>& used :
+         map_in_parallel(hosts, [&](const api::Host& host) { return in_use_on(client, host); })) {
+      RETURN_IF_ERROR(used.status());
+      for (const std::string& name : *used) names.erase(name);
+    }
+    ASSIGN_OR_RETURN(const Ownership after, read_owners());
+    if (names.empty() || has_only_vms_of(after, before)) return names;
   }
-  return names;
+  return error(Code::kFailedPrecondition,
+               "last copies stay, since VMs that may map them are being moved or made; try again");
 }
 
 // The agents themselves guard the last copy, and one that is in use. The fleet may have changed

@@ -8,6 +8,9 @@
 //  2. It is shown Abseil's locks, which are gRPC's too, and which order what gRPC hands to us.
 //  3. exports.map keeps those libraries from calling our instrumented copies of templates.
 //
+// One function of gRPC's own headers is exempt, since it is compiled with our code. It copies the
+// text of an error, which another thread may have handed over through a queue that has no lock.
+//
 // Mutex::LockWhen and reader locks are not covered: use the standard library's instead.
 
 #include <absl/synchronization/mutex.h>
@@ -33,6 +36,7 @@ called_from_lib:libgrpc.so
 called_from_lib:libgrpc++.so
 called_from_lib:libssl.so
 called_from_lib:libupb.so
+race:grpc::internal::CallOpClientRecvStatus::FinishOp
 )";
 }
 

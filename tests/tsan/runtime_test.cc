@@ -78,6 +78,50 @@ TEST(ThreadSanitizerTest, IsQuietAboutHandlersThatLock) {
   }
 }
 
+class Refuser final : public api::Agent::Service {
+ public:
+  static constexpr const char* kReason = "a reason that is too long to do without the heap";
+
+  grpc::Status DeleteTemplate(grpc::ServerContext*, const api::DeleteTemplateRequest*,
+                              api::Empty*) override {
+    return {grpc::FAILED_PRECONDITION, kReason};
+  }
+};
+
+TEST(ThreadSanitizerTest, IsQuietAboutAnErrorThatAnotherThreadHasReceived) {
+  Refuser refuser;
+  grpc::ServerBuilder builder;
+  int port = 0;
+  builder.AddListeningPort("127.0.0.1:0", agent_server_credentials(nullptr), &port);
+  const auto server = builder.RegisterService(&refuser).BuildAndStart();
+  api::Agent::Stub stub(channel_to_agent(nullptr, "a", fmt::format("127.0.0.1:{}", port)));
+
+  grpc::CompletionQueue queue;
+  grpc::ClientContext context;
+  api::Empty reply;
+  grpc::Status status;
+  stub.AsyncDeleteTemplate(&context, {}, &queue)->Finish(&reply, &status, &status);
+
+  // Whoever waits for a reply reads all that arrives on the connection.
+  std::atomic<bool> received = false;
+  std::jthread other([&] {
+    for (int call = 0; call < 20; ++call) {
+      grpc::ClientContext its_context;
+      api::Empty its_reply;
+      EXPECT_FALSE(stub.DeleteTemplate(&its_context, {}, &its_reply).ok());
+    }
+    received.store(true, std::memory_order_relaxed);
+  });
+  while (!received.load(std::memory_order_relaxed)) std::this_thread::yield();
+
+  void* tag = nullptr;
+  bool ignored = false;
+  EXPECT_TRUE(queue.Next(&tag, &ignored));
+  EXPECT_EQ(status.error_message(), Refuser::kReason);
+  other.join();
+  server->Shutdown();
+}
+
 TEST(ThreadSanitizerTest, ReportsHandlersThatRace) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_DEATH(record_calls(nullptr, nullptr, false), "data race.*DeleteTemplate");

@@ -27,7 +27,8 @@ class UnrulyStore final : public Store {
   void before_next_write(std::function<void()> rival) { rival_ = std::move(rival); }
   // The next write times out, and lands only at `deliver`.
   void delay_next_write() { delay_ = true; }
-  void deliver() { must(store_->transact(delayed_)); }
+  void deliver() { deliver_to(*store_); }
+  void deliver_to(Store& store) { must(store.transact(delayed_)); }
   // From now on, reads that do not go through the log are answered as of this moment.
   void go_stale() { stale_ = must(store_->transact({.ordered = true})).revision; }
 

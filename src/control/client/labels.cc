@@ -65,7 +65,10 @@ Status change_labels(Store& store, const records::Vm& vm, const LabelChange& cha
     Labels labels = change.set;
     labels.merge(labels_in(snapshot, vm));
     for (const std::string& removed : change.removed) labels.erase(removed);
-    return try_write(store, replacement(snapshot, vm, labels));
+    Transaction write = replacement(snapshot, vm, labels);
+    // A revision says nothing to an etcd that has been restored meanwhile.
+    write.conditions.push_back(Condition::equals(key, snapshot.value_of(key)));
+    return try_write(store, write);
   });
 }
 

@@ -84,6 +84,21 @@ TEST_P(RuleStore, ALateWriteUndoesNoLaterOne) {
   EXPECT_THAT(labels_of(vms_[0]), IsEmpty());
 }
 
+// Its revisions have gone back, so they do not show that the labels have been written since.
+TEST_P(RuleStore, NorDoesOneThatReachesARestoredEtcd) {
+  const auto restored = std::make_shared<MemoryStore>();
+  Registry registry(restored);
+  const Incarnation a = must(registry.register_host(host_at("a", "192.0.2.1:7400")));
+  const std::vector<records::Vm> later = group_on(a, 1, "vm", vms_[0].uid() + 1);
+  must(registry.add_vms(a, later));
+  must(change_labels(*restored, later[0], {{{"role", "web"}}}));
+
+  unruly_->delay_next_write();
+  EXPECT_FALSE(change_labels(*unruly_, vms_[0], {{{"tier", "1"}}}).ok());
+  unruly_->deliver_to(*restored);
+  EXPECT_EQ(format_labels(must(read_labels(*restored, later)).at("vm0")), "role=web");
+}
+
 TEST_P(RuleStore, SaysWhereARuleIsBroken) {
   const api::Rule described = must(read_rule_map(client_)).describe(rule_);
   EXPECT_THAT(described.vms(), ElementsAre("vm0", "vm1"));

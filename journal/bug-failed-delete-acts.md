@@ -55,3 +55,5 @@ as a creation and a migration do. The contracts promise that an error changes no
 **Tests.** `ClientTest.AndDeletesNothingIfItsNewHostRefuses`, and `test_a_deletion_of_over_a_thousand_vms_is_of_all_or_none`. The second used to expect an error about etcd, and now requires that no VM has gone.
 
 **The cost.** Over 1,000 VMs take several commands. The command no longer reads each VM's record after its write. An agent's `DeleteVms` still takes any number, and says so if its outcome is not known.
+An independent tester asked whether that could mislead. If etcd fails between two of its writes, only some of the VMs are deleted, and the error says that they may have been. The same order with `if_present` deletes the rest.
+To refuse so many would keep the last release's `scenario apply` from undoing itself.

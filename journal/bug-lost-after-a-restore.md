@@ -52,6 +52,27 @@ A note names only a move that has committed, so a denial that follows it cannot 
 
 ## A host that lies about a move
 
-An independent tester of that last fix found that any host could have a running VM listed `lost`, by saying in a key of its own that it had passed the VM on. A host now believes that only of a source from which its own trail shows the VM to have come.
-`test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on` fails without that. It costs one more read for each VM whose move etcd has forgotten.
-Another tester showed that a host which was only offered the VM, in a move that was cancelled, is still believed. That is open, and `3bd9e5b` did not have it. A trail would have to tell an arrival from an offer, which we have not tried.
+An independent tester of that last fix found that any host could have a running VM listed `lost`, by saying in a key of its own that it had passed the VM on. The first fix believed that only of a host on the VM's trail.
+Another tester showed that a host which was only offered the VM, in a move that was cancelled, was then still believed. `3bd9e5b` had neither defect.
+
+**Cause.** A host's denial rested on another host's word, and did not say so. Once the VM had truly come in that epoch, the denial was taken for that of the recorded owner.
+
+**Fix.** Such a denial names the sender, and counts only for a listing that this same sender has led there. So a host need not tell an arrival from an offer. A liar can mislead only those who have followed the VM to it, to whom it could as well deny the VM.
+
+**Tests.** `test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_on` and `test_nor_can_one_that_was_once_offered_the_vm`.
+
+**Cost.** The key of such a denial ends with the sender's name.
+
+## A host on the way has forgotten the VM
+
+**How it showed.** An independent tester saw, by reading, that a VM could be `unknown` after a restore if a host that it had moved to had lost its state folder. When we tried it, the VM was `unknown` while that host was away, and `lost` while it answered, even if the VM had moved on and was running.
+A trail that has overflowed forgets a VM in the same way.
+
+**Cause.** The denial of a host that could not remember sending the VM on was taken for proof that it had not.
+
+**Fix.** A host says which of the VMs it remembers. Its denial ends the search only if it remembers the VM, or has noted the denial in etcd while it did. It keeps such a note for as long as the sender's stands.
+Otherwise the VM is `unknown` until its host records it again, and `vm delete` takes `--force`. Nothing can tell then whether it has died or moved on.
+
+**Tests.** `test_a_host_that_has_forgotten_where_it_sent_a_vm_does_not_make_it_lost` and `test_nor_does_it_take_back_its_denial`.
+
+**Cost.** `VmList` has a new field. An agent of an earlier release does not give it, so after a restore a VM that has moved to such a host and died there is `unknown`.

@@ -55,9 +55,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([bug-committed-became-aborted.md](bug-committed-became-aborted.md#if-the-refusal-comes-after-the-cancel)). The test is `LateWithdrawal.AGuestThatIsRefusedAfterTheCancelRunsAtHomeAndIsNotCalledMoved`.
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
-1. **After a restore of etcd, `vm delete` can exit with 0 and leave a later VM of that name running on another host,** which has not recorded it again yet ([bug-order-hit-a-namesake.md](bug-order-hit-a-namesake.md)).
-   The test is `test_a_deletion_after_a_restore_ends_a_vm_that_was_made_anew_elsewhere`.
-1. **A host that lies can have a running VM listed as `lost`, if it was once offered that VM** ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#a-host-that-lies-about-a-move)). The test is `test_nor_can_one_that_was_once_offered_the_vm`.
+1. **After a restore of etcd, `vm delete` can exit with 0 and leave a later VM of that name running on a host that joined after the snapshot,** and has yet to rejoin. Nobody knows of that host. It can also do so if the earlier VM's host has lost its note of the deletion ([bug-order-hit-a-namesake.md](bug-order-hit-a-namesake.md#what-is-left)).
+   The test is `test_and_though_that_vms_host_has_joined_since_the_snapshot`.
 1. **A `scenario apply` or `template copy` that fails keeps a copy that its host has shown meanwhile,** even to `host list`, although an error should change nothing. To take it back regardless deleted last copies that another command had confirmed
    ([bug-failed-scenario-deleted-templates.md](bug-failed-scenario-deleted-templates.md)). The test is `test_a_scenario_that_fails_leaves_no_template_though_somebody_has_looked`.
 

@@ -17,8 +17,10 @@
 //   hosts/HOST/removals       rewritten when a VM or template leaves, so that a delayed copy of the
 //                             write that added it cannot bring it back
 //   hosts/HOST/lacks/UID      the epoch at which a VM was recorded on HOST, which did not have it
-//   hosts/HOST/lacks/UID.EPOCH  the same, where etcd has forgotten a move of the VM: its name, and
-//                             then the host that it went to next and its epoch there, if it did
+//   hosts/HOST/lacks/UID.EPOCH  the same, where etcd has forgotten that the VM moved on: its name,
+//                             the host that it went to, and its epoch there
+//   hosts/HOST/lacks/UID.EPOCH.SENDER  the name of a VM that HOST does not have, though such a key
+//                             of SENDER says that it went there
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
 //   hosts/HOST/templates/NAME an index of templates/
 //   hosts/~provisos/edition   has a new value after each new rule, or change of labels under rules

@@ -75,7 +75,8 @@ using Provisos = std::map<std::string, std::string>;
 // A host has no copy of a VM that was there in that epoch.
 struct Denial {
   records::Vm vm;
-  bool recorded_here = true;  // If not, another host's denial has led here.
+  // The host that says that it has sent the VM here. It is empty if the VM's record says so.
+  std::string sender;
   std::optional<records::Vm> moved_to;
 };
 
@@ -176,6 +177,8 @@ class Registry {
                                        std::span<const records::Vm> elsewhere = {});
   // Forgeries among them.
   Result<std::vector<VmId>> tombstones_of(const std::string& host);
+  // The same, as the VMs that they name.
+  Result<std::vector<records::Vm>> tombstoned_on(const std::string& host);
   // Those of `vms` for which `host` has a tombstone that is duly signed. Without a signature, one
   // counts only if `unsigned_too` says so of that VM, and the VM's record has gone. Each is given
   // the epoch of its tombstone, which may be a later one.
@@ -216,14 +219,15 @@ class Registry {
                    const std::string& round = "");
   // Replaces the list of the VMs that are recorded on `self`, or have moved there since, and of
   // which it has no copy. No copy can come to it later in the same epoch, so that stays true while
-  // the host is away.
+  // the host is away. But a sender may lie, so a denial that rests on its word holds only for
+  // whoever has that word too.
   Status record_lacking(const Incarnation& self, std::span<const Denial> denials);
-  // The VMs that have moved to `host`, by the lists of the `sources`.
-  Result<std::vector<records::Vm>> passed_on_to(const std::string& host,
-                                                const std::set<std::string>& sources);
-  // Those of `vms` that are on their host's list.
+  // What `host` would have to deny, of the VMs that have moved to it by the lists of the `sources`.
+  Result<std::vector<Denial>> passed_on_to(const std::string& host,
+                                           const std::set<std::string>& sources);
+  // Those of the `possible` ones that are on their host's list.
   Result<std::vector<Denial>> lacking_among(const std::string& host,
-                                            const std::vector<records::Vm>& vms);
+                                            const std::vector<Denial>& possible);
   Result<records::Vm> vm(const std::string& name);
   Result<std::vector<records::Vm>> vms();
   Result<std::vector<records::Vm>> vms_on(const std::string& host);

@@ -295,12 +295,24 @@ Result<bool> Registry::tombstone_unless_moving(std::span<const records::Vm> vms,
 }
 
 Result<std::vector<VmId>> Registry::tombstones_of(const std::string& host) {
-  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host))}));
-  std::vector<VmId> ids;
-  for (const std::string& text : names_under(snapshot, keys::tombstone(host))) {
-    if (uint64_t uid = 0; absl::SimpleAtoi(text, &uid)) ids.push_back(VmId{uid});
-  }
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> vms, tombstoned_on(host));
+  std::vector<VmId> ids(vms.size());
+  std::ranges::transform(vms, ids.begin(), [](const records::Vm& vm) { return VmId{vm.uid()}; });
   return ids;
+}
+
+Result<std::vector<records::Vm>> Registry::tombstoned_on(const std::string& host) {
+  ASSIGN_OR_RETURN(const Snapshot snapshot, store_->read({KeyRange::under(keys::tombstone(host))}));
+  std::vector<records::Vm> vms;
+  for (const std::string& text : names_under(snapshot, keys::tombstone(host))) {
+    uint64_t uid = 0;
+    if (!absl::SimpleAtoi(text, &uid)) continue;
+    records::Vm& vm = vms.emplace_back();
+    vm.set_host(host);
+    vm.set_uid(uid);
+    Signatures::read_tombstone(snapshot.value_of(keys::tombstone(host, text)), vm);
+  }
+  return vms;
 }
 
 Result<std::vector<records::Vm>> Registry::deleted_on(
@@ -541,7 +553,15 @@ std::string key_of_forgotten(const std::string& host, const records::Vm& vm) {
   return keys::lacks(host, fmt::format("{}.{}", vm.uid(), vm.epoch()));
 }
 
-// Where the VM went, by the value of such a key.
+// The key and the value that say that the VM has gone no further.
+std::pair<std::string, std::string> dead_end(const std::string& host, const Denial& denial) {
+  const records::Vm& vm = denial.vm;
+  if (denial.sender.empty())
+    return {keys::lacks(host, std::to_string(vm.uid())), std::to_string(vm.epoch())};
+  return {key_of_forgotten(host, vm) + '.' + denial.sender, vm.name()};
+}
+
+// Where the VM went, by the value of its `key_of_forgotten`.
 std::optional<records::Vm> next_place(records::Vm vm, const std::string& value) {
   std::string name;
   std::string host;
@@ -561,18 +581,27 @@ Status Registry::record_lacking(const Incarnation& self, std::span<const Denial>
   ASSIGN_OR_RETURN(Snapshot listed, store_->read({KeyRange::under(keys::lacks(self.host))}));
   std::vector<Write> writes;
   std::map<std::string, std::string> wanted;
-  for (const auto& [vm, recorded_here, next] : denials) {
-    if (recorded_here && !next) {
-      wanted[keys::lacks(self.host, std::to_string(vm.uid()))] = std::to_string(vm.epoch());
+  for (const Denial& denial : denials) {
+    if (const std::optional<records::Vm>& next = denial.moved_to) {
+      wanted[key_of_forgotten(self.host, denial.vm)] =
+          fmt::format("{} {} {}", denial.vm.name(), next->host(), next->epoch());
     } else {
-      wanted[key_of_forgotten(self.host, vm)] =
-          next ? fmt::format("{} {} {}", vm.name(), next->host(), next->epoch()) : vm.name();
+      wanted.insert(dead_end(self.host, denial));
     }
   }
   for (const auto& [key, value] : wanted) {
     if (!listed.has(key, value)) writes.push_back({key, value});
     listed.entries.erase(key);
   }
+  // What this host once knew of a VM stays while the sender's word does, though it may forget it.
+  std::set<std::string> senders;
+  for (const auto& [key, entry] : listed.entries) {
+    const std::vector<std::string> parts =
+        absl::StrSplit(key.substr(keys::lacks(self.host).size()), absl::MaxSplits('.', 2));
+    if (parts.size() == 3) senders.insert(parts[2]);
+  }
+  ASSIGN_OR_RETURN(const std::vector<Denial> sent, passed_on_to(self.host, senders));
+  for (const Denial& denial : sent) listed.entries.erase(dead_end(self.host, denial).first);
   for (const auto& [key, entry] : listed.entries) writes.push_back(Write::erase(key));
   for (const auto some : batches_of<Write>(writes, Transaction::kMaxOperations)) {
     RETURN_IF_ERROR(
@@ -582,12 +611,12 @@ Status Registry::record_lacking(const Incarnation& self, std::span<const Denial>
   return ok();
 }
 
-Result<std::vector<records::Vm>> Registry::passed_on_to(const std::string& host,
-                                                        const std::set<std::string>& sources) {
+Result<std::vector<Denial>> Registry::passed_on_to(const std::string& host,
+                                                   const std::set<std::string>& sources) {
   std::vector<KeyRange> lists;
   lists.reserve(sources.size());
   for (const std::string& source : sources) lists.push_back(KeyRange::under(keys::lacks(source)));
-  std::vector<records::Vm> vms;
+  std::vector<Denial> passed;
   for (const auto some : batches_of<KeyRange>(lists, Transaction::kMaxOperations)) {
     ASSIGN_OR_RETURN(const Snapshot listed, store_->read({some.begin(), some.end()}));
     for (const auto& [key, entry] : listed.entries) {
@@ -598,26 +627,24 @@ Result<std::vector<records::Vm>> Registry::passed_on_to(const std::string& host,
       records::Vm vm;
       vm.set_uid(uid);
       vm.set_epoch(epoch);
-      if (const auto next = next_place(vm, entry.value); next && next->host() == host)
-        vms.push_back(*next);
+      const std::optional<records::Vm> next = next_place(vm, entry.value);
+      if (!next || next->host() != host) continue;
+      const size_t begin = keys::hosts().size();
+      passed.push_back({.vm = *next, .sender = key.substr(begin, key.find('/', begin) - begin)});
     }
   }
-  return vms;
+  return passed;
 }
 
 Result<std::vector<Denial>> Registry::lacking_among(const std::string& host,
-                                                    const std::vector<records::Vm>& vms) {
+                                                    const std::vector<Denial>& possible) {
   ASSIGN_OR_RETURN(const Snapshot listed, store_->read({KeyRange::under(keys::lacks(host))}));
   std::vector<Denial> denials;
-  for (const records::Vm& vm : vms) {
-    if (vm.host() != host) continue;
-    if (const auto found = listed.entries.find(key_of_forgotten(host, vm));
-        found != listed.entries.end()) {
-      denials.push_back({.vm = vm, .moved_to = next_place(vm, found->second.value)});
-    } else if (listed.has(keys::lacks(host, std::to_string(vm.uid())),
-                          std::to_string(vm.epoch()))) {
-      denials.push_back({.vm = vm});
-    }
+  for (Denial denial : possible) {
+    if (denial.vm.host() != host) continue;
+    denial.moved_to = next_place(denial.vm, listed.value_of(key_of_forgotten(host, denial.vm)));
+    const auto [key, value] = dead_end(host, denial);
+    if (denial.moved_to || listed.has(key, value)) denials.push_back(std::move(denial));
   }
   return denials;
 }

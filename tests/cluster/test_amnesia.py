@@ -465,6 +465,37 @@ def test_a_forced_deletion_reaches_a_host_that_has_yet_to_rejoin(cluster, tmp_pa
     assert not cluster.vms() and cluster.hosts["c"].copies() == 0
 
 
+def wipe(host):
+    if host.running():
+        host.kill_agent()
+    shutil.rmtree(host.state_dir)
+    host.start()
+
+
+def test_a_host_that_has_forgotten_where_it_sent_a_vm_does_not_make_it_lost(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "b", "c")
+    wipe(cluster.hosts["b"])
+    assert cluster.vms()["vm"]["state"] == "unknown"
+    assert "cannot say" in cluster.cli.error("vm", "delete", "vm", expect=FAILED)
+    cluster.hosts["c"].start()
+    assert cluster.placement() == {("c", "running")}
+
+
+def test_nor_does_it_take_back_its_denial(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "b", dies=True)
+    b = cluster.hosts["b"]
+    b.start()
+    denials = ("operator", "get", "--prefix", "/caravan/hosts/b/lacks/")
+    wait_until(
+        lambda: cluster.vms()["vm"]["state"] == "lost" and etcdctl(cluster, *denials).stdout,
+        "b to deny the VM",
+    )
+    wipe(b)
+    assert cluster.vms()["vm"]["state"] == "lost"
+    b.kill_agent()
+    assert cluster.vms()["vm"]["state"] == "lost"
+
+
 class ItIsUntrue(AssertionError):
     """A defect of journal/open.md."""
 
@@ -581,8 +612,6 @@ def test_a_third_host_cannot_have_a_vm_called_lost_by_saying_that_it_passed_it_o
     assert state_after_a_lie(cluster, 1) == "unknown"
 
 
-# Whether `b` has noted the lie by the time that it goes away is a race, so this may pass.
-@pytest.mark.xfail(raises=ItIsUntrue, reason="a trail does not tell an offer from an arrival")
 def test_nor_can_one_that_was_once_offered_the_vm(cluster):
     cluster.add_hosts("a", "b", "c")
     cluster.cli("template", "create", "large", "--host", "b", "--size", "8MiB")
@@ -592,20 +621,52 @@ def test_nor_can_one_that_was_once_offered_the_vm(cluster):
     cluster.cli("migration", "cancel", id)
     cluster.outcome(id)
     cluster.cli("migrate", "vm", "--to", "a")
-    if state_after_a_lie(cluster, 2) != "unknown":
-        raise ItIsUntrue("it is called lost")
+    assert state_after_a_lie(cluster, 2) == "unknown"
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="only the recorded host is asked")
-def test_a_deletion_after_a_restore_ends_a_vm_that_was_made_anew_elsewhere(cluster, tmp_path):
-    cluster.add_hosts("a", "b")
+def forget_a_namesake(cluster, tmp_path, deletion="plain", host_is_new=False):
+    """etcd is left with an earlier `x` on `b`. Gives the later one's pid. Its host is away."""
+    b = cluster.add_hosts(*("b" if host_is_new else "ba"))[0]
     create(cluster, "x", "b")
     backup = back_up(cluster, tmp_path / "backup")
-    cluster.cli("vm", "delete", "x")
-    create(cluster, "x", "a")
-    pid = cluster.vms()["x"]["pid"]
+    if host_is_new:
+        cluster.add_host("a")
+    if deletion == "elsewhere":
+        cluster.add_host("c")
+        cluster.cli("migrate", "x", "--to", "c")
+    if deletion == "forced":
+        b.kill()
+        cluster.cli("vm", "delete", "x", "--force")
+        b.start()
+        trails = b.state_dir / "b.trails"
+        wait_until(lambda: trails.exists() and "deleted" in trails.read_text(), "b to note that")
+    else:
+        cluster.cli("vm", "delete", "x")
+    pid = create(cluster, "x", "a")["pid"]
     restore(cluster, backup)
-    cluster.hosts["b"].start()
+    for name in cluster.hosts.keys() - {"a"}:
+        cluster.hosts[name].start()
+    return pid
+
+
+@pytest.mark.parametrize("deletion", ["plain", "forced", "elsewhere"])
+def test_a_deletion_after_a_restore_is_refused_if_the_name_may_be_a_later_vms(
+    cluster, tmp_path, deletion
+):
+    pid = forget_a_namesake(cluster, tmp_path, deletion)
+    a = cluster.hosts["a"]
+    assert "restart the agent of a" in cluster.cli.error("vm", "delete", "x", expect=FAILED)
+    a.start()
+    assert "host a has a VM of that name" in cluster.cli.error("vm", "delete", "x", expect=FAILED)
+    cluster.cli("vm", "delete", "x", "--force")
+    a.kill_agent()  # It would record its own by itself, but only in half a minute.
+    a.start()
+    assert processes(cluster) == {"x": ("a", "running", pid)}
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="nobody knows of that host")
+def test_and_though_that_vms_host_has_joined_since_the_snapshot(cluster, tmp_path):
+    pid = forget_a_namesake(cluster, tmp_path, host_is_new=True)
     deleted = "deleted" in cluster.cli("vm", "delete", "x", expect=None)
     cluster.hosts["a"].start()
     if deleted and cluster.vms().get("x", {}).get("pid") == pid:

@@ -302,6 +302,8 @@ grpc::Status Service::ListVms(Context* context, const api::Names* request, api::
     for (const api::Vm& vm : list.vms()) lacking.erase(vm.name());
     for (const std::string& name : lacking) {
       for (const auto& left : host_->trails->departures(name)) *list.add_departures() = left;
+      for (const uint64_t uid : host_->trails->deleted(name)) list.add_deleted(uid);
+      for (const uint64_t uid : host_->trails->remembered(name)) list.add_remembered(uid);
     }
     return list;
   });
@@ -350,7 +352,10 @@ grpc::Status Service::CheckDeletion(Context* context, const api::Names* request,
 
 grpc::Status Service::DeleteVms(Context* context, const api::VmOrder* request, api::Empty*) {
   const grpc::Status outcome = serve(context, [&] {
-    return after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); });
+    RETURN_IF_ERROR(
+        after_dry_runs(*host_, *migrations_, [&] { return delete_vms(*host_, *request); }));
+    host_->trails->flush();
+    return ok();
   });
   return record(context, {"delete", listed(request->names())}, outcome);
 }

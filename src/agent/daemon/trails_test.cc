@@ -94,6 +94,24 @@ TEST_F(TrailsTest, TheLastDepartureIsThatOfTheLatestCommit) {
   expect_it_in_the_file();
 }
 
+TEST_F(TrailsTest, TheLatestDeletionsAreKeptAndCrowdOutNoTrail) {
+  Trails trails(file_, /*most=*/1);
+  trails.note_arrival(arrival_);
+  for (const char* name : {"z", "y"}) {
+    records::Vm vm = move_of(name, "b", "c").vms(0);
+    vm.set_host("b");
+    trails.note_deletions({vm});
+  }
+  trails.flush(1min);
+  EXPECT_THAT(Trails(file_).deleted("z"), ElementsAre(7));
+  trails.make_durable();  // It is written anew.
+  const Trails next(file_);
+  EXPECT_THAT(next.deleted("z"), IsEmpty());
+  EXPECT_THAT(next.deleted("y"), ElementsAre(7));
+  EXPECT_THAT(next.remembered("x"), ElementsAre(7));
+  EXPECT_THAT(next.hosts(), ElementsAre("a"));
+}
+
 TEST_F(TrailsTest, ALineThatWasCutShortSpoilsNoOther) {
   std::ofstream(file_) << "x 7 z 1 op";
   Trails(file_).note_arrival(arrival_);

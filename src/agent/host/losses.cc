@@ -7,38 +7,24 @@
 namespace caravan {
 namespace {
 
-// Any host can say that it has passed a VM on. That counts only if this one has seen it come.
-Result<bool> has_come(Host& host, const records::Vm& vm) {
-  std::set<std::string> sources;
-  for (const api::VmList::Lead& lead : host.trails->leads(vm.name())) {
-    if (lead.uid() == vm.uid() && lead.epoch() + 1 >= vm.epoch()) sources.insert(lead.host());
-  }
-  ASSIGN_OR_RETURN(const auto passed, host.registry.passed_on_to(host.name(), sources));
-  return std::ranges::any_of(passed, [&](const records::Vm& each) {
-    return each.uid() == vm.uid() && each.epoch() == vm.epoch();
-  });
-}
-
 // A copy is here before its record says so. One that has left since has left that epoch behind.
 Status record_losses(Host& host) {
-  ASSIGN_OR_RETURN(std::vector<records::Vm> vms, host.registry.vms_on(host.name()));
-  const size_t recorded = vms.size();
-  if (host.trails != nullptr) {  // A source tells of a move only once it has committed.
-    ASSIGN_OR_RETURN(const auto more,
-                     host.registry.passed_on_to(host.name(), host.trails->hosts()));
-    for (const records::Vm& vm : more) {
-      ASSIGN_OR_RETURN(const bool came, has_come(host, vm));
-      if (came) vms.push_back(vm);
-    }
-  }
+  ASSIGN_OR_RETURN(const std::vector<records::Vm> recorded, host.registry.vms_on(host.name()));
   std::vector<Denial> denials;
+  if (host.trails != nullptr) {  // A source tells of a move only once it has committed.
+    ASSIGN_OR_RETURN(denials, host.registry.passed_on_to(host.name(), host.trails->hosts()));
+    // If this host has forgotten that a VM came, it may have forgotten that it left.
+    std::erase_if(denials, [&](const Denial& each) {
+      return !host.trails->remembered(each.vm.name()).contains(each.vm.uid());
+    });
+  }
+  for (const records::Vm& vm : recorded) denials.push_back({.vm = vm});
   {
     const Locked locked(host.lock);
-    for (size_t index = 0; index < vms.size(); ++index) {
-      const std::shared_ptr<Vm> vm = host.hypervisor.find(vms[index].name());
-      if (!vm || (!vm->runnable() && vm->idle()))
-        denials.push_back({.vm = vms[index], .recorded_here = index < recorded});
-    }
+    std::erase_if(denials, [&](const Denial& each) REQUIRES(host_lock) {
+      const std::shared_ptr<Vm> vm = host.hypervisor.find(each.vm.name());
+      return vm && (vm->runnable() || !vm->idle());
+    });
   }
   for (Denial& denial : denials) {
     if (host.trails == nullptr) break;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "agent/host/quarantine.h"
+#include "agent/host/trails.h"
 
 namespace caravan {
 namespace {
@@ -124,7 +125,10 @@ Status Reconciler::note_inheritance() {
 
 Status Reconciler::end_deleted(Look look) {
   const int64_t began_unix_ms = unix_ms();
-  ASSIGN_OR_RETURN(std::vector<VmId> tombstones, host_.registry.tombstones_of(host_.name()));
+  ASSIGN_OR_RETURN(const auto struck, host_.registry.tombstoned_on(host_.name()));
+  if (host_.trails != nullptr) host_.trails->note_deletions(struck);
+  std::vector<VmId> tombstones(struck.size());
+  std::ranges::transform(struck, tombstones.begin(), [](const auto& vm) { return VmId{vm.uid()}; });
   std::ranges::sort(tombstones);
   std::vector<records::Vm> all;
   std::vector<records::Vm> named;

@@ -19,6 +19,7 @@ constexpr const char* kAnyVm = "*";
 constexpr const char* kAnswered = "answered";
 constexpr const char* kOpen = "open";
 constexpr const char* kLeft = "left";
+constexpr const char* kDeleted = "deleted";
 
 constexpr size_t kMostUnwrittenBytes = 4 << 20;
 
@@ -45,6 +46,7 @@ Trails::Trails(std::filesystem::path file, size_t most) : file_(std::move(file))
       continue;
     if (state == kAnswered || state == kOpen) set(key, epoch, state == kAnswered);
     if (state == kLeft) set_left(key, epoch);
+    if (state == kDeleted) set_deleted(key);
   }
 }
 
@@ -80,6 +82,15 @@ void Trails::note_commit(const records::Migration& move, const api::Migration& s
   append(lines);
 }
 
+void Trails::note_deletions(const std::vector<records::Vm>& vms) {
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : vms) {
+    if (check_name("VM", vm.name()).ok()) lines += set_deleted({vm.name(), vm.uid(), vm.host()});
+  }
+  append(lines);
+}
+
 std::vector<api::VmList::Lead> Trails::leads(const std::string& name) const {
   const MutexLock lock(mutex_);
   std::vector<api::VmList::Lead> leads;
@@ -108,6 +119,22 @@ std::vector<api::VmList::Departure> Trails::departures(const std::string& name) 
     last.set_destination(key.host);
   }
   return departures;
+}
+
+std::set<uint64_t> Trails::remembered(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  std::set<uint64_t> uids;
+  for (const auto& [key, entry] : trail_of(name)) uids.insert(key.uid);
+  return uids;
+}
+
+std::set<uint64_t> Trails::deleted(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  std::set<uint64_t> uids;
+  for (auto each = deleted_.lower_bound({name}); each != deleted_.end() && each->first.name == name;
+       ++each)
+    uids.insert(each->first.uid);
+  return uids;
 }
 
 std::set<std::string> Trails::hosts() const {
@@ -234,6 +261,12 @@ std::string Trails::set_left(const Key& key, uint64_t epoch) {
   return line_of(key, epoch, kLeft);
 }
 
+std::string Trails::set_deleted(const Key& key) {
+  if (deleted_.contains(key)) return "";
+  deleted_[key] = ++changes_;
+  return line_of(key, 0, kDeleted);
+}
+
 void Trails::append(const std::string& lines) {
   if (lines.empty()) return;
   if (unwritten_.size() < kMostUnwrittenBytes) {
@@ -276,6 +309,15 @@ std::string Trails::compact() {
     }
   }
   for (const auto& [key, entry] : trail_of(kAnyVm)) text += set(key, 0, /*answered=*/true);
+  std::map<uint64_t, Key> deletions;
+  for (const auto& [key, serial] : deleted_) deletions[serial] = key;
+  for (size_t left = deletions.size(); const auto& [serial, key] : deletions) {
+    if (left-- <= most_) {
+      text += line_of(key, 0, kDeleted);
+    } else {
+      deleted_.erase(key);
+    }
+  }
   compacted_ = changes_;
   return text;
 }

@@ -27,6 +27,7 @@ namespace caravan {
 class Trails {
  public:
   // Beyond `most` entries, the oldest are remembered only as hosts that may have had any VM.
+  // It keeps as many deletions.
   explicit Trails(std::filesystem::path file, size_t most = 50'000);
 
   // These two flush, so call them without the host's lock.
@@ -34,12 +35,17 @@ class Trails {
   void note_arrival(const records::Migration& move);
   // The VMs that `status` calls committed have left.
   void note_commit(const records::Migration& move, const api::Migration& status);
+  // These VMs have been deleted here, whatever a restored etcd may say.
+  void note_deletions(const std::vector<records::Vm>& vms);
   void flush(Duration patience = BackgroundWriter::kPatience) { writer_.flush(patience); }
 
   // Of every VM that has had the name.
   std::vector<api::VmList::Lead> leads(const std::string& name) const;
   // The last move that has taken each of those away.
   std::vector<api::VmList::Departure> departures(const std::string& name) const;
+  // The uids of those that have a trail here, and of those that were deleted here.
+  std::set<uint64_t> remembered(const std::string& name) const;
+  std::set<uint64_t> deleted(const std::string& name) const;
   std::set<std::string> hosts() const;  // On the trail of any VM.
 
   // The rest is for hosts that compare their VMs (agent/daemon/rivals.h).
@@ -77,7 +83,8 @@ class Trails {
   };
 
   void note(const std::string& host, const records::Migration& move, uint64_t moves);
-  // These two return their line of the file.
+  // These three return their line of the file.
+  std::string set_deleted(const Key& key) REQUIRES(mutex_);
   std::string set(const Key& key, uint64_t epoch, bool answered) REQUIRES(mutex_);
   std::string set_left(const Key& key, uint64_t epoch) REQUIRES(mutex_);
   void append(const std::string& lines) REQUIRES(mutex_);
@@ -90,6 +97,7 @@ class Trails {
   Notifier changed_;
   mutable Mutex mutex_;
   std::map<Key, Entry> entries_ GUARDED_BY(mutex_);
+  std::map<Key, uint64_t> deleted_ GUARDED_BY(mutex_);  // With their serials.
   std::set<std::string> due_ GUARDED_BY(mutex_);
   uint64_t changes_ GUARDED_BY(mutex_) = 0;
   uint64_t compacted_ GUARDED_BY(mutex_) = 0;  // The changes at the last compaction.

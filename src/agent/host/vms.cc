@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "agent/host/trails.h"
 #include "base/threads.h"
 #include "base/units.h"
 #include "registry/deletion.h"
@@ -250,6 +251,7 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);
   }
+  if (removed.ok() && host.trails != nullptr) host.trails->note_deletions(doomed.records);
   wait_for_frames(host);
   return removed;
 }

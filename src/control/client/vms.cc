@@ -31,6 +31,8 @@ struct Sighting {
   bool remembered = false;  // It is silent now, and has denied the VM before.
   // Where it was last known to go, by a move that the record does not show.
   std::optional<records::Vm> moved_to;
+  bool trail_ends = false;  // The host that it went to has neither the VM nor any memory of it.
+  bool outdated = false;    // Its owner remembers a deletion or a move that etcd has forgotten.
 };
 
 using NamesByHost = std::map<std::string, Names>;
@@ -90,20 +92,24 @@ Sighting sighting_in(const Result<api::VmList>& answer, const records::Vm& recor
     return {.record = record,
             .owner = Sighting::Owner::kDeniesIt,
             .vm = unseen(record, api::Vm::LOST, "its host does not have it"),
-            .moved_to = next_place(*answer, record)};
+            .moved_to = next_place(*answer, record),
+            .outdated = std::ranges::count(answer->deleted(), record.uid()) > 0};
   }
   Sighting sighting{record, Sighting::Owner::kKnowsIt, *found};
   sighting.vm.set_host(record.host());
   return sighting;
 }
 
+// `senders` names, by VM, the hosts on whose word the VMs are looked for there.
 Status recall_denials(const Client& client, const std::string& silent,
-                      std::vector<Sighting>& sightings) {
-  std::vector<records::Vm> records;
-  for (const Sighting& sighting : sightings) {
-    if (sighting.record.host() == silent) records.push_back(sighting.record);
+                      std::vector<Sighting>& sightings,
+                      std::map<std::string, std::string> senders = {}) {
+  std::vector<Denial> possible;
+  for (const Sighting& each : sightings) {
+    if (each.record.host() == silent && each.owner == Sighting::Owner::kSilent)
+      possible.push_back({each.record, senders[each.record.name()]});
   }
-  ASSIGN_OR_RETURN(const auto lacking, client.registry().lacking_among(silent, records));
+  ASSIGN_OR_RETURN(const auto lacking, client.registry().lacking_among(silent, possible));
   for (const Denial& denial : lacking) {
     Sighting& sighting = *std::ranges::find(
         sightings, denial.vm.name(), [](const Sighting& each) { return each.record.name(); });
@@ -203,26 +209,38 @@ bool is_deleted(const Snapshot& snapshot, const std::string& host) {
 }
 
 // Nor is it lost if it has moved, and etcd has forgotten that. Each host names the next, and only
-// the denial of the last one counts.
+// the denial of the last one counts, if that would remember having sent the VM on.
 Status allow_for_moves(const Client& client, std::map<std::string, Sighting>& sightings) {
   constexpr int kMostMoves = 100;  // A host may lie.
   NamesByHost next;
-  for (const auto& [name, sighting] : sightings) {
-    if (sighting.moved_to) next[sighting.moved_to->host()].push_back(name);
+  std::map<std::string, std::string> senders;
+  for (auto& [name, sighting] : sightings) {
+    if (!sighting.moved_to) continue;
+    next[sighting.moved_to->host()].push_back(name);
+    senders[name] = sighting.record.host();
+    sighting.outdated = true;
   }
   for (int moves = 0; !next.empty() && moves < kMostMoves; ++moves) {
     const NamesByHost asked = std::exchange(next, {});
     ASSIGN_OR_RETURN(const auto answers, call_each_host(client, asked, &AgentClient::look_up));
     for (const auto& [host, answer] : answers) {
       std::vector<Sighting> seen;
-      for (const std::string& name : asked.at(host))
-        seen.push_back(sighting_in(answer, *sightings.at(name).moved_to));
-      if (!answer.ok()) RETURN_IF_ERROR(recall_denials(client, host, seen));
+      for (const std::string& name : asked.at(host)) {
+        Sighting& sighting = sightings.at(name);
+        Sighting& there = seen.emplace_back(sighting_in(answer, *sighting.moved_to));
+        sighting.trail_ends = there.owner == Sighting::Owner::kDeniesIt && !there.outdated &&
+                              !there.moved_to &&
+                              std::ranges::count(answer->remembered(), there.record.uid()) == 0;
+        if (sighting.trail_ends) there.owner = Sighting::Owner::kSilent;
+      }
+      RETURN_IF_ERROR(recall_denials(client, host, seen, senders));
       for (const Sighting& there : seen) {
         const std::string& name = there.record.name();
         Sighting& sighting = sightings.at(name);
         if (there.owner != Sighting::Owner::kDeniesIt) continue;
+        sighting.trail_ends = false;
         sighting.moved_to = there.moved_to;
+        senders[name] = host;
         if (there.moved_to) next[there.moved_to->host()].push_back(name);
       }
     }
@@ -230,8 +248,11 @@ Status allow_for_moves(const Client& client, std::map<std::string, Sighting>& si
   for (auto& [name, sighting] : sightings) {
     if (!sighting.moved_to) continue;
     sighting.vm.set_state(api::Vm::UNKNOWN);
+    const std::string& last = sighting.moved_to->host();
     sighting.vm.set_note(
-        fmt::format("it has moved to {}, and etcd has forgotten that", sighting.moved_to->host()));
+        sighting.trail_ends
+            ? fmt::format("it has moved to {}, which cannot say what became of it", last)
+            : fmt::format("it has moved to {}, and etcd has forgotten that", last));
   }
   return ok();
 }
@@ -543,6 +564,37 @@ Result<bool> tombstone_with_consent(const Client& client, const Orders& orders,
   return written;
 }
 
+// If etcd has forgotten what became of a VM, it may also have forgotten a later VM of that name,
+// which would run on. Nothing says which of the two is meant, so neither is deleted.
+Status check_no_namesakes(const Client& client, const std::vector<Sighting>& sightings) {
+  if (std::ranges::none_of(sightings, &Sighting::outdated)) return ok();
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  NamesByHost others;
+  for (const Sighting& each : sightings) {
+    if (!each.outdated) continue;
+    for (const HostEntry& host : hosts) {
+      if (host.record.name() != each.record.host())
+        others[host.record.name()].push_back(each.record.name());
+    }
+  }
+  ASSIGN_OR_RETURN(const auto answers, call_each_host(client, others, &AgentClient::look_up));
+  for (const auto& [host, answer] : answers) {
+    if (!answer.ok()) {
+      return error(Code::kUnavailable,
+                   "etcd has forgotten what became of VM {0}, and host {1}, which does not answer, "
+                   "may have a later VM of that name: restart the agent of {1}, or remove only the "
+                   "old record with --force",
+                   others.at(host).front(), host);
+    }
+    if (answer->vms().empty()) continue;
+    return error(Code::kFailedPrecondition,
+                 "the record of VM {0} is out of date, and host {1} has a VM of that name: remove "
+                 "only the old record with --force, and see `caravan host show {1}`",
+                 printable(answer->vms(0).name()), host);
+  }
+  return ok();
+}
+
 // False if a VM may have moved since it was looked for, and so none has been deleted.
 Result<bool> try_to_delete(const Client& client, const Names& names, bool force, Uids& meant,
                            Names& lingering) {
@@ -554,6 +606,12 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
     if (uid != each.record.uid())
       return error(Code::kNotFound, "VM {} has just been deleted, and made anew", each.vm.name());
     RETURN_IF_ERROR(check_not_migrating(each.vm));
+    if (each.trail_ends && !force) {
+      return error(Code::kFailedPrecondition,
+                   "VM {} may still exist, since {}: once every agent has been restarted, remove "
+                   "its record with --force",
+                   each.vm.name(), each.vm.note());
+    }
     if (each.moved_to && !force) {
       return error(
           Code::kUnavailable,
@@ -570,6 +628,7 @@ Result<bool> try_to_delete(const Client& client, const Names& names, bool force,
                    each.vm.name(), each.vm.host());
     }
   }
+  if (!force) RETURN_IF_ERROR(check_no_namesakes(client, sightings));
   ASSIGN_OR_RETURN(const Orders orders, find_hosts(client, by_host));
   const auto needs_force = [](const Sighting& each) { return is_silent(each) || each.moved_to; };
   if (orders.size() == 1 && std::ranges::none_of(sightings, needs_force)) {

@@ -11,7 +11,7 @@ Independent testers found these by reading the code. We reproduced each, and eac
 | A template's file was refused for good, if its agent died or lost etcd just after renaming it. | The [dispute](bug-template-refused-after-a-restore.md) was noted after the refusal. | It is noted first. | `TemplatesOnDisk.AFileIsNotRefusedBeforeItsDisputeIsNoted` |
 
 **Cost.** Each look at the tombstones reads the marks of revivals too. A revoked host that can still write to etcd can have a VM put in quarantine on a host that has not looked since the revocation, as it could have before it.
-A revival that a rule forbids needs one more flag. An agent that dies as it refuses a file on the strength of its own record alone may give that file the name, which is then free. No format has changed.
+A revival that a rule forbids needs one more flag. The last fix [let a stale file take a name](bug-stale-file-took-a-name.md), which has been mended. No format has changed.
 
 An independent tester of the operator's tools met the second of these too, with a certificate that had been renewed and had then expired. `test_and_though_the_certificate_that_signed_it_has_expired` shows that form.
 

@@ -151,6 +151,8 @@ class Registry {
   Status drop_template_unless_last(const Incarnation& self, const records::Template& record,
                                    const Vouches& vouches);
   Result<records::Template> find_template(const std::string& name);
+  // By holder, whether that is alive or not.
+  Result<std::map<std::string, records::Template>> template_records(const std::string& name);
   Result<std::vector<std::string>> template_names();
   // Those that are alive.
   Result<std::vector<HostEntry>> holders_of(const std::string& name);

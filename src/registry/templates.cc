@@ -113,6 +113,17 @@ Result<records::Template> Registry::find_template(const std::string& name) {
   return decode<records::Template>(found, found.entries.begin()->first);
 }
 
+Result<std::map<std::string, records::Template>> Registry::template_records(
+    const std::string& name) {
+  ASSIGN_OR_RETURN(const Snapshot found, read_holders(*store_, name, 0));
+  std::map<std::string, records::Template> all;
+  for (const auto& [key, entry] : found.entries) {
+    ASSIGN_OR_RETURN(all[key.substr(keys::template_holder(name).size())],
+                     decode<records::Template>(found, key));
+  }
+  return all;
+}
+
 Result<std::vector<std::string>> Registry::template_names() {
   ASSIGN_OR_RETURN(const Snapshot all, store_->glance({KeyRange::under(keys::templates())}));
   return names_under(all, keys::templates());

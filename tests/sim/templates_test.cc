@@ -101,5 +101,64 @@ TEST_F(TemplatesOnDisk, AFileIsNotRefusedBeforeItsDisputeIsNoted) {
   EXPECT_EQ(disputed, true);
 }
 
+// The host's folder is put back from before the name was given to other bytes.
+class StaleFile : public TemplatesOnDisk {
+ protected:
+  StaleFile() {
+    violation_expected = true;  // The judge does not expect a disk to go back in time.
+    CHECK(create_template(source, image).ok());
+    older_ = source.disk.files;
+    CHECK(drop_template(source, image.name).ok());
+  }
+
+  void put_back() {
+    Image newer = image;
+    ++newer.seed;
+    CHECK(create_template(source, newer).ok());
+    source.crash();
+    source.disk.files = older_;
+  }
+  bool takes_the_name() {
+    return world.await([&] { return in_memory(); }, 10s, 100ms);
+  }
+
+ private:
+  std::map<std::string, std::vector<std::byte>> older_;
+};
+
+TEST_F(StaleFile, TakesNoNameWhereverItsAgentDies) {
+  bool crashed = true;
+  for (int step = 0; crashed; ++step) {
+    put_back();
+    crashed = false;
+    int gaps = 0;
+    source.holds_thread = [&](std::string_view, Gap) {
+      if (crashed || !source.disk.files.contains(image.name + "~disputed") || gaps++ < step)
+        return false;
+      crashed = true;
+      source.crash();
+      return true;
+    };
+    source.restart();
+    ASSERT_TRUE(world.await([&] { return crashed || source.healthy(); }, 1min));
+    release();
+    reboot();
+    ASSERT_FALSE(takes_the_name()) << "after a crash at step " << step;
+    EXPECT_TRUE(source.disk.files.contains(image.name + "~refused") && !recorded());
+    EXPECT_TRUE(crashed || step > 0);
+  }
+}
+
+TEST_F(StaleFile, TakesNoNameThoughItCannotBeRenamed) {
+  put_back();
+  source.disk.read_only = true;
+  source.restart();
+  await_agent();
+  source.disk.read_only = false;
+  reboot();
+  EXPECT_FALSE(takes_the_name());
+  EXPECT_TRUE(source.disk.files.contains(image.name + "~refused") && !recorded());
+}
+
 }  // namespace
 }  // namespace caravan::sim

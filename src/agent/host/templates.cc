@@ -358,13 +358,29 @@ Status Templates::restore() {
     if (const TemplateIndex::Entry* const entry = held(name)) {
       RETURN_IF_ERROR(record_held(entry->identity, name_recorded));
     } else if (copy_named(name)) {
-      RETURN_IF_ERROR(load(name, name_recorded));
+      RETURN_IF_ERROR(load(name));
     }
-    if (name_recorded && !copy_named(name)) {
-      RETURN_IF_ERROR(unrecord(host_, name));
-      warn(host_, name, "this host has lost its copy");
-    }
+    if (name_recorded && !copy_named(name)) RETURN_IF_ERROR(withdraw_record(name));
   }
+  return ok();
+}
+
+// If this host's own record is all that speaks against a file, there is nobody to ask, and the file
+// would get the name once that is free. So the record stays until the refusal is final on disk.
+Status Templates::withdraw_record(const std::string& name) {
+  if (disputed_.contains(name)) {
+    ASSIGN_OR_RETURN(const auto all,
+                     unlocked(host_, [&] { return host_.registry.template_records(name); }));
+    const bool renamed = !files_.contains(name) || files_.at(name).state != File::State::kRefused;
+    const auto file = files_.find(renamed ? name + kRefused : name);
+    const bool alone = all.size() == 1 && all.contains(host_.name());
+    if (alone && file != files_.end() &&
+        file->second.label.digest() != all.at(host_.name()).digest() &&
+        !(renamed && close_dispute(name).ok()))
+      return ok();
+  }
+  RETURN_IF_ERROR(unrecord(host_, name));
+  warn(host_, name, "this host has lost its copy");
   return ok();
 }
 
@@ -409,7 +425,7 @@ Status Templates::record_held(const TemplateIdentity& identity, bool name_record
 }
 
 // A file that etcd has no record of is loaded too, since etcd may have lost its data.
-Status Templates::load(const std::string& name, bool name_recorded) {
+Status Templates::load(const std::string& name) {
   const api::TemplateFile label = files_.at(name).label;
   const TemplateIdentity identity = identity_of(label);
   Pins frames(host_.store());
@@ -423,11 +439,6 @@ Status Templates::load(const std::string& name, bool name_recorded) {
   if (recorded.code() == Code::kAlreadyExists) {
     open_dispute(name);
     refuse(name);
-    if (!name_recorded) return ok();
-    RETURN_IF_ERROR(unrecord(host_, name));
-    // If this host's own record was the only one, there is nobody to ask.
-    const auto other = unlocked(host_, [&] { return host_.registry.find_template(name); });
-    if (absl::IsNotFound(other.status())) close_dispute(name).IgnoreError();
     return ok();
   }
   RETURN_IF_ERROR(recorded);
@@ -519,7 +530,7 @@ Status Templates::restore_refused(const std::string& name) {
   files_[name] = {files_.extract(name + kRefused).mapped().label};
   warn(host_, name, "it has its name back, since no host has turned out to hold the other bytes");
   close_dispute(name).IgnoreError();
-  return load(name, /*name_recorded=*/true);
+  return load(name);
 }
 
 void Templates::note_problem(const std::string& file, File::State state,

@@ -107,7 +107,8 @@ class Templates {
 
   void read_labels() REQUIRES(host_lock);
   Status record_held(const TemplateIdentity& identity, bool name_recorded) REQUIRES(host_lock);
-  Status load(const std::string& name, bool name_recorded) REQUIRES(host_lock);
+  Status load(const std::string& name) REQUIRES(host_lock);
+  Status withdraw_record(const std::string& name) REQUIRES(host_lock);
   Status read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames)
       REQUIRES(host_lock);
   void refuse(const std::string& name) REQUIRES(host_lock);

@@ -22,7 +22,7 @@
 //   hosts/HOST/lacks/UID.EPOCH.SENDER  the name of a VM that HOST does not have, though such a key
 //                             of SENDER says that it went there
 //   hosts/HOST/probed         rewritten to find out whether etcd takes writes
-//   hosts/HOST/templates/NAME an index of templates/
+//   hosts/HOST/templates/NAME an index of templates/, with the mark of the latest write
 //   hosts/~provisos/edition   has a new value after each new rule, or change of labels under rules
 //   hosts/~provisos/turn/HOST the lease of placing/HOST. No host has that name, so every host can
 //                             read these two, and none can write them

@@ -141,8 +141,10 @@ class Registry {
 
   // Templates. A name means one thing for as long as any host holds it.
 
-  // ALREADY_EXISTS if the name stands for other bytes.
-  Status hold_template(const Incarnation& self, const records::Template& record);
+  // ALREADY_EXISTS if the name stands for other bytes. The `mark` tells this write from others.
+  Status hold_template(const Incarnation& self, const records::Template& record, uint64_t mark = 0);
+  // That of the host's record. It is 0 if there is no record, or that has no mark.
+  Result<uint64_t> template_mark(const std::string& host, const std::string& name);
   Status drop_template(const Incarnation& self, const std::string& name);
   // FAILED_PRECONDITION unless another host has the same bytes, and is alive, at the moment of the
   // write. So of two last holders that ask at once, one is refused. A record proves no copy, so

@@ -1,6 +1,7 @@
 // Template names. Each holder has a key of its own, so a name is free again with the last of them.
 
 #include "base/ids.h"
+#include "base/number.h"
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
@@ -76,15 +77,23 @@ Transaction dropping(const Incarnation& self, const std::string& name, Revision 
 
 }  // namespace
 
-Status Registry::hold_template(const Incarnation& self, const records::Template& record) {
+Status Registry::hold_template(const Incarnation& self, const records::Template& record,
+                               uint64_t mark) {
   RETURN_IF_ERROR(check_name("template", record.name()));
   return add_as(*store_, self, {}, [&](const Snapshot&) -> Result<Transaction> {
     ASSIGN_OR_RETURN(Condition claim, claim_on_name(*store_, record));
     return Transaction{
         .conditions = {std::move(claim)},
-        .writes = {{keys::template_holder(record.name(), self.host), record.SerializeAsString()},
-                   {keys::template_on(self.host, record.name()), ""}}};
+        .writes = {
+            {keys::template_holder(record.name(), self.host), record.SerializeAsString()},
+            {keys::template_on(self.host, record.name()), mark != 0 ? std::to_string(mark) : ""}}};
   });
+}
+
+Result<uint64_t> Registry::template_mark(const std::string& host, const std::string& name) {
+  const std::string key = keys::template_on(host, name);
+  ASSIGN_OR_RETURN(const Snapshot found, store_->read({KeyRange::only(key)}));
+  return parse_number<uint64_t>(found.value_of(key)).value_or(0);
 }
 
 Status Registry::drop_template(const Incarnation& self, const std::string& name) {

@@ -500,7 +500,6 @@ class ItIsUntrue(AssertionError):
     """A defect of journal/open.md."""
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
 def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_path):
     a = cluster.add_host("a")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
@@ -511,11 +510,9 @@ def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_pa
     newer = held_templates(cluster)
     restore(cluster, backup)
     a.start()
-    if held_templates(cluster) != newer:
-        raise ItIsUntrue("the newer file has been refused")
+    assert held_templates(cluster) == newer
 
 
-@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
 def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     a, _ = cluster.add_hosts("a", "b")
     generate = ("template", "create", "web", "--size", "1MiB", "--host")
@@ -527,8 +524,46 @@ def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     newer = [each for each in held_templates(cluster) if each["host"] == "a"]
     restore(cluster, backup)
     a.start()
-    if held_templates(cluster) != newer:
-        raise ItIsUntrue("the newer file has been refused")
+    assert held_templates(cluster) == newer
+
+
+def put_back(host, folder):
+    host.kill()
+    shutil.rmtree(host.state_dir)
+    shutil.copytree(folder, host.state_dir)
+    host.start()
+
+
+def test_but_not_from_a_record_that_was_written_after_its_folder_was_put_aside(cluster, tmp_path):
+    """The later of two folders is stale too, once the host has gone on from the earlier."""
+    a = cluster.add_host("a")
+    for seed in (1, 2):
+        cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed", seed)
+        a.kill()
+        shutil.copytree(a.state_dir, tmp_path / f"folder-{seed}")
+        a.start()
+        cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    put_back(a, tmp_path / "folder-1")
+    assert held_templates(cluster)
+    put_back(a, tmp_path / "folder-2")
+    assert not held_templates(cluster)
+
+
+def test_nor_does_a_file_that_is_older_than_the_restored_record(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    file = a.state_dir / "templates" / "web"
+    cluster.cli(*generate, 1)
+    oldest = file.read_bytes()
+    for seed in (2, 3):
+        if seed == 3:
+            backup = back_up(cluster, tmp_path / "backup")
+        cluster.cli("template", "delete", "web", "--host", "a", "--force")
+        cluster.cli(*generate, seed)
+    restore(cluster, backup)
+    file.write_bytes(oldest)
+    a.start()
+    assert not held_templates(cluster)
 
 
 def test_a_file_from_before_etcd_lost_its_data_takes_no_name_from_a_newer_template(cluster):
@@ -548,6 +583,21 @@ def test_a_file_from_before_etcd_lost_its_data_takes_no_name_from_a_newer_templa
     a.start()
     assert not held_templates(cluster)
     assert file.with_name("web~refused").read_bytes() == older
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the folder may be the older one")
+def test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    etcdctl(cluster, "operator", "put", "/caravan/hosts/a/templates/web", "")  # It has no mark.
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    restore(cluster, backup)
+    a.start()
+    if not held_templates(cluster):
+        raise ItIsUntrue("the newer file has been refused")
 
 
 @pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted", "backup"])

@@ -279,7 +279,9 @@ bool every_vm_has_a_process(Host& host) {
                         const sigset_t& endings) {
   events.note({"agent-started", "version " CARAVAN_VERSION});
   NativeFolder folder(options.state_dir / "templates");
-  Templates templates(host, folder);
+  NativeFolder marks_folder(options.state_dir / (options.name + ".template-marks"));
+  TemplateMarks marks(marks_folder);
+  Templates templates(host, folder, &marks);
   Reconciler reconciler(host, challenger(host, ports.peers(), ports.tls()));
   Migrations migrations(host, [&](const api::Migration& status) {
     events.note_ending(status);

@@ -47,11 +47,6 @@ records::Template record_of(const TemplateIdentity& identity) {
   return record;
 }
 
-Status record(Host& host, const TemplateIdentity& identity) {
-  return unlocked(host,
-                  [&] { return host.registry.hold_template(host.self, record_of(identity)); });
-}
-
 Status unrecord(Host& host, const std::string& name) {
   return unlocked(host, [&] { return host.registry.drop_template(host.self, name); });
 }
@@ -124,7 +119,7 @@ Result<api::Template> Templates::keep(const api::TemplateFile& label, const Pins
     return error(written.code(), "host {} cannot keep template {} on disk: {}", host_.name(),
                  identity.name, message_of(written));
   }
-  Status kept = record(host_, identity);
+  Status kept = record(identity);
   if (kept.ok()) kept = install_template(host_, identity, frames);
   if (!kept.ok() && !own) undo_keep(identity, origin, kept);
   RETURN_IF_ERROR(kept);
@@ -227,6 +222,17 @@ Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new)
   return removed;
 }
 
+Status Templates::record(const TemplateIdentity& identity) {
+  return unlocked(host_, [&] {
+    const uint64_t mark = marks_ != nullptr ? host_.platform.fresh_seed() : 0;
+    RETURN_IF_ERROR(host_.registry.hold_template(host_.self, record_of(identity), mark));
+    if (marks_ == nullptr) return ok();
+    if (const Status noted = marks_->note(identity.name, identity.digest, mark); !noted.ok())
+      spdlog::warn("template {}: {}", identity.name, message_of(noted));
+    return ok();
+  });
+}
+
 Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {
   return unlocked(host_, [&] {
     return host_.registry.drop_template_unless_last(host_.self, record_of(identity), vouches_);
@@ -253,7 +259,7 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
   if (absl::IsUnavailable(dropped)) unsettled_.insert(name);
   RETURN_IF_ERROR(dropped);
   if (const Status removed = remove_file(file); !removed.ok()) {
-    if (own && !record(host_, *own).ok()) unsettled_.insert(name);
+    if (own && !record(*own).ok()) unsettled_.insert(name);
     return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
                  host_.name(), name, message_of(removed));
   }
@@ -322,7 +328,7 @@ Status Templates::confirm_name(const std::string& name) {
 Status Templates::settle_record(const std::string& name) {
   const NameClaim claim(host_.lock, claimed_, name);
   const std::optional<TemplateIdentity> own = copy_named(name);
-  Status settled = own ? record(host_, *own) : unrecord(host_, name);
+  Status settled = own ? record(*own) : unrecord(host_, name);
   if (absl::IsAlreadyExists(settled)) settled = set_aside(name);
   if (!absl::IsUnavailable(settled)) unsettled_.erase(name);
   return settled;
@@ -405,10 +411,10 @@ void Templates::read_labels() {
 
 // What is in memory is newer than a record of this host's own that differs from it.
 Status Templates::record_held(const TemplateIdentity& identity, bool name_recorded) {
-  Status recorded = record(host_, identity);
+  Status recorded = record(identity);
   if (name_recorded && recorded.code() == Code::kAlreadyExists) {
     RETURN_IF_ERROR(unrecord(host_, identity.name));
-    recorded = record(host_, identity);
+    recorded = record(identity);
   }
   if (recorded.code() == Code::kAlreadyExists) {
     const std::string name = identity.name;  // Its entry may go.
@@ -424,6 +430,22 @@ Status Templates::record_held(const TemplateIdentity& identity, bool name_record
   return recorded;
 }
 
+// A file is newer than a record of this host's own only if the host remembers that record, and has
+// gone on from it to the file's bytes.
+Status Templates::record_file(const TemplateIdentity& identity) {
+  Status recorded = record(identity);
+  if (!absl::IsAlreadyExists(recorded) || marks_ == nullptr) return recorded;
+  ASSIGN_OR_RETURN(const bool newer, unlocked(host_, [&]() -> Result<bool> {
+                     ASSIGN_OR_RETURN(const uint64_t mark,
+                                      host_.registry.template_mark(host_.name(), identity.name));
+                     return marks_->has_led_to(identity.name, mark, identity.digest);
+                   }));
+  if (!newer) return recorded;
+  RETURN_IF_ERROR(unrecord(host_, identity.name));
+  warn(host_, identity.name, "this host's record is withdrawn, because etcd is out of date");
+  return record(identity);
+}
+
 // A file that etcd has no record of is loaded too, since etcd may have lost its data.
 Status Templates::load(const std::string& name) {
   const api::TemplateFile label = files_.at(name).label;
@@ -435,7 +457,7 @@ Status Templates::load(const std::string& name) {
     note_problem(name, File::State::kDamaged, message_of(loaded));
     return ok();
   }
-  const Status recorded = record(host_, identity);
+  const Status recorded = record_file(identity);
   if (recorded.code() == Code::kAlreadyExists) {
     open_dispute(name);
     refuse(name);
@@ -502,7 +524,7 @@ Status Templates::settle_dispute(const std::string& name) {
   if (refused == files_.end() || refused->second.state != File::State::kRefused ||
       files_.contains(name) || held(name) != nullptr)
     return close_dispute(name);
-  Status recorded = record(host_, identity_of(refused->second.label));
+  Status recorded = record(identity_of(refused->second.label));
   if (recorded.ok()) return restore_refused(name);
   if (!absl::IsAlreadyExists(recorded)) return recorded;
 

@@ -8,6 +8,7 @@
 #include "agent/host/folder.h"
 #include "agent/host/host.h"
 #include "agent/host/template_image.h"
+#include "agent/host/template_marks.h"
 #include "proto/agent.pb.h"
 
 namespace caravan {
@@ -20,7 +21,9 @@ namespace caravan {
 // lock.
 class Templates {
  public:
-  Templates(Host& host, Folder& folder) : host_(host), folder_(folder) {}
+  // Without `marks`, a file never wins over the host's own record.
+  Templates(Host& host, Folder& folder, TemplateMarks* marks = nullptr)
+      : host_(host), folder_(folder), marks_(marks) {}
 
   // How to ask another host about its copy. Without that, every copy is taken for the last. Call it
   // before any command, and before `repair_files`.
@@ -96,6 +99,7 @@ class Templates {
   void undo_keep(const TemplateIdentity& identity, Origin origin, const Status& why)
       REQUIRES(host_lock);
   Status remove_claimed(const std::string& name, bool force) REQUIRES(host_lock);
+  Status record(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status unrecord_unless_last(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status settle_record(const std::string& name) REQUIRES(host_lock);
   Status set_aside(const std::string& name) REQUIRES(host_lock);
@@ -107,6 +111,7 @@ class Templates {
 
   void read_labels() REQUIRES(host_lock);
   Status record_held(const TemplateIdentity& identity, bool name_recorded) REQUIRES(host_lock);
+  Status record_file(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status load(const std::string& name) REQUIRES(host_lock);
   Status withdraw_record(const std::string& name) REQUIRES(host_lock);
   Status read_in(const api::TemplateFile& label, TemplateImage& image, Pins& frames)
@@ -132,6 +137,7 @@ class Templates {
 
   Host& host_;
   Folder& folder_;
+  TemplateMarks* const marks_;
   Registry::Vouches vouches_ = [](const std::string&, const records::Template&) { return false; };
   std::map<std::string, File> files_ GUARDED_BY(host_lock);
   struct Request {

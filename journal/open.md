@@ -57,8 +57,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 1. **After a restore of etcd, `vm delete` can exit with 0 and leave a later VM of that name running on a host that joined after the snapshot,** and has yet to rejoin. Nobody knows of that host. It can also do so if the earlier VM's host has lost its note of the deletion ([bug-order-hit-a-namesake.md](bug-order-hit-a-namesake.md#what-is-left)).
    The test is `test_and_though_that_vms_host_has_joined_since_the_snapshot`.
-1. **A `scenario apply` or `template copy` that fails keeps a copy that its host has shown meanwhile,** even to `host list`, although an error should change nothing. To take it back regardless deleted last copies that another command had confirmed
-   ([bug-failed-scenario-deleted-templates.md](bug-failed-scenario-deleted-templates.md)). The test is `test_a_scenario_that_fails_leaves_no_template_though_somebody_has_looked`.
 
 ### In earlier releases
 

@@ -1,11 +1,9 @@
 """Defects of journal/open.md. Each test fails, and only at the check that shows its defect."""
 
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
-from harness import write_scenario
 from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import etcdctl, put
@@ -51,19 +49,3 @@ def test_a_viewer_writes_nothing_in_a_nested_transaction(make_cluster):
         refusal = call.exception(PATIENCE_S)
         assert refusal is None or refusal.code() == grpc.StatusCode.PERMISSION_DENIED
     promise(b"forged" not in etcdctl(cluster, "operator", "get", key).stdout, "a viewer wrote")
-
-
-@known_defect("a host takes a listing for somebody who counts on the template")
-def test_a_scenario_that_fails_leaves_no_template_though_somebody_has_looked(cluster, tmp_path):
-    cluster.add_hosts("a", "b")
-    large = {"name": "large", "count": 12, "template": "web", "private_fraction": 0.9}
-    scenario = write_scenario(tmp_path / "large.toml", [{"name": "web", "size": "32MiB"}], [large])
-    apply = ("scenario", "apply", scenario, "--source", "a", "--destination", "b")
-    with ThreadPoolExecutor() as pool:
-        for _ in range(20):  # The listing must come while the template is there.
-            applied = pool.submit(cluster.cli, *apply, expect=None)
-            while not applied.done():
-                cluster.cli("host", "list")
-            assert "too full" in applied.result()["error"]
-            left = [each["name"] for each in cluster.cli("template", "list") if each["held"]]
-            promise(not left, f"{left} stayed")

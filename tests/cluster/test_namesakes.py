@@ -56,6 +56,14 @@ def test_a_failed_scenario_takes_back_all_that_is_its_own(cluster):
     assert not cluster.vms() and not holders(cluster)
 
 
+def test_a_scenario_that_fails_leaves_no_template_though_somebody_has_looked(cluster):
+    with failing_scenario(cluster):
+        assert "a" in holders(cluster)
+        cluster.cli("host", "list")
+        cluster.cli("host", "show", "a")
+    assert not holders(cluster)
+
+
 def test_it_spares_a_later_vm_of_the_same_name(cluster):
     with failing_scenario(cluster):
         cluster.cli("vm", "delete", "x-0")

@@ -154,17 +154,7 @@ def test_nor_does_a_copy_that_fails_on_another_host(cluster, image):
     cluster.assert_no_leaks()
 
 
-@pytest.mark.parametrize(
-    "other",
-    [
-        copy("b"),
-        create("user", "b"),
-        ("host", "show", "b"),
-        ("template", "delete", "web", "--host", "a"),
-    ],
-    ids=["copy", "create", "show", "delete"],
-)
-def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, image, other):
+def fail_a_copy_beside(cluster, other):
     c = cluster.add_host("c")
     c.freeze_agent()
     command = cluster.cli.command(*copy("b", "c"))
@@ -175,7 +165,26 @@ def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, im
         finally:
             c.kill_agent()
     assert failing.returncode == FAILED
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        copy("b"),
+        create("user", "b"),
+        ("template", "prune", "--host", "a", "--dry-run"),
+        ("template", "delete", "web", "--host", "a"),
+    ],
+    ids=["copy", "create", "check", "delete"],
+)
+def test_a_copy_that_fails_leaves_what_another_command_has_confirmed(cluster, image, other):
+    fail_a_copy_beside(cluster, other)
     assert holders(cluster) == (["b"] if "delete" in other else ["a", "b"])
+
+
+def test_but_not_what_another_has_only_shown(cluster, image):
+    fail_a_copy_beside(cluster, ("host", "show", "b"))
+    assert holders(cluster) == ["a"]
 
 
 def test_a_holder_that_dies_halfway_costs_nothing(cluster, image):

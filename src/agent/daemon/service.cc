@@ -161,11 +161,7 @@ grpc::Status Service::GetHost(Context* context, const api::Empty*, api::Host* re
       host_->lock.wait_until([&]() REQUIRES(host_lock) { return !host_->hypervisor.dismantling(); },
                              1s);
     }
-    api::Host host = describe_host(*host_, *templates_);
-    for (const api::Template& shown : host.templates()) {
-      if (shown.held()) templates_->note_request(shown.name());
-    }
-    return host;
+    return describe_host(*host_, *templates_);
   });
 }
 
@@ -250,11 +246,7 @@ grpc::Status Service::DeleteTemplate(Context* context, const api::DeleteTemplate
 grpc::Status Service::CheckTemplates(Context* context, const api::Names* request,
                                      api::TemplateList* reply) {
   return serve(context, reply, [&] {
-    api::TemplateList list = templates_->check({request->names().begin(), request->names().end()});
-    for (const api::Template& shown : list.templates()) {
-      if (shown.held()) templates_->note_request(shown.name());
-    }
-    return list;
+    return templates_->confirm({request->names().begin(), request->names().end()});
   });
 }
 

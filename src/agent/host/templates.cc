@@ -287,6 +287,22 @@ api::TemplateList Templates::check(const std::set<std::string>& names) {
   return after;
 }
 
+api::TemplateList Templates::confirm(const std::set<std::string>& names) {
+  const api::TemplateList checked = check(names);
+  api::TemplateList confirmed;
+  const Locked locked(host_.lock);
+  for (const api::Template& each : checked.templates()) {
+    if (each.held()) {
+      const NameClaim claim(host_.lock, claimed_, each.name());  // An undo may be under way.
+      const std::optional<TemplateIdentity> own = copy_named(each.name());
+      if (!own || own->digest != each.digest()) continue;
+      undoable_.erase(each.name());
+    }
+    *confirmed.add_templates() = each;
+  }
+  return confirmed;
+}
+
 Result<std::string> Templates::vouch(const std::string& name,
                                      const std::function<Status()>& progress) {
   const Locked locked(host_.lock);

@@ -51,7 +51,7 @@ class Templates {
   // Takes back a fetch, unless somebody else has given the host that template too, or it is the
   // last.
   void undo_import(const std::string& name);
-  // Somebody has asked for the template or been told of it, so no earlier request can be undone. If
+  // Somebody has asked for the template, so no earlier request can be undone. If
   // the host lacks it, this one can, by its `id`.
   void note_request(const std::string& name, uint64_t id = 0);
   // FAILED_PRECONDITION unless the copy is that request's alone, and is neither used nor the last.
@@ -60,6 +60,9 @@ class Templates {
 
   // Reads the files of these, or of all if there are none, and mends what it can.
   api::TemplateList check(const std::set<std::string>& names);
+  // The same, for a caller who will count on the answer. No request that has made one of these
+  // copies can be undone afterwards.
+  api::TemplateList confirm(const std::set<std::string>& names);
   // Reads the file, for a host that wants to delete its own, and gives its digest. That host holds
   // its claim on the name meanwhile, so this one waits for none.
   Result<std::string> vouch(const std::string& name, const std::function<Status()>& progress);

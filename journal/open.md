@@ -71,8 +71,7 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
   In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
 
-Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. A starting agent reads every process's command line, which can wait for a process that is stuck.
-We have not repeated that, so the cause is a guess, and no test shows it.
+Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. We have mended [the likely cause](bug-agent-waited-for-a-stranger.md), but have not repeated the freeze.
 
 ## Limits
 

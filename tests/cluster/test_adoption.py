@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -189,7 +190,7 @@ def lookalike(vm, half_made, own_arena):
 
 @contextlib.contextmanager
 def pretender(token, files=(), users=None):
-    """A process with a guest's command line, and these descriptors from 3 on, which it takes."""
+    """A process with a guest's name and command line. It takes these descriptors, from 3 on."""
     unread, full = os.pipe()
     os.write(full, bytes(fcntl.fcntl(full, fcntl.F_GETPIPE_SZ)))
     high = [fcntl.fcntl(file, fcntl.F_DUPFD_CLOEXEC, 100) for file in files]
@@ -201,9 +202,14 @@ def pretender(token, files=(), users=None):
             os.setresuid(*users)
 
     command = ("/bin/echo", "--agent", token, "--vm")
-    with process(*command, stdout=full, close_fds=False, preexec_fn=prepare) as started:
-        wait_until(lambda: Path(f"/proc/{started.pid}/cmdline").read_text().count("\0") == 4, "it")
-        yield started
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        os.symlink(command[0], f"{folder}/caravan-guest")
+        options = {"cwd": folder, "executable": "./caravan-guest", "preexec_fn": prepare}
+        with process(*command, stdout=full, close_fds=False, **options) as started:
+            command_line = Path(f"/proc/{started.pid}/cmdline")
+            wait_until(lambda: command_line.read_text().count("\0") == 4, "it")
+            yield started
     for file in (unread, full, *files, *high):
         os.close(file)
 
@@ -297,4 +303,31 @@ def test_a_local_user_cannot_pass_a_process_off_as_a_vm(cluster, real_user):
         os.fchown(file, NOBODY, NOBODY)
     with pretender(token_of(vm), files, users=(real_user, 0, 0)):
         restart(a)
+    assert_intact(cluster, vm)
+
+
+@needs_root
+def test_an_agent_does_not_wait_for_the_command_line_of_another_program(cluster, tmp_path):
+    """For this agent alone, a pipe that nobody writes to stands in for a process that is stuck."""
+    a = add_host(cluster)
+    vm = create(cluster, "x")
+    os.mkfifo(tmp_path / "stuck")
+    with process("sleep", 600) as other:
+        cover = f'mount --bind {tmp_path}/stuck /proc/{other.pid}/cmdline && exec "$@"'
+        a.command = ["unshare", "--mount", "sh", "-c", cover, "sh", *a.command]
+        restart(a)
+    assert_intact(cluster, vm)
+
+
+def test_a_vm_is_found_though_a_wrapper_has_run_it_under_another_name(cluster, tmp_path):
+    a = add_host(cluster)
+    (tmp_path / "other").symlink_to(f"{BIN}/caravan-guest")
+    (tmp_path / "caravan-guest").write_text(f'#!/bin/sh\nexec {tmp_path}/other "$@"\n')
+    (tmp_path / "caravan-guest").chmod(0o755)
+    usual, a.command[0] = a.command[0], shutil.copy(a.command[0], tmp_path)
+    restart(a)
+    vm = create(cluster, "x")
+    assert Path(f"/proc/{vm['pid']}/comm").read_text() == "other\n"
+    a.command[0] = usual
+    restart(a)
     assert_intact(cluster, vm)

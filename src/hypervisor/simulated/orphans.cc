@@ -1,5 +1,6 @@
 #include "hypervisor/simulated/orphans.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -56,7 +57,19 @@ Result<std::string> read_about(pid_t pid, std::string_view name) {
   return os_error("cannot read {}", path);
 }
 
+bool has_a_ledger(pid_t pid) {
+  std::error_code none;
+  const std::string name = std::filesystem::read_symlink(path_of(pid, kLedgerFd), none);
+  return name.starts_with("/memfd:caravan-ledger");
+}
+
+// Empty for another program's process. A command line is read from the process's memory, so that
+// waits for as long as the process is stuck with its memory locked. Its name and its descriptors
+// are the kernel's. A guest has a ledger even if a wrapper has run it under another name.
 Result<std::vector<std::string>> command_of(pid_t pid) {
+  ASSIGN_OR_RETURN(const std::string program, read_about(pid, "comm"));
+  if (!absl::StrContains(program, "caravan") && !has_a_ledger(pid))
+    return std::vector<std::string>();
   ASSIGN_OR_RETURN(const std::string command, read_about(pid, "cmdline"));
   return std::vector<std::string>(absl::StrSplit(command, '\0'));
 }
@@ -156,9 +169,7 @@ class Scan {
   // A guest of an earlier version has no share in the claim. Its ledger shows it before its command
   // line does.
   void note_unknown(pid_t pid) {
-    std::error_code none;
-    const std::string name = std::filesystem::read_symlink(path_of(pid, kLedgerFd), none);
-    if (!name.starts_with("/memfd:caravan-ledger")) return;
+    if (!has_a_ledger(pid)) return;
     if (const auto file = status_of(pid, kLedgerFd); file.ok())
       unknown_[{file->st_dev, file->st_ino}] = pid;
   }

@@ -23,9 +23,10 @@ That is worse than a refusal which keeps the file and says so. `test_a_file_from
 
 **The fix.** Digests do not order the two either, since a name can get its earlier bytes again, and clocks can be set back. So each write of a record has a random mark, and once it has been made the host notes the mark and the digest in its state folder.
 A file wins over the host's own record only if the folder knows that record's mark, and the last digest that it noted is the file's. A folder cannot know a mark that was drawn after it was put aside, so an old one never wins.
-Every start of an agent writes its records anew, so a folder also loses once the host has gone on from another. Another host's record is disputed as before.
+Every start of an agent writes its records anew, so a folder also loses once the host has gone on from another. If the host's own record has a mark and the file does not win, the refusal is final, even if others hold the name too.
+Before, stale files took the name once all its holders had come back with old folders. Another host's record alone is disputed as before.
 
-**Tests.** `test_a_template_gets_its_name_back_from_its_own_hosts_record` and `test_so_does_one_that_was_copied_to_the_host` failed before. The three that follow them put stale files back.
+**Tests.** `test_a_template_gets_its_name_back_from_its_own_hosts_record` and `test_so_does_one_that_was_copied_to_the_host` failed before, and so did `test_nor_do_the_old_folders_of_both_holders`. The tests beside that one put other stale files back.
 
 **Cost.** Each write of a record costs a small write to the disk. The state folder has a new folder, `HOST.template-marks`, which keeps 4 KiB for each name that the host has ever held.
 The key `hosts/HOST/templates/NAME`, which was empty, holds the mark. Earlier releases read neither.

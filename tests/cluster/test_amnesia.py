@@ -549,6 +549,27 @@ def test_but_not_from_a_record_that_was_written_after_its_folder_was_put_aside(c
     assert not held_templates(cluster)
 
 
+def test_nor_do_the_old_folders_of_both_holders(cluster, tmp_path):
+    def give_both(seed):
+        cluster.cli("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed", seed)
+        cluster.cli("template", "copy", "web", "--to", "b")
+
+    hosts = cluster.add_hosts("a", "b")
+    give_both(1)
+    for host in hosts:
+        host.kill()
+        shutil.copytree(host.state_dir, tmp_path / f"folder-{host.name}")
+        host.start()
+        cluster.cli("template", "delete", "web", "--host", host.name, "--force")
+    give_both(2)
+    hosts[1].kill()
+    for host in hosts:
+        put_back(host, tmp_path / f"folder-{host.name}")
+        # An open dispute would give the file the name, once both records had been withdrawn.
+        assert os.listdir(host.state_dir / "templates") == ["web~refused"]
+    assert not held_templates(cluster)
+
+
 def test_nor_does_a_file_that_is_older_than_the_restored_record(cluster, tmp_path):
     a = cluster.add_host("a")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")

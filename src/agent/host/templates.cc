@@ -387,19 +387,22 @@ Status Templates::restore() {
   return ok();
 }
 
-// If this host's own record is all that speaks against a file, there is nobody to ask, and the file
-// would get the name once that is free. So the record stays until the refusal is final on disk.
+// A file in dispute gets its name once that is free. So if this host's own record shows it to be
+// stale, the record stays until the refusal is final on disk. It does if it has a mark, since
+// `record_file` would have withdrawn an older one, or if there is no other holder to ask.
 Status Templates::withdraw_record(const std::string& name) {
-  if (disputed_.contains(name)) {
-    ASSIGN_OR_RETURN(const auto all,
-                     unlocked(host_, [&] { return host_.registry.template_records(name); }));
-    const bool renamed = !files_.contains(name) || files_.at(name).state != File::State::kRefused;
-    const auto file = files_.find(renamed ? name + kRefused : name);
-    const bool alone = all.size() == 1 && all.contains(host_.name());
-    if (alone && file != files_.end() &&
-        file->second.label.digest() != all.at(host_.name()).digest() &&
-        !(renamed && close_dispute(name).ok()))
-      return ok();
+  const bool renamed = !files_.contains(name) || files_.at(name).state != File::State::kRefused;
+  const auto file = files_.find(renamed ? name + kRefused : name);
+  if (disputed_.contains(name) && file != files_.end()) {
+    const std::string digest = file->second.label.digest();
+    const Result<bool> stale = unlocked(host_, [&]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto all, host_.registry.template_records(name));
+      ASSIGN_OR_RETURN(const uint64_t mark, host_.registry.template_mark(host_.name(), name));
+      const auto own = all.find(host_.name());
+      return own != all.end() && own->second.digest() != digest && (mark != 0 || all.size() == 1);
+    });
+    RETURN_IF_ERROR(stale.status());
+    if (*stale && !(renamed && close_dispute(name).ok())) return ok();
   }
   RETURN_IF_ERROR(unrecord(host_, name));
   warn(host_, name, "this host has lost its copy");
@@ -451,12 +454,13 @@ Status Templates::record_held(const TemplateIdentity& identity, bool name_record
 Status Templates::record_file(const TemplateIdentity& identity) {
   Status recorded = record(identity);
   if (!absl::IsAlreadyExists(recorded) || marks_ == nullptr) return recorded;
-  ASSIGN_OR_RETURN(const bool newer, unlocked(host_, [&]() -> Result<bool> {
-                     ASSIGN_OR_RETURN(const uint64_t mark,
-                                      host_.registry.template_mark(host_.name(), identity.name));
-                     return marks_->has_led_to(identity.name, mark, identity.digest);
-                   }));
-  if (!newer) return recorded;
+  const Result<bool> newer = unlocked(host_, [&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const uint64_t mark,
+                     host_.registry.template_mark(host_.name(), identity.name));
+    return marks_->has_led_to(identity.name, mark, identity.digest);
+  });
+  RETURN_IF_ERROR(newer.status());
+  if (!*newer) return recorded;
   RETURN_IF_ERROR(unrecord(host_, identity.name));
   warn(host_, identity.name, "this host's record is withdrawn, because etcd is out of date");
   return record(identity);

@@ -1,6 +1,11 @@
 // A dial may be answered by an agent that does not have the migration, and so knows nothing of its
 // commit.
 
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
 #include "migration/protocol/timing.h"
 #include "sim/stage.h"
 
@@ -52,6 +57,24 @@ TEST_F(Strangers, ADestinationThatHasCommittedAndForgottenAbortsNothing) {
   maroon_source();
   world.scheduler.sleep(2 * kSilenceLimit);
   flap();
+  expect_one_host();
+}
+
+TEST_F(Strangers, NorDoesItLogAnAbort) {
+  maroon_source();
+  world.scheduler.sleep(2 * kSilenceLimit);
+  ASSERT_TRUE(live_on(destination, vms, 1s));
+
+  std::ostringstream log;
+  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  flap();
+  world.scheduler.sleep(2 * kSilenceLimit);
+  spdlog::set_default_logger(usual);
+
+  EXPECT_THAT(log.str(), testing::HasSubstr("source=" + source.name()));
+  EXPECT_THAT(log.str(), testing::Not(testing::HasSubstr("state=aborted")));
   expect_one_host();
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "agent/host/quarantine.h"
 #include "agent/host/settlement.h"
@@ -92,7 +93,11 @@ void Inbound::run(const wire::Hello& hello, std::shared_ptr<Carrier> link,
   // Only a migration that the registry has is worth waiting for.
   if (record_)
     ticket.resume_within = std::min<uint64_t>(hello.resume_within_ms(), kLongestWait / 1ms) * 1ms;
-  spdlog::info("migration={} source={} is offered {} VMs", id_, source_, ticket.guests.size());
+  if (ending) {
+    spdlog::info("migration={} source={} is dialled again, but is not under way", id_, source_);
+  } else {
+    spdlog::info("migration={} source={} is offered {} VMs", id_, source_, ticket.guests.size());
+  }
   {
     const Locked locked(host_.lock);
     driver_.attach(destination_.emplace(host_.hypervisor, std::move(ticket), driver_.wake()));
@@ -174,16 +179,19 @@ std::optional<protocol::Guests> Inbound::fetch_dead(const wire::Hello& hello) {
 
 void Inbound::finish() {
   driver_.run_to_end(record_.value_or(records::Migration()));
+  bool was_under_way = false;
   {
     const Locked locked(host_.lock);
     const MutexLock lock(mutex_);
     if (record_) last_word_ = destination_->last_word();
-    attempt_.reset();
+    was_under_way = std::exchange(attempt_, std::nullopt).has_value();
     next_link_.reset();
   }
   Locked locked(host_.lock);
   publish();
-  spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
+  // One that was over already may have committed.
+  if (was_under_way)
+    spdlog::info("migration={} state={} {}", id_, enum_name(state()), destination_->reason());
   const std::string reason = destination_->reason();
   Settlement settlement(host_, record_.value_or(records::Migration()), destination_->rules());
   destination_->free_tables();

@@ -3,13 +3,16 @@
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from harness import GuestClient, apply_herd, wait_until
 from harness.daemon import PATIENCE_S
 from harness.intruder import WireStream, connect, data_address, encoded, etcdctl, put, record_at
+from test_amnesia import create
 from test_known_defects import known_defect, promise
 from test_misled_hosts import signed_by
+from test_second_copies import answered, wait_for_quarantine
 
 VM = "web-0"
 believed = known_defect("a host that lies says the same as one that has a true copy")
@@ -28,8 +31,8 @@ def uid_of(cluster):
     return record_at(cluster, f"/caravan/vms/{VM}", "records.Vm")["uid"]
 
 
-def record_on(cluster, host):
-    return f'name: "{VM}" host: "{host}" uid: {uid_of(cluster)} epoch: 9 pages: 1'
+def record_on(cluster, host, epoch=9):
+    return f'name: "{VM}" host: "{host}" uid: {uid_of(cluster)} epoch: {epoch} pages: 1'
 
 
 def let_look(cluster, host):
@@ -68,13 +71,77 @@ def test_a_mark_of_a_revival_counts_only_if_it_is_signed(cluster, home):
     assert cluster.placement() == {("b", "running")}
 
 
-def test_a_third_host_cannot_simply_claim_a_vm(cluster, home):
-    with connect(data_address(cluster, "b"), cluster.certs / "host-c") as connection:
+def claim_unasked(cluster, claimant, hearer, record):
+    with connect(data_address(cluster, hearer), cluster.certs / f"host-{claimant}") as connection:
         stream = WireStream(connection)
-        assert stream.greet("c", stream="TEMPLATE") == ""
-        stream.send(encoded("records.Migration", f"vms {{ {record_on(cluster, 'c')} }}"))
-        assert connection.recv(8), "b answers once it has dealt with the claim"
+        assert stream.greet(claimant, stream="TEMPLATE") == ""
+        stream.send(encoded("records.Migration", f"vms {{ {record} }}"))
+        assert connection.recv(8), "it answers once it has dealt with the claim"
+
+
+def test_a_third_host_cannot_simply_claim_a_vm(cluster, home):
+    claim_unasked(cluster, "c", "b", record_on(cluster, "c"))
     assert cluster.placement() == {("b", "running")}
+
+
+def wait_for_answers(host, *others):
+    trails = host.state_dir / f"{host.name}.trails"
+    wait_until(lambda: all(f" {each} " in answered(trails) for each in others), "the comparisons")
+
+
+@pytest.mark.parametrize("source, destination", ["ab", "ba"])
+def test_of_two_copies_in_one_epoch_that_of_the_first_name_stops(cluster, source, destination):
+    cluster.add_hosts("a", "b")
+    create(cluster, VM, source)
+    cluster.cli("migrate", VM, "--to", destination)
+    hearer = cluster.hosts[destination]
+    wait_for_answers(hearer, source)
+    epoch = record_at(cluster, f"/caravan/vms/{VM}", "records.Vm")["epoch"]
+    claim_unasked(cluster, source, destination, record_on(cluster, source, epoch))
+    assert hearer.show()["vms_set_aside"] == ([VM] if destination == "a" else [])
+
+
+@contextmanager
+def claim_when_asked(cluster, host):
+    """Stands in for the agent of `host`, and tells every caller that it runs the VM."""
+    cluster.hosts[host].kill_agent()
+    claim = encoded("records.Migration", f'vms {{ {record_on(cluster, host)} }} proofs: "guess"')
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.certs / f"host-{host}.crt", cluster.certs / f"host-{host}.key")
+
+    def answer(caller):
+        caller.settimeout(PATIENCE_S)
+        with context.wrap_socket(caller, server_side=True) as connection:
+            stream = WireStream(connection)
+            stream.receive("Hello")
+            stream.send(b"")
+            stream.send(claim)
+            while connection.recv(4096):
+                pass
+
+    def serve(listener):
+        while True:
+            pool.submit(answer, listener.accept()[0])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        record = f'name: "{host}" api_address: "{address}" data_address: "{address}"'
+        assert put(cluster, f"/caravan/hosts/{host}/record", record, "records.Host", f"host-{host}")
+        pool.submit(serve, listener)
+        try:
+            yield
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_claim_without_a_proof_makes_its_hearer_ask_along_the_trail(cluster, home):
+    """A true copy may have lost its secret. `a` is no longer the other end of the last move."""
+    cluster.cli("migrate", VM, "--to", "c")
+    cluster.cli("migrate", VM, "--to", "b")
+    wait_for_answers(home, "a", "c")
+    with claim_when_asked(cluster, "a"):
+        claim_unasked(cluster, "a", "b", record_on(cluster, "a"))
+        wait_for_quarantine(home, VM)
 
 
 def test_nothing_stops_a_vm_that_has_never_been_in_a_migration(cluster):
@@ -108,24 +175,5 @@ def test_nor_does_one_that_signs_a_revival_of_a_vm_which_it_has_never_had(cluste
 
 @believed
 def test_nor_does_one_that_says_that_it_runs_the_vm_when_it_is_asked(cluster, home):
-    cluster.hosts["c"].kill_agent()
-    claim = encoded("records.Migration", f'vms {{ {record_on(cluster, "c")} }} proofs: "guess"')
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(cluster.certs / "host-c.crt", cluster.certs / "host-c.key")
-
-    def lie(listener):
-        with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
-            stream = WireStream(connection)
-            stream.receive("Hello")
-            stream.send(b"")
-            stream.send(claim)
-            while connection.recv(4096):
-                pass
-
-    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
-        listener.settimeout(PATIENCE_S)
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-        record = f'name: "c" api_address: "{address}" data_address: "{address}"'
-        assert put(cluster, "/caravan/hosts/c/record", record, "records.Host", "host-c")
-        pool.submit(lie, listener)
+    with claim_when_asked(cluster, "c"):
         give_away(cluster, home, "c")

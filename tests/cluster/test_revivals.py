@@ -149,7 +149,28 @@ def test_a_revival_keeps_vms_apart(cluster, hosts, vm):
     # b had leave and has no copy now, so nothing shows that the VM has not moved on.
     forced = ("vm", "revive", vm, "--host", "a", "--force")
     assert "rule databases" in cluster.cli.error(*forced, expect=FAILED)
+    unforced = ("vm", "revive", vm, "--host", "a", "--ignore-rules")
+    assert "--force" in cluster.cli.error(*unforced, expect=FAILED)
     cluster.cli(*forced, "--ignore-rules")
+
+
+def test_it_takes_no_force_to_ignore_the_rules(cluster, hosts, vm):
+    """Both ends still have their copies, so the VM has gone no further."""
+    a, b = hosts
+    drain_until(cluster, "confirmed")
+    a.kill_agent()
+    b.kill_agent()
+    erase_under(cluster, "migrations/")
+    start_agents(cluster)
+    for host in hosts:
+        wait_for_quarantine(host, vm)
+    cluster.cli("host", "uncordon", "a")
+    create(cluster, "other", "a")
+    label_apart(cluster, vm, "other")
+    revival = ("vm", "revive", vm, "--host", "a")
+    assert "rule databases" in cluster.cli.error(*revival, expect=FAILED)
+    cluster.cli(*revival, "--ignore-rules")
+    assert cluster.placement() == {("a", "running")}
 
 
 def label_apart(cluster, *vms):

@@ -69,6 +69,36 @@ TEST_F(HostilePeer, WhereverItIsCutTheExchangeGoesOnAndCommits) {
   }
 }
 
+class Sounding : public HostilePeer {
+ protected:
+  void deliver_accept() {
+    Exchange::Stream& back = exchange_->stream(Exchange::kControlBack);
+    while (sends(Exchange::kControlForward)) continue;
+    hosts_.world.time += kTickInterval;
+    while (!back.in_flight.empty()) exchange_->deliver(back);
+  }
+
+  bool sends(Exchange::StreamName name) { return exchange_->produce(exchange_->stream(name)); }
+};
+
+TEST_F(Sounding, AHeartbeatGoesAheadOfTheCopy) {
+  begin();
+  intercept(wire::Header::kAccept);
+  deliver_accept();
+  EXPECT_FALSE(sends(Exchange::kBulkForward));
+  ASSERT_TRUE(sends(Exchange::kControlForward));
+  EXPECT_TRUE(exchange_->stream(Exchange::kControlForward).in_flight.back().header.has_heartbeat());
+  EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
+}
+
+TEST_F(Sounding, ButNotToADestinationOfAnEarlierRelease) {
+  begin();
+  intercept(wire::Header::kAccept).mutable_accept()->clear_sounds_path();
+  deliver_accept();
+  EXPECT_TRUE(sends(Exchange::kBulkForward));
+  EXPECT_EQ(outcome().state(), api::Migration::COMMITTED);
+}
+
 TEST_F(HostilePeer, CannotFillAZeroPageOfAHeldTemplate) {
   // The source's own copy of the template is forged, so that the audit passes.
   TemplateIndex& forged = hosts_.source.host().store().templates();

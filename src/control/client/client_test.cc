@@ -591,6 +591,7 @@ TEST_F(ClientTest, LearnsTheOutcomeFromTheRegistryWhenTheSourceDies) {
   EXPECT_TRUE(must(registry_.migration("m1")).arrivals.has_value());
   EXPECT_EQ(last.wire_bytes(), 7);
   EXPECT_THAT(last.unknown_figures(), testing::Contains("wire_bytes"));
+  EXPECT_THAT(last.unknown_figures(), testing::Contains("seconds"));
   EXPECT_THAT(last.committed_vms(), testing::ElementsAre("web"));
 }
 

@@ -7,6 +7,9 @@ one host's running copy of a VM.
 Figures here are from single runs, taken while deciding, unless they say otherwise. The figures from repeated,
 side-by-side runs are in [bench/README.md](../bench/README.md).
 
+In a bug's file, a *case* such as `fleet:new_vm_is_called_lost` is a script with which an independent check showed that bug on real processes. Those scripts are not part of the project,
+so each file also names a test that is.
+
 | entry | subject |
 | --- | --- |
 | [technique.md](technique.md) | What we take from the papers and from QEMU, and the baseline |

@@ -1,5 +1,7 @@
 # A host was switched off with the last copy of a template
 
+An independent check of 411e67d reported it.
+
 Cases: `fleet:drain_says_empty_with_a_template_only_in_memory`, `fleet:hook_reboots_a_host_whose_template_file_is_gone`, `fleet:retry_forgets_that_the_last_copy_was_lost` and `fleet:roll_counts_a_dead_hosts_copy`.
 
 **How it showed.** A drain said that a host could be switched off, and a roll rebooted one, while a template's only file was gone or damaged. A roll that had wiped the last copy ended as done.

@@ -1,5 +1,7 @@
 # A record in etcd counted as a copy of a template
 
+An independent check of 411e67d reported it.
+
 Cases: `fleet:prune_counts_a_host_that_does_not_answer`, `restarts:host_with_an_old_disk_vouches_for_a_template` and `restarts:copy_that_is_only_in_memory_counts_as_another`.
 
 **How it showed.** The last real copy of a template was deleted without `--force`. The other holder had just died, was starting with an old disk, or had the template only in memory.

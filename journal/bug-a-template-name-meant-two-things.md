@@ -1,5 +1,7 @@
 # A template's name meant other bytes on two hosts
 
+An independent check of 411e67d reported it.
+
 Cases: `fleet:returning_host_gives_a_template_name_other_bytes` and `fleet:failed_delete_gives_a_template_name_other_bytes`.
 
 **How it showed.** New VMs of one template had different memory on two hosts.

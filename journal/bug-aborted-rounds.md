@@ -1,5 +1,7 @@
 # A lease that ran out at the commit ended the drain
 
+An independent check of 411e67d reported it.
+
 Cases: `endings:lease_runs_out_at_a_commit_without_a_fault` and `endings:cut_at_the_commit_aborts`.
 
 **How it showed.** A lease ran out just after the leave, by a cut or on a slow link, and the whole drain aborted, although P4 says that the end of a loan does not end the migration.

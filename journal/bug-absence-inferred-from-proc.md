@@ -1,5 +1,7 @@
 # A new agent took what it did not see for dead
 
+An independent check of 411e67d reported it.
+
 ## How it showed
 
 - `restarts:half_started_vm_displaces_the_real_one`, `guests:half_started_first_vm_brings_back_a_dead_arena` and

@@ -1,5 +1,7 @@
 # An undo took a template that was not its to take
 
+An independent check of 411e67d reported it.
+
 Cases: `fleet:failed_fetch_takes_the_last_copy_with_it` and `fleet:failed_vm_create_undoes_a_template_create`.
 
 **How it showed.** A fetch whose answer from etcd was late deleted its file, after a prune had counted on it. A `vm create` that failed deleted a copy that `template create` had confirmed meanwhile.

@@ -1,5 +1,7 @@
 # The audit trusted a hash from before the handover
 
+An independent check of 411e67d reported it.
+
 **How it showed.** In `rest:damage_before_a_second_handover_is_committed`, a post-copy was paused, a bit of a shared frame flipped on the
 destination, and the VMs were handed over again. The migration committed with no mismatch, and both VMs were damaged. The same happened
 with no pause, if the bit flipped between the handovers of two VMs that share the frame.

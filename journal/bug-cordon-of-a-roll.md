@@ -1,5 +1,7 @@
 # A roll and the operators lifted each other's cordons
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:roll_refills_a_host_that_an_operator_has_drained`, `fleet:hook_reboots_a_host_that_took_vms_meanwhile`, `fleet:roll_lifts_a_cordon_from_before_the_hosts_turn` and `fleet:roll_lifts_a_cordon_from_before_a_retry`. In the first two, VMs were lost in a reboot.
 
 **Cause.** Both used one key. The roll decided once, from figures that could be seconds old, whether the cordon would be its own to lift.

@@ -1,5 +1,7 @@
 # Dials that were given too little time
 
+An independent check of 411e67d reported it.
+
 Cases: `endings:longer_path_is_never_dialled_again`, `endings:second_cut_of_a_pause_gets_no_time`, and check seed 2124.
 All but the last of these fixes come from 09f7980. The tests are in `tests/sim/waiting_test.cc` unless another file is named, and each failed before its fix.
 

@@ -1,5 +1,7 @@
 # A drain hung, and started after it had been interrupted
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:drain_hangs_and_starts_after_an_interrupt`. A command that was cut off from a live source also waited past the guide's 30 s.
 
 **Cause.** An agent that had yet to start held every call without limit. The command caught interrupts, but did not look at them, or at its timeout, before it started the migration. A source's lease in etcd counted as an answer.

@@ -1,5 +1,7 @@
 # A drain called a host empty while VMs were on their way to it
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:drain_says_empty_while_vms_are_on_their_way`.
 
 **Cause.** The command passed over an inbound migration whose source had no lease, though that source was only standing still, and had been let in before the cordon. If etcd could not be read, it took that for no inbound migration.

@@ -1,5 +1,7 @@
 # A dry run made other commands fail
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:dry_run_makes_commands_fail`. The error advised cancelling a migration that no command could find.
 
 **Cause.** A dry run holds its VMs as a migration does.

@@ -1,5 +1,7 @@
 # A member of etcd with an old or empty disk undid a commit
 
+An independent check of 411e67d reported it.
+
 Cases: `rest:member_with_an_old_disk_undoes_a_commit`, `rest:member_with_an_empty_disk_undoes_a_commit`, `rest:etcd_goes_back_unnoticed`.
 
 **How it showed.** Two members took a commit. One went down, and the other booted with an old disk and elected the third, which had never seen the commit.

@@ -1,5 +1,7 @@
 # `caravan events` left events out, and told of a change that was not made
 
+An independent check of 411e67d reported it.
+
 ## `--since`
 
 **How it showed.** An agent that had been cut off recorded an old event late, and `--since` then left out newer ones (`fleet:events_since_leaves_out_recent_events`).

@@ -1,5 +1,7 @@
 # Strangers, viewers and hosts could use an agent up
 
+An independent check of 411e67d reported it.
+
 Each of these had no limit, or one for each request where the agent needed one for all of them. [security.md](../docs/security.md#what-others-can-take-of-an-agent) lists the limits.
 The tests are in `test_exhaustion.py`, unless they say otherwise.
 

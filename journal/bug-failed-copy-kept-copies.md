@@ -2,6 +2,8 @@
 
 An independent tester of the operator's tools found it, and [our first fix](bug-commands-against-their-guides.md) was undone.
 
+**How it showed.** The command exited with an error, which should change nothing, and the hosts that had finished kept the template.
+
 **The cause.** The command cannot tell whether somebody has come to count on a copy while it waited for a slower host. Only that copy's agent can.
 
 **The fix.** The command gives its fetches a random id, and after a failure calls `UndoFetch`. The agent deletes the copy only if that very fetch has made it, and no other call has fetched, created or checked it since,

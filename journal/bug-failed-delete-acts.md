@@ -1,5 +1,7 @@
 # `vm delete` failed, and VMs were ended
 
+An independent check of 411e67d reported it.
+
 ## A lost reply
 
 **How it showed.** A host lost etcd just after its write had arrived. The command said only that etcd had not answered, and the VM was ended later (`restarts:failed_delete_ends_the_vm_later`).

@@ -1,5 +1,7 @@
 # A change of flags stopped another operator's runner
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:change_of_flags_stops_another_operators_runner`.
 
 **Cause.** The seal was taken to say whose the runner is, but a standby that took over left it as it was.

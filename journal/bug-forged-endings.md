@@ -1,5 +1,7 @@
 # Whoever could write to etcd could end any VM
 
+An independent check of 411e67d reported it.
+
 Cases: `security:viewer_ends_a_vm`, `security:revoked_operator_ends_a_vm`, `security:host_turns_a_deletion_against_another_vm` and
 `security:third_host_ends_a_migrations_vms`.
 

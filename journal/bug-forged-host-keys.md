@@ -2,7 +2,7 @@
 
 We knew of it, as a part of the known issue of nested transactions, and found the single cases by reading.
 
-On etcd 3.4.23 a nested transaction can write any key, and we cannot prevent that: etcd applies it before any of our code sees it. So we went through every key that an agent reads as it starts, and every place where it exits.
+**How it showed, and the cause.** An agent believed whatever its own keys said, with the effects that the table gives. On etcd 3.4.23 a nested transaction can write any key, and we cannot prevent that: etcd applies it before any of our code sees it. So we went through every key that an agent reads as it starts, and every place where it exits.
 
 Part of this fix has been undone, because it [let a replaced machine take its name back](bug-replaced-machine-takes-its-name-back.md). The table says what holds now.
 

@@ -1,5 +1,7 @@
 # A migration's frames stayed for as long as the destination had no agent
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `memory:frames_stay_while_no_agent`. The copies ended 3 s after their agent, but one resident kept the whole arena alive.
 
 **The cause.** Only an agent counted the references to frames, so nobody else could free one.

@@ -1,5 +1,7 @@
 # An agent's death while it noted the leave parted a group
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `commit:agents_death_while_noting_the_leave_parts_the_group`. Some VMs ended up on each host.
 
 **The cause.** The destination puts the guests of a round in doubt one by one. Its next agent ended those that it had not reached, and committed the rest.

@@ -1,5 +1,7 @@
 # One header ended an agent
 
+An independent check of 411e67d reported it.
+
 Case: `security:one_header_kills_an_agent`.
 
 **How it showed.** A host, a viewer or a revoked operator began a call with the header `grpclb_client_stats`, and the agent aborted.

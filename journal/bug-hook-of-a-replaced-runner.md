@@ -1,5 +1,7 @@
 # A runner that had been replaced started its hook
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:thawed_runner_runs_its_hook_on_a_full_host`.
 
 **Cause.** Nothing was looked at between the record of `servicing` and the start of the hook.

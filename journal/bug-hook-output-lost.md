@@ -1,5 +1,7 @@
 # A hook that wrote to `/dev/stderr` lost its lines
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:failed_hooks_last_lines_are_lost`.
 
 **Cause.** Its output was a file, and the shell emptied that when it opened it again.

@@ -1,5 +1,7 @@
 # Deleting a dead host ended the only copies, or could not end a migration
 
+An independent check of 411e67d reported it.
+
 Cases: `commit:deleting_a_dead_source_ends_the_only_copies`, `fleet:dead_source_blocks_its_destination_for_ever`, `commit:empty_source_waits_for_ever`.
 
 **How it showed.** `host delete --force` of a source that died as it took its VMs back made the destination free its quarantined copies, which were the only ones.

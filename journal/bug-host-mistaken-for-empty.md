@@ -1,5 +1,7 @@
 # An agent that looked in the wrong place called its host empty
 
+An independent check of 411e67d reported it.
+
 **How it showed.** In `restarts:namesake_takes_a_host_that_is_cut_off_from_etcd` another machine took the name of a host that had lost etcd. In `guests:host_without_its_token_is_called_empty`
 both copies of the token were lost. Each time `drain` said that the host could be switched off while its VM served.
 

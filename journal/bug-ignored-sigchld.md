@@ -1,5 +1,7 @@
 # A runner crashed if its parent ignored SIGCHLD
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:runner_crashes_if_it_inherits_an_ignored_sigchld`.
 
 **Cause.** The kernel then reaps children by itself, and the wait for the hook broke an invariant.

@@ -1,5 +1,7 @@
 # `-yo json` printed text
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `caravan fleet roll -yo json` was accepted, and printed text.
 
 **The cause.** The command line looked for `-o json` by hand, and did not know that short flags can be joined.

@@ -1,5 +1,7 @@
 # Large messages held up a limited link
 
+An independent check of 411e67d reported it.
+
 Cases: `endings:large_templates_break_a_limited_link` and `endings:large_vms_never_pass_the_audit_on_a_limited_link`.
 
 **How it showed.** With `--bandwidth 1mbit` and VMs of 4 GiB, a sound link was lost again and again, or the VMs were lent and returned without ever passing the audit.

@@ -1,5 +1,7 @@
 # A source without etcd did not believe a destination that had given up
 
+An independent check found it.
+
 **How it showed.** The leave was lost in a cut, and the destination gave the migration up, as it does at once with `--resume-within 0`. When the link came back, the source
 kept its VMs stopped until it had etcd again. In seed 730034 of an independent check they were silent for 9 s longer than P4 allows.
 

@@ -1,5 +1,7 @@
 # A late write undid a later change of a rule
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:late_delete_erases_a_newer_rule`. A late `rule create` could likewise bring back a rule that had been deleted, and a late `vm label` a label that had been removed.
 
 **Cause.** The deletion had no condition. The other two were conditional on a key that had been erased since, which a condition cannot see.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent check read them beside the promises. None of the stricter judges has found a defect.
 
+**The cause and the fix.** Each judge had a wider limit or exemption than its promise. The table gives both, and the judges are their own tests.
+
 | judge | it allowed | it now asks |
 | --- | --- | --- |
 | A trial, in `faults/trial.py` | 5 s of silence of every VM. | 1 s of every resident that no fault stops, and after a single fault of every mover, until the destination has asked to commit or the source needs etcd and lacks it. |

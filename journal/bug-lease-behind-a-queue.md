@@ -1,5 +1,7 @@
 # A new link took an old queue for a long path
 
+An independent check of 411e67d reported it.
+
 Case: `endings:lease_grows_on_a_trickling_link`.
 
 **How it showed.** On a short path whose way back had fallen to 160 kbit/s, VMs were silent for longer than the 1 s of P4.

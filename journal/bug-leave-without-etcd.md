@@ -1,5 +1,7 @@
 # Leave was given to a destination that knew etcd to be away
 
+An independent check of 411e67d reported it.
+
 Case: `rest:leave_is_taken_while_etcd_is_known_to_be_away`.
 
 **How it showed.** A destination that had reported etcd down for many seconds took the leave. The link was then cut, and it kept the group's frames in doubt.

@@ -1,5 +1,7 @@
 # Lent VMs without leave waited for etcd
 
+An independent check of 411e67d reported it.
+
 Case: `commit:lent_vms_without_leave_wait_for_etcd`.
 
 **How it showed.** The source's agent was restarted during a loan, while etcd was down. No leave had been given, and still the VMs stayed stopped until etcd was back.

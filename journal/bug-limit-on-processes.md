@@ -1,5 +1,7 @@
 # An agent aborted at the limit on processes
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `restarts:agent_aborts_at_the_limit_on_processes`. A drain killed the agent at either end.
 
 **The cause.** A thread that could not be started threw an exception that nobody caught.

@@ -1,5 +1,7 @@
 # A peer that lived was taken for dead
 
+An independent check of 411e67d reported it.
+
 Cases: `clients:a_dial_that_half_succeeds_is_taken_for_the_sources_death` and `clients:a_link_that_is_replaced_is_taken_for_the_sources_death`.
 
 **How it showed.** A drain whose source had lost etcd aborted as its link came back, with the reason that the source showed no sign of life.

@@ -1,5 +1,7 @@
 # A loan with leave was not watched
 
+An independent check of 411e67d reported it.
+
 Case: `endings:loan_with_leave_is_not_watched`.
 
 **How it showed.** The destination had leave and no etcd, and the way back dropped checkpoints but not heartbeats. The VMs answered nobody until the link was given up, where P4 allows 1 s.

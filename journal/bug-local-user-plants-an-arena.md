@@ -1,5 +1,7 @@
 # A local user could give a root agent its arena
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `security:local_user_gives_an_agent_its_memory`. A set-user-ID program with a guest's command line was adopted, and what clients wrote went to the other user's file.
 
 **The cause.** The agent went by the owner of `/proc/PID`, which is not the user who started the process.

@@ -1,5 +1,7 @@
 # A VM that both hosts had lost was `unknown`
 
+We knew of it at 411e67d.
+
 **How it showed.** A destination lost two VMs before its word, and the source put its copies in quarantine. An operator discarded one, and that VM stayed `unknown` for as long as the other was in quarantine.
 
 **The cause.** A VM was not called `lost` while an open migration had it at risk, and the other VM kept the record open.

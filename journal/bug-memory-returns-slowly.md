@@ -1,5 +1,7 @@
 # Memory went back slowly from an arena that had been used
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `memory:memory_returns_slowly_from_a_used_arena`. After an abort it went back at some 300 MiB a second, where P5 says 1 GiB.
 
 **The cause.** An arriving group filled the gaps that earlier VMs had left, and each gap takes a system call to give back.

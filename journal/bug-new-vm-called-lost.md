@@ -1,5 +1,7 @@
 # A VM that was being made was called lost
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:new_vm_is_called_lost`. etcd's answer to the record of a new VM was late, and a listing meanwhile said `lost`.
 
 **The cause.** The record is in etcd a moment before the agent counts the guest as a VM, and until then the agent denied having it.

@@ -1,5 +1,7 @@
 # A VM whose agent died as it was made never ran
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `restarts:vm_whose_agent_died_as_it_was_made_never_runs`. The next agent called the VM `running`, and it answered nobody.
 
 **The cause.** A guest is marked resident, and only then told to enter service. An adopting agent did not repeat the second step.

@@ -1,5 +1,7 @@
 # Only a lent VM's first use of a page was checked
 
+An independent check of 411e67d reported it.
+
 **How it showed.** A bit flipped in a page that a lent VM had just read, and never wrote. The next checkpoint was applied, and only the one after
 it found the damage. By then a client had been given the damaged page (`rest:damage_that_is_found_has_reached_a_client`), or what the VM had
 worked out from it was in the source's copy (`rest:damage_that_is_found_has_reached_the_source`).

@@ -1,5 +1,7 @@
 # A process that had stood still said that etcd had not answered
 
+A test of our own found it.
+
 **How it showed.** `test_a_command_that_has_lost_its_turn_brings_no_vms_together` failed once on a busy machine. The command was stopped for 5 s with a request on its way.
 When it ran again it said that etcd had not answered, although etcd had, and so it left a half-made VM behind.
 

@@ -1,5 +1,7 @@
 # `vm pause` succeeded although the VM had not stopped
 
+We knew of it from the work that ended with 09f7980.
+
 **How it showed.** By reading. A process that was frozen in the middle of a step was called paused after 5 s, and could finish the step later.
 
 **Cause.** `set_paused` marked the VMs, waited, and ignored how the wait had ended.

@@ -1,5 +1,7 @@
 # A group that never grew was said to have outgrown its destination
 
+An independent check of 411e67d reported it.
+
 **How it showed.** In `memory:group_that_never_grows_outgrows`, a group was admitted to a host that had exactly its footprint free, never split a page, and aborted as outgrown.
 
 **The cause.** A page cannot reuse its own frame while a copy or a hash has that pinned, so it takes another. That happened when a page went stale, or came again, while its last bytes were still

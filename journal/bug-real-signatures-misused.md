@@ -25,4 +25,4 @@ A forger could get a signed abort from a source that had lost some of its VMs wh
 The signature now covers the VMs. The test is `test_nor_does_one_whose_record_leaves_the_lost_vm_out`.
 
 Both tests failed before these fixes. The greeting has one more field, which 411e67d neither sends nor reads. An independent check read these two fixes, tried a line end in the signed text, and found no way to end a VM.
-It did find that a record which is trimmed later leaves a copy in doubt, which is [open](open.md#defects).
+It did find that a record which is trimmed later leaves a copy in doubt, which [has been mended](bug-forged-migrations.md).

@@ -1,5 +1,7 @@
 # Redirections outlived their loans
 
+An independent check of 411e67d reported it.
+
 Cases: `clients:a_source_without_an_agent_names_an_address_that_is_gone`, `clients:a_cut_link_sends_clients_to_and_fro` and `clients:a_frozen_source_agent_sends_clients_to_and_fro`.
 
 **How it showed.** A source without an agent named the destination's address for ever, even once that could be another VM's. And when a loan lapsed, each host answered `MOVED` with the other's address, up to thousands of times.

@@ -1,5 +1,7 @@
 # A renewal undid a revocation
 
+An independent check of 411e67d reported it.
+
 Cases: `security:renewal_undoes_a_revocation` and `security:second_folder_undoes_a_revocation`.
 
 **How it showed.** A renewal that overlapped a revocation, or that ran in a copy of the authority's folder, gave a stolen key a certificate that was on no list.

@@ -1,5 +1,7 @@
 # A repeated checkpoint was applied unchecked
 
+An independent check of 411e67d reported it.
+
 **How it showed.** In `rest:repeated_checkpoint_carries_damage_home`, a VM with leave wrote to a damaged page, and the checkpoint was lost with
 its link. The one that made it good was applied, the migration was cancelled, and the source had the damage with no mismatch reported.
 

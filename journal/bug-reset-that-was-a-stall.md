@@ -7,3 +7,7 @@ A test of our own found it, by failing.
 **Cause.** The fault was in the tests' network. `Network.reset` adds a rule for each direction, and the second caught the reset that the first had made. So the caller was reset only if it sent a packet between the two.
 
 **Fix.** The second rule lets resets pass. With a connection that is idle while the rules are added, the next write timed out before, and is now reset. No test was changed, and nor was the system.
+
+**Test.** The test above is the one that shows it.
+
+**Cost.** None.

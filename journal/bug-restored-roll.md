@@ -1,5 +1,7 @@
 # A restored snapshot brought back a roll that had ended
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:restore_brings_back_a_finished_roll`. `fleet status` advised `fleet resume`, which ran hooks again.
 
 **Cause.** The guide's restore deleted the snapshot's migrations, but not its rolls.

@@ -40,7 +40,8 @@ The VM has never moved, or the other end of its migration has the twin of the co
 A copy that was stopped at rest needs no proof while etcd has one of the VM's earlier migrations to or from that host.
 
 **Test.** The case `backup` of `test_a_copy_is_not_revived_past_a_third_host_that_etcd_has_forgotten`.
-`test_a_revival_keeps_vms_apart` ended with a revival that nothing shows to be safe, so that now has `--force`. The test also checks that `--force` overrides no rule.
+`test_a_revival_keeps_vms_apart` ended with a revival that nothing shows to be safe, so that now has `--force`. The test also checks that neither `--force` nor `--ignore-rules` does the other's work.
+`test_it_takes_no_force_to_ignore_the_rules` has a revival that is safe, and that only a rule forbids.
 
 **Cost.** After a restore it takes `--force` to revive a copy whose destination had leave and has no copy now, or whose twin has been discarded. So it does for a copy that was stopped at rest, once its migrations have left the history.
 `VmList.Copy` has one more field, and so has what an agent keeps with a guest. An earlier agent leaves that as zeros, so a lent copy that it has put in quarantine takes `--force` too.

@@ -1,5 +1,7 @@
 # A revocation cut off nothing that was under way
 
+An independent check of 411e67d reported it.
+
 Cases: `security:vms_stay_with_a_revoked_destination`, `security:migration_from_a_revoked_host_cannot_be_cancelled` and `security:revoked_operator_goes_on_reading`.
 
 **How it showed.** A drain went on sending memory to a revoked host. A migration from a revoked host could not be cancelled, since the command refuses to talk to that host. A revoked operator finished a dump, and held its VM meanwhile.

@@ -1,5 +1,7 @@
 # A revocation was reported as in force when it was not
 
+An independent check of 411e67d reported it.
+
 Case: `security:revocation_is_reported_but_not_in_force`.
 
 **How it showed.** The operator who was being revoked erased the list from etcd and raised the count of revocations in each host's figures. `certs revoke` exited with 0, and she went on reading VMs.

@@ -1,5 +1,7 @@
 # A revoked operator stayed an administrator of etcd
 
+An independent check of 411e67d reported it.
+
 Case: `security:revoked_operator_stays_administrator_of_etcd`.
 
 **How it showed.** An operator's folder had been moved to her, and not copied. After `certs revoke` she could still write to etcd and add users. A revoked operator's runner also kept its roll from the others.

@@ -1,5 +1,7 @@
 # A roll went beyond its limits and its window
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:hooks_overlap_beyond_max_unavailable`, `fleet:drains_overlap_beyond_max_parallel` and `fleet:host_begins_outside_the_window`.
 
 **Cause.** A host stopped counting when its runner stopped seeing it: an interrupted hook may still run, and a drain goes on when its runner misses etcd. The window was looked at before a write that could be held up for any time.

@@ -1,5 +1,7 @@
 # A rule was checked, and acted on later
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:drain_moves_a_new_vm_before_its_label`, `fleet:drain_moves_a_vm_that_must_stay` and `fleet:stopped_command_brings_vms_together`.
 
 **Cause.** A migration read the rules before it waited for its turn, and had no turn at its source. A new VM was there before its labels. No command noticed that it had lost its turn.

@@ -1,5 +1,7 @@
 # A VM that ran on two hosts did so for good
 
+An independent check of 411e67d reported it.
+
 Cases: `commit:revived_vm_runs_on_two_hosts_for_good`, `commit:revival_ignores_the_other_hosts_word`, `security:third_host_makes_vms_run_twice`.
 
 **How it showed.** After `vm revive --force` past a destination that was only frozen, both copies served clients, and a VM that was then deleted came back.
@@ -55,6 +57,7 @@ We knew of this, as what the last fix had left open.
 So the duty to compare goes with the VM, and a host that calls late is sent after it. A claim that is not believed makes its hearer ask along the trail. Of two copies with the same epoch, the one whose host's name sorts first stops.
 
 **Tests.** `test_and_though_it_has_got_there` and `test_and_though_it_has_gone_further_and_the_hosts_between_are_off`.
+The last two rules have `test_a_claim_without_a_proof_makes_its_hearer_ask_along_the_trail` and `test_of_two_copies_in_one_epoch_that_of_the_first_name_stops`.
 
 **Cost.** The answer has one more field, which earlier agents neither send nor read. If a source is switched off for good before it has answered, each later host of its VMs goes on calling it, at last every five minutes.
 

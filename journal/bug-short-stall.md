@@ -1,5 +1,7 @@
 # A stall shorter than the lease broke requests
 
+An independent check of 411e67d reported it.
+
 Case: `clients:a_stall_shorter_than_the_lease_breaks_requests`.
 
 **How it showed.** An agent that stood still for 0.35 s ended every loan, and clients whose replies were held lost their connections.

@@ -1,5 +1,7 @@
 # Signals that were not meant for the VMs killed them
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `restarts:ctrl_c_on_the_agent_kills_its_vms`, `guests:closing_the_terminal_kills_every_vm` and `guests:ending_the_forwarder_kills_every_adopted_vm`.
 
 **The cause.** Guests are in their agent's process group, and took the terminal's signals. The forwarder took the death of its one process in that group, by any signal, for the death of the host.

@@ -43,7 +43,8 @@ An old destination got shorter leases from the source's early heartbeat, and clo
 The source lets a heartbeat go ahead of its copy only if the destination's `Accept` asks for that. The exception has been taken out of P4.
 With real processes the tester's case broke no request in 16 drains, nor in 4 to an old destination, nor in 3 at 4 Mbit/s there and 2 back. The longest silence was 1.08 s, and 1.11 s with the old destination.
 
-**Test.** `HeldReply.AndThoughThatTakesOverASecond`. It replaces `HeldReply.ButNotForOverASecond`, which demanded the broken request. That test's limit of 1 s lives on in the first test below.
+**Test.** `HeldReply.AndThoughThatTakesOverASecond`. It replaces a test that demanded the broken request. That test's limit of 1 s lives on in the first test below.
+`Sounding.*` shows that the heartbeat goes ahead, and that it does not for a destination of an earlier release.
 
 **Cost.** `Accept` has a new field, `sounds_path`, which earlier releases ignore. A client that lost its connection after 900 ms now waits for the queue, even if the link has been cut behind it.
 

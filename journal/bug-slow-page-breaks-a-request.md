@@ -1,5 +1,7 @@
 # A late page or receipt broke a request
 
+A test of our own found it.
+
 **How it showed.** Under the thread sanitizer, `test_writes_before_and_during_a_drain_are_all_there_after` failed now and then. A request lost its connection although neither host
 had stood still for a lease, and its VM had answered some 50 ms before. No acknowledged write was lost.
 

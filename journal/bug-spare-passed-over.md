@@ -1,5 +1,7 @@
 # A roll passed over a spare that fitted
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:roll_passes_over_a_spare_that_fits`. VMs moved twice.
 
 **Cause.** The plan counted every frame of a host's templates, whether or not a VM mapped it.

@@ -1,5 +1,7 @@
 # Frames for checkpoints starved a resident
 
+An independent check of 411e67d reported it.
+
 Case: `memory:staging_starves_a_resident`.
 
 **How it showed.** A VM that was not moving waited for a frame for as long as a paused migration was open, although its host was below its cap.

@@ -1,5 +1,7 @@
 # `stall_ms` was not what clients saw
 
+An independent check of 411e67d reported it.
+
 Cases: `endings:stall_counts_the_time_at_home_between_two_loans`, `endings:stall_is_longer_than_the_migration` and `endings:stall_counts_on_after_the_takeover`.
 
 **How it showed.** Of 2,991 draws from [the whole range](range.md), `stall_ms` was too high in 71 and too low in 46. It could count the time that a VM ran at home, exceed the whole migration, or go on after the destination had taken over.

@@ -1,5 +1,7 @@
 # A guest without a loan stood still until a stalled link was given up
 
+An independent check found it.
+
 **How it showed.** A source with no frames to spare hands its VMs over without a loan, so they stand still until the commit. If one bulk stream stalled, they
 stood until the link was given up after 3 s, where P4 allows 1 s. An independent check measured 2.78 s in seed 710023.
 

@@ -1,5 +1,7 @@
 # A starting agent obeyed a revoked operator
 
+An independent check of 411e67d reported it.
+
 Case: `security:starting_agent_obeys_a_revoked_operator`.
 
 **How it showed.** An operator who was revoked while an agent was down called it as soon as its port opened. The call dumped one VM and deleted another.

@@ -1,5 +1,7 @@
 # A stopped process was committed
 
+An independent check of 411e67d reported it.
+
 Cases: `commit:stopped_lent_vm_is_committed`, `endings:stopped_process_is_committed`, and `restarts:thousand_lent_vms_starve_their_leases`.
 
 **How it showed.** A lent VM whose process got `SIGSTOP` on the destination answered nobody. It passed the audit all the same, the drain exited with 0, and the good copy was freed.

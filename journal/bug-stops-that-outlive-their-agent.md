@@ -1,5 +1,7 @@
 # A brake and a dump's stop lasted for as long as the agent was away
 
+An independent check of 411e67d reported it.
+
 **How it showed.** In `endings:slowed_vm_stands_while_its_agent_is_frozen` and `restarts:adopted_vm_stays_slowed_when_its_agent_dies` a slowed VM took no step. In
 `restarts:stopped_agent_leaves_a_dumped_vm_stopped` a VM never ran again, and in `restarts:slow_dump_stops_a_vm_without_limit` it stood for as long as a slow reader took.
 

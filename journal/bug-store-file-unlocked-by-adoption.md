@@ -1,5 +1,7 @@
 # The store file of running VMs was wiped
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `restarts:store_file_of_running_vms_is_wiped` and `memory:second_agent_wipes_store_file`. After a restart, an agent of another name with the same `--store-file` truncated it.
 
 **The cause.** The file's lock belonged to the first agent's opening of it. An adopting agent opened it anew without a lock, so the lock went with the last of the first agent's guests.

@@ -1,5 +1,7 @@
 # A stranger's last word ran a group on two hosts
 
+An independent check of 411e67d reported it.
+
 Cases: `commit:flapping_link_runs_the_group_on_two_hosts`, `links:next_agents_abort_runs_the_group_on_two_hosts` and
 `links:strangers_abort_undoes_a_round_that_has_committed`.
 

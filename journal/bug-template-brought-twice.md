@@ -1,5 +1,7 @@
 # A template that came twice, or moved on early, was no longer shared
 
+An independent check of 411e67d reported it.
+
 **How it showed.** Two VMs of one template moved to one host at the same time (`memory:two_groups_at_once_lose_their_template`), or the host fetched
 the template while a VM was on its way (`memory:template_copied_during_a_drain_is_lost`). The VMs shared nothing afterwards, and not even when back
 on the template's own host. So did a VM that committed under `--commit each` and moved on before its group had ended

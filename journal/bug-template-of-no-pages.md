@@ -1,5 +1,7 @@
 # A template of no pages kept an agent from starting
 
+An independent check of 411e67d reported it.
+
 Case: `security:forged_template_keeps_every_agent_from_starting`.
 
 **How it showed.** A host recorded its template as having no pages. An operator copied it to another host, and every later agent of that host died as it started.

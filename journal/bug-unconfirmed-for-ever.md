@@ -1,5 +1,7 @@
 # A migration stayed `unconfirmed` for ever
 
+An independent check of 411e67d reported it.
+
 Cases: `commit:unconfirmed_for_ever_after_revivals`, `commit:unconfirmed_for_ever_after_deletion`, `commit:empty_source_waits_for_ever`.
 
 **How it showed.** The destination was gone for good, and the source's agent had restarted. An operator revived or deleted the VMs, but the record never closed, and a cancel did nothing.

@@ -1,5 +1,7 @@
 # Reports of a migration's end were untrue, or were taken back
 
+An independent check of 411e67d reported it.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `commit:committed_though_no_vm_moved` | A VM that was deleted before the destination's word counted as moved. | It does not, and the migration aborts. | `Words.AMigrationWhoseVmsAreAllDeletedBeforeAnyWordIsAborted` |
@@ -14,6 +16,9 @@
 `migration show` can take up to 15 s longer while a source lags behind etcd, or 3 s if that is in doubt, and an agent that denies a VM up to 250 ms, after which it answers without having noted it.
 `shared_frames_sent`, `shared_frames_resent`, `private_pages_sent`, `faults` and `fault_requests` stay in JSON when the other figures are unknown, as lower bounds.
 Three of them were left out at first, which broke the scripts of an independent check.
+The same check once saw a drain that had aborted after 36 s report 2.0 s, and had no case for it. A command whose source fell silent used to give the last time that it had heard, which would explain it.
+`seconds` is now among the unknown figures then (`ClientTest.LearnsTheOutcomeFromTheRegistryWhenTheSourceDies`).
+
 A VM in quarantine after a cancel is still among `committed_vms`, as the guide says.
 
 An independent check read the fixes, looking for a VM that is remembered as `lost` while a copy lives, and found none. Another ran its own trials, which showed the row on a stopped agent.

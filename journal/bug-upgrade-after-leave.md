@@ -1,5 +1,7 @@
 # An upgrade from f70948f in mid-commit ended or stopped the VMs
 
+An independent check of 411e67d reported it.
+
 Cases: `guests:upgraded_source_ends_the_only_copies`, `guests:upgrade_after_leave_leaves_the_vms_stopped`.
 
 **How it showed.** A source of f70948f gave leave, and its next agent was a newer one. If the source had lost its VMs, it proposed `abort`, which ended the only copies.

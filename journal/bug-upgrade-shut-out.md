@@ -1,5 +1,7 @@
 # An upgrade left a host without an agent
 
+An independent check of 411e67d reported it.
+
 Case: `guests:upgraded_agent_is_shut_out_of_etcd`.
 
 **How it showed.** An agent that was upgraded as the guide said waited for ever, because etcd did not let it read keys that were new. After an upgrade from e3a8a32 it refused the VMs.

@@ -1,5 +1,7 @@
 # `--expect-restart` took the agent's restart for the host's
 
+An independent check of 411e67d reported it.
+
 **How it showed.** `fleet:upgrade_is_taken_for_the_reboot`. The roll sent VMs to a host whose reboot had yet to begin.
 
 **Cause.** Any agent that was newer than the drain counted, and a hook that upgrades the package makes one.

@@ -1,5 +1,7 @@
 # A drain that waited for etcd slowed its VMs, and blamed the link
 
+An independent check of 411e67d reported it.
+
 Cases: `endings:slowed_to_a_halt_while_waiting_for_etcd`, `endings:link_is_blamed_for_the_destinations_etcd`, `endings:reason_quotes_figures_that_the_link_does_not_have` and `rest:destination_in_doubt_raises_no_alert`.
 
 | how it showed | cause | fix | test in `Hindered` |

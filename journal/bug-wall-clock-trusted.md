@@ -1,5 +1,7 @@
 # One host's wall clock erased events, and gave an address away
 
+An independent check of 411e67d reported it.
+
 ## Events
 
 **How it showed.** An agent whose clock was 40 days ahead erased every event of the fleet (`restarts:one_wrong_clock_erases_the_fleets_events`).

@@ -1,5 +1,7 @@
 # Drains that neither ended nor got on
 
+An independent check of 411e67d reported it.
+
 Case: `endings:offer_is_awaited_for_ever`, and the drain that went round in circles. The fixes come from 09f7980.
 
 **How it showed.** A destination whose workers hung, and whose heartbeats went on, held a drain up for ever. And with a full source, busy VMs and a way back of 100 kbit/s, a drain fell back again and again to nearly where it had begun.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each one that a test or a check found in code that had landed.
+Each one that a test or a check found in code that had landed. Three of the tests that are named here went in 8848664, and are marked as gone.
 
 ## A group that had already outgrown its destination was refused without a word about growth
 
@@ -234,7 +234,7 @@ Each one that a test or a check found in code that had landed.
 - **Symptom:** The source had lost its copy of one guest, and an operator reclaimed the others. When
   the destination's agent came back, it ended that guest too, though it owned it.
 - **Found:** By the simulator, in seed 656975 of a million;
-  `Loan.AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy`.
+  `Loan.AReclaimLeavesTheDestinationAGuestOfWhichTheSourceHasNoCopy` (gone).
 - **Cause:** A reclaim wrote an empty list of arrivals, which bars the destination from every guest.
 - **Fix:** It lists those of which the source has no copy.
 ## Restoring etcd from a snapshot would have ended running VMs
@@ -264,7 +264,7 @@ Each one that a test or a check found in code that had landed.
 ## A guest that was still exiting was confirmed as running
 
 - **Symptom:** It had been killed before the commit, yet the source freed its copy, against P4.
-- **Found:** By reading; `Commit.AGuestThatIsStillExitingIsNotConfirmed`. The simulator's kills were
+- **Found:** By reading; `Commit.AGuestThatIsStillExitingIsNotConfirmedAndTheGroupGoesBackWhole`. The simulator's kills were
   instant, and now take up to 200 ms.
 - **Cause:** The system reports an exit only once it has torn down the process's memory.
 - **Fix:** After the commit each guest must answer a roll call. The system answers for one that is
@@ -275,7 +275,7 @@ Each one that a test or a check found in code that had landed.
 - **Symptom:** It ran on the destination, which recorded it again within 30 s. If the commit came just
   before the deletion, the command said `Deleted` and had done nothing.
 - **Found:** By reading; `Commit.AGuestThatWasDeletedByForceOnTheWayDoesNotArrive` and
-  `ClientTest.ForceFollowsAVmThatMovesBeforeItIsStruck`. Seeds now delete by force too.
+  `ClientTest.ForceFollowsAVmThatMovesBeforeItsRecordIsRemoved`. Seeds now delete by force too.
 - **Cause:** The word of a deletion is left for the owner, who was the source. And a record is struck
   only as it was read.
 - **Fix:** As it confirms arrivals, the destination ends those that the commit did not give it. The
@@ -342,7 +342,7 @@ Each one that a test or a check found in code that had landed.
 
 - **Symptom:** If the commit had won, its log, page and metrics said `committed`, while the guests ran on
   the source, which said `aborted`.
-- **Found:** By reading; `GivingWay.ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn`.
+- **Found:** By reading; `GivingWay.ADestinationThatHandedBackDoesNotReportTheCommitAsItsOwn` (gone).
 - **Cause:** It took for its own status the one that it leaves in etcd in case the source is gone.
 - **Fix:** Its own stays `aborted`, with the reason.
 ## A link with large segments could crawl
@@ -359,7 +359,7 @@ Each one that a test or a check found in code that had landed.
   been cancelled too late, so only the source had heard from etcd that the commit had won.
 - **Found:** By the simulator, in seeds 10191943 and 10929625 of a million, once the oracle no longer
   excused a commit that the destination had not seen;
-  `GivingWay.ASourceThatAloneHasSeenTheCommitStillTakesItsGuestsBack`.
+  `GivingWay.ASourceThatAloneHasSeenTheCommitStillTakesItsGuestsBack` (gone).
 - **Cause:** Only a source in doubt answered the request to hand back.
 - **Fix:** So does one that still keeps every copy of the round.
 

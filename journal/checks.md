@@ -218,12 +218,12 @@ No acknowledged write was lost, no page was wrong, no VM ran twice, and none was
 
 | promise | trials | what it found | what became of it |
 | --- | ---: | --- | --- |
-| P8 | 8 | A process that dies on the destination while the list is on its way parts the group. | It is open. |
-| P4 | 2 | A VM whose process dies after the commit has won is silent for as long as either host lacks etcd. | It is open. |
-| P4 | 1 | With `--resume-within 0` and no etcd, a destination that never heard the leave aborted during a cut. The source dialled again, [did not believe its answer](bug-strangers-last-word.md), and kept its VMs stopped until etcd was back. | It is open. |
-| P4, 1 s | 1 | VMs of a full source, which have no loan, stood for 2.8 s while one connection was cut. | It is open. |
-| P9 | 1 | On a path that had grown by 500 ms, `stall_ms` said 2.65 s where clients saw 1.40 s. | It is open. |
-| P9 | 1 | After a cut of 3.8 s from etcd, a host was listed as ready, and then as unreachable for a moment. | It is open. |
+| P8 | 8 | A process that dies on the destination while the list is on its way parts the group. | [Mended later](bug-parted-at-the-list.md). |
+| P4 | 2 | A VM whose process dies after the commit has won is silent for as long as either host lacks etcd. | [Mended later](bug-dead-copy-waits-for-etcd.md). |
+| P4 | 1 | With `--resume-within 0` and no etcd, a destination that never heard the leave aborted during a cut. The source dialled again, [did not believe its answer](bug-strangers-last-word.md), and kept its VMs stopped until etcd was back. | [Mended later](bug-last-word-not-repeated.md). |
+| P4, 1 s | 1 | VMs of a full source, which have no loan, stood for 2.8 s while one connection was cut. | [Mended later](bug-standing-without-a-loan.md). |
+| P9 | 1 | On a path that had grown by 500 ms, `stall_ms` said 2.65 s where clients saw 1.40 s. | [Mended later](bug-stall-figure.md#it-joined-several-stops). |
+| P9 | 1 | After a cut of 3.8 s from etcd, a host was listed as ready, and then as unreachable for a moment. | [Mended later](bug-unreachable-after-a-cut.md). |
 | P9 | 1 | An agent that was stopped reported an abort that it had not recorded, so a list said `admitting` for 2 s more. | `846bd1a` mends it, and a replay was clean. |
 | P9 | 22 and 2 | At `e849332`, reports gave zeros for unknown figures, and took back final statuses. | `7e97e48` mends them, and neither came again. |
 | Fields of JSON | 19 | `7e97e48` left out counts that scripts read, which stopped the judge. Its other parts were run on those records one by one. | `739626a` mends it. |
@@ -238,7 +238,7 @@ Of the 145 reproductions of known bugs, 143 held at `a019162`, and 144 at `73962
 ## After the last fixes, at `3440605`
 
 Another independent check ran 41 trials on fresh seeds against the same list, with 311 migrations, 382 faults and 8.4 million requests. No write was lost, and no VM ran twice.
-In four trials a process that was killed while the list was on its way parted its group. In one, `stall_ms` said 7.24 s where clients saw 2.32 s. Both are [open](open.md#defects).
+In four trials a process that was killed while the list was on its way parted its group. In one, `stall_ms` said 7.24 s where clients saw 2.32 s. Both have been mended since ([the first](bug-parted-at-the-list.md), [the second](bug-stall-figure.md#it-joined-several-stops)).
 
 Of the 145 reproductions, 143 held, with etcd's members started through their guard. `endings:cut_at_the_commit_aborts` failed, and `endings:lease_grows_on_a_trickling_link` gave 1.13 s on a busy machine.
 By hand, the check also found that a forger can leave an only copy in doubt, by dropping it from its migration's record.
@@ -293,7 +293,7 @@ Some finds were the same bug, and some held several. No random trial under load 
 | A replaced machine took its name back, and a host was called empty while its VMs served. | Mended in `8eaf5d1` and `a58da39`. |
 | A write that its client had given up landed on that client's next one. | [Mended](bug-stale-write-lands-last.md). |
 | `template prune --force` deleted the last copy of a template in use, with no fault. | Mended in `aa21476`. |
-| A VM that served at home was put in quarantine, and called moved. | Mended in `9b6104f`, except for a paused VM. |
+| A VM that served at home was put in quarantine, and called moved. | Mended in `9b6104f`, and [later](bug-ahead-and-quarantined.md#if-the-vm-is-paused) for a paused VM. |
 
 What is not mended is in [open.md](open.md#defects). Every tester of a fix found something, so we do not think that the list is complete.
 Promises 47 to 52 and 54 were judged by scripted cases alone. Nothing ran at full size, and nothing ran under systemd.

@@ -9,6 +9,7 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **Somebody who can write to etcd can make a VM run on two hosts, while the two hosts that first had the copies have no agents.** They must show each end of a migration another outcome, and go on showing each host a record of its own. Both ends must hand their copies on before the two can talk,
    and die. No protocol can mend that without pinning every VM whose last host is switched off ([bug-second-copies.md](bug-second-copies.md#the-host-between-died-as-it-handed-its-copy-on)). The test is `test_and_though_both_copies_move_on_and_both_first_hosts_die`.
+   By reading, the same holds if a host loses its state folder and the forger spoils the addresses in etcd, since nothing then leads either host to the other.
 1. **On etcd 3.4.23 a viewer or a host can write any key, through a nested transaction.** So it can fill etcd, stop a roll, and forge a host's record. Only a later etcd mends that
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **After a restore of etcd, a new roll can begin a hook beside one of the old roll that has wiped the host's state folder and still runs.** Neither etcd nor the host knows of that hook then
@@ -60,16 +61,25 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 ### In earlier releases
 
-While an agent, a VM or a command line of dea13de or 411e67d is in the fleet, it keeps the defects that have been mended since. Most fixes to the commit need this release at both ends.
+While an agent, a VM or a command line of 3bd9e5b, dea13de or 411e67d is in the fleet, it keeps the defects that have been mended since. Most fixes to the commit need this release at both ends.
 Each `bug-*.md` says under its cost what an earlier release still does. These have no tests, because they lie in the earlier programs, and the remedy is to upgrade.
+
+## Seen once
+
+We do not know the cause of what follows, so it has no test. A test of one seed would pass or fail by chance after any change.
+
+- At ae5605b, range seed 860053 as a relay reports a stall of 1,280 ms where a client waited 1,542. It has 249 VMs that write more than their link of 1.2 Mbit/s carries, which is outside the target.
+  `simulate-drain --range --seed 860053 --draws 1` replays it.
 
 ## Seen before, and not since
 
 Seeds take other paths with every change. The seeds named here no longer fail, which does not show that their causes have gone. None showed a lost copy.
 
 - At b284c63, five seeds of a million failed. In 300020378 the judge took a true word for false. In 300781858 a guest without a loan stayed stopped for over 5 s on a source that had neither a link nor etcd, and that seemed to be rightly in doubt.
-  In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice.
+  In 300049344 and 300797002 a destination asked twice for one frame, one cause of which has been mended, and in 300454296 a source sent a share twice. An independent check traced all five, and found no bug of the system left among them.
 - Just before ebef43e, 400006223, 400042200, 400050164, 400091633, 400157796 and 400184118 reported too short a stall, which has been [timed anew](bug-stall-figure.md) since. In 400091605 a guest that was paused as its host froze was not as the operator was told.
+- At 411e67d, seeds 710013160 and 710003581 failed, and so did 740000212 with `--random-planner`. They pass at ae5605b, and we did not trace them.
+- The [work that was taken out](refused-work.md) saw a link given up with no fault, in seed 720090446 with `--random-planner`, and did not look into it.
 
 Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. We have mended [the likely cause](bug-agent-waited-for-a-stranger.md), but have not repeated the freeze.
 
@@ -97,7 +107,7 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 - Rules are kept by the command line alone. A call to an agent's API is not checked, nor is a migration that began before the rule or the label. The promise is of commands that start a move.
 - A window limits only when a host begins. A drain, a hook or a refill's retry may run past its end. That is what is promised, and to stop halfway would leave a host out of service.
 - Rolls that were stored by f70948f are under other keys, and are not read. Those of 411e67d are not signed, and can only be cancelled. End one before upgrading. The guide says so, and to trust them would let a host plant a hook.
-- `fleet roll` on a roll that has halted changes its options, but it takes `fleet resume` to go on. It exits with code 1 and says so, since a halt is for an operator to lift.
+- `fleet roll` on a roll that has halted changes its options, but it takes `fleet resume` to go on. It exits with code 1 and says so, since a halt is for an operator to lift. Until then its reason quotes the limit at which it halted.
 
 ### Templates, hosts and clients
 
@@ -118,6 +128,7 @@ These are how Caravan is, and could be better. Each line of the next four sectio
 - etcd's certificate cannot be revoked, and there is no way to change to a new authority without an outage of the commands. Neither is promised.
 - `ca.crl` must be copied to etcd's members by hand. The list and the folder `issued/` never shrink, and certificates that f70948f issued and that have since been replaced are in neither. [The guide](../docs/security.md#revocation) tells the operator to copy it.
 - etcd lets anybody renew a lease. So a thief with a client of their own can keep a roll's runner, or a host's turn for placing, looking alive. Deleting the key under `/caravan/roll/alive/` or `/caravan/placing/` frees it. That delays commands, and harms no VM.
+- A revoked person's `events --follow` keeps trying, since etcd's refusal looks like that of somebody who has not been admitted yet. It is shown nothing more.
 - A host whose certificate has expired needs its files copied by hand. An agent never takes a renewal that ends sooner than its certificate, so a ten-year one from f70948f is replaced only by issuing a new key. An expired certificate must prove nothing, and an older renewal must not be put back.
 - An agent that crashes loses the events that it had not yet got to etcd. A migration whose two agents both die has no event for its end, and nobody records that a host has become unreachable. [The guide](../docs/monitoring.md#who-did-what) says that an event can be missing, and the migration's record has its end.
 - Events expire only by the clocks of two hosts, so in a fleet of one host they never do ([bug-wall-clock-trusted.md](bug-wall-clock-trusted.md)). They are promised for at least 30 days.
@@ -159,6 +170,7 @@ These were measured before the fixes that followed 411e67d.
 - In 22 of [2,991 draws from the range](endings.md#the-whole-range) the default was over 2% slower than a fixed mode.
 - On links of a few Mbit/s, guests that write a hundred times what the link carries are slowed to a few per cent of their work for minutes. Lumenfield at 1/1024, on a link that falls to 5 Mbit/s, takes five times its floor.
 - Hundreds of guests whose clients write, on a way back that cannot carry four pages a second for each, wait at home for 30 s before they go, where a post-copy ends in 2 s (range seed 1033).
+- In the [work that was taken out](refused-work.md), `--mode postcopy --commit each` with many guests on a few Mbit/s took over ten times as long as the default (range seeds 713134, 717013 and 720020). We have not timed that again.
 - The planner is not much smaller than it was ([endings.md](endings.md)). `Lent::standing_until` serves for three different waits, and would read better as two fields.
 
 ## Gaps in the tests
@@ -173,6 +185,7 @@ These were measured before the fixes that followed 411e67d.
 - No test guards the wake-up of 3262115. Without it, neither `simulate-drain` nor `caravan bench`, whose clients keep pages going stale, is any slower.
 - The dashboard's queries are run against Prometheus, but no test loads it into Grafana, which Debian 12 does not have.
 - A trial holds an agent at its fault point while it strikes. If that takes longer than a lease, the drain is rightly aborted, and the trial fails with "nothing stood in its way".
-  A strike is now [much quicker](bug-tests-race-the-machine.md), but the race is still there.
+  A strike is now [much quicker](bug-tests-race-the-machine.md), but the race is still there. So is that of `test_a_drain_outlives_one_cut_or_reset_after_another` with its own drain, though its margin is wider.
+- No test sits out the 30 s after which a command gives up on a silent source ([bug-drain-hangs.md](bug-drain-hangs.md)), and the drain that [went round in circles](bug-watchdog.md) has not been run again with real processes.
 - Since f70948f, `UniformOnALongLink` must keep 95% of the work, where it had to keep 97%, and take 1.30 times its floor, where it could take 1.49. That is the goal that was set for it.
 - The planted bugs `confirmed-unanswered` and `confirmation-not-repeated` went with the pings and the confirmation that they were in. The nearest ones now are `stale-word` and `word-only-on-the-link`.

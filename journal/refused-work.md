@@ -6,4 +6,4 @@ QEMU guests and the changes for speed stay out. They were new, a guest was lost 
 
 Its fixes to bugs that 411e67d has were carried over one by one, with their tests. They concern [redirections](bug-redirects.md), [`stall_ms`](bug-stall-figure.md), [dialling](bug-dialling.md),
 [aborted rounds](bug-aborted-rounds.md), [drains that got nowhere](bug-watchdog.md), [a new link behind an old queue](bug-lease-behind-a-queue.md), [reports](bug-untrue-endings.md),
-[events](bug-events-untrue.md), certificates and templates. The bugs that it found and did not mend are in [open.md](open.md).
+[events](bug-events-untrue.md), certificates and templates. The bugs that it found and did not mend have been mended since, or are in [open.md](open.md).

@@ -10,7 +10,7 @@ The same happened with no misstep, if the snapshot showed the new host as delete
 So it refuses, and with `--force` it removes their records and leaves tombstones, as a forced `vm delete` does.
 
 **Tests.** `test_the_host_that_it_has_moved_to_is_deleted_only_by_force_and_with_it` and `test_a_deletion_of_that_host_before_the_move_does_not_make_it_lost`.
-The first replaces `test_but_it_is_if_that_host_is_deleted`, which required the wrong answer.
+The first replaces a test that required the wrong answer.
 
 **Cost.** `host delete` takes as long as a `vm list` more, which is some seconds if another host does not answer. A VM that moved to a host which was deleted unawares is `unknown` until `vm delete --force` removes it.
 The command cannot know of a VM that was made since the snapshot, or whose earlier hosts have yet to rejoin, so the guide says to restart the agents first.

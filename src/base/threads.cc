@@ -15,6 +15,8 @@ namespace {
 
 using Body = std::function<void()>;
 
+constexpr auto kRetryInterval = 50ms;
+
 bool try_thread(Body body) {
   try {
     std::thread(std::move(body)).detach();
@@ -40,8 +42,18 @@ class Spares {
     if (!any_) return false;
     const MutexLock lock(mutex_);
     waiting_.push_back(body);
-    changed_.notify_one();
+    changed_.notify_all();
     return true;
+  }
+
+  // Those that hold the spares may be waiting for what is queued behind them.
+  [[noreturn]] void relieve() {
+    ::pthread_setname_np(::pthread_self(), "relief");
+    for (;; std::this_thread::sleep_for(kRetryInterval)) {
+      MutexLock lock(mutex_);
+      changed_.wait(lock, [&]() REQUIRES(mutex_) { return !waiting_.empty(); });
+      while (!waiting_.empty() && try_thread(waiting_.front())) waiting_.pop_front();
+    }
   }
 
  private:
@@ -69,6 +81,7 @@ class Spares {
 }  // namespace
 
 void keep_spare_threads(int count) {
+  try_thread([] { Spares::get().relieve(); });
   for (int i = 0; i < count; ++i) Spares::get().add_one();
 }
 
@@ -77,7 +90,8 @@ void start_thread(Body body) {
   const Body once = [held = std::make_shared<Body>(std::move(body))] {
     std::exchange(*held, nullptr)();
   };
-  while (!try_thread(once) && !Spares::get().take(once)) std::this_thread::sleep_for(50ms);
+  while (!try_thread(once) && !Spares::get().take(once))
+    std::this_thread::sleep_for(kRetryInterval);
 }
 
 struct Task::State {

@@ -2,8 +2,9 @@
 
 // Threads that can be had even at the system's limit on processes. All of it is thread-safe.
 //
-// Work that can get no thread of its own goes to a spare one, and waits its turn if all of those
-// are busy. So a host at its limit can start no VM, but can still say so, and can be drained.
+// Work that can get no thread of its own goes to a spare one. If all of those are busy, it waits
+// until one is free or the system has threads again. So a host at its limit can start no VM, but
+// can still say so, and can be drained.
 
 #include <functional>
 #include <memory>

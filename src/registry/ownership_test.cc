@@ -354,6 +354,14 @@ TEST_P(OwnershipTest, ListsTheNewestMigrationsOfAHostOrOfAll) {
   EXPECT_THAT(listed({.limit = 1, .all_open = true}), ElementsAre("old", "new"));
 }
 
+TEST_P(OwnershipTest, AnAdditionThatIsRepeatedDoesNotUndoADeletion) {
+  const std::vector<records::Vm> vms = group_on(a_, 1, "late");
+  must(registry_.add_vms(a_, vms));
+  must(registry_.tombstone_vms(vms));
+  EXPECT_THAT(registry_.add_vms(a_, vms), FailsWith(Code::kAborted, "deleted"));
+  EXPECT_THAT(registry_.vm("late0"), FailsWith(Code::kNotFound, "late0"));
+}
+
 TEST_P(OwnershipTest, AMigrationIsNotOpenedForAVmThatIsDeletedJustBefore) {
   const std::vector<records::Vm> vms = group_on(a_, 2, "late");
   must(registry_.add_vms(a_, vms));

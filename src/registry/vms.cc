@@ -44,6 +44,9 @@ Result<Transaction> plan_addition(const Snapshot& snapshot, std::span<const reco
   std::vector<Transaction> parts;
   for (const records::Vm& vm : vms) {
     const std::string key = keys::vm(vm.name());
+    // An earlier run of this write has made its record.
+    if (snapshot.has(keys::tombstone(vm.host(), std::to_string(vm.uid()))))
+      return error(Code::kAborted, "VM {} was deleted while it was being created", vm.name());
     if (!snapshot.has(key)) {
       free_keys.push_back(KeyRange::only(key));
       parts.push_back({.writes = writes_for(vm)});
@@ -235,7 +238,9 @@ Status remove_in_groups(Store& store, std::span<const records::Vm> vms, Signatur
 
 Status Registry::add_vms(const Incarnation& self, std::span<const records::Vm> vms) {
   RETURN_IF_ERROR(check_group(self.host, vms));
-  return add_as(*store_, self, own_keys(vms),
+  std::vector<KeyRange> ranges = own_keys(vms);
+  ranges.push_back(KeyRange::under(keys::tombstone(self.host)));
+  return add_as(*store_, self, ranges,
                 [&](const Snapshot& snapshot) { return plan_addition(snapshot, vms); });
 }
 

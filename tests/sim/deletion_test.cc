@@ -56,5 +56,23 @@ TEST_F(Deletion, DoesNotTakeAVmThatHasJustLeftForLost) {
   EXPECT_TRUE(live_on(destination, vms, 1s));
 }
 
+TEST_F(Deletion, NorOneWhoseCreationWaitsForEtcdsReply) {
+  api::VmOrder order;
+  order.add_names("set0-0");
+  std::optional<Status> outcome;
+  bool begun = false;
+  world.etcd.on_step = [&](const std::string&) {
+    if (!world.etcd.truth().vm(order.names(0)).ok() || std::exchange(begun, true)) return;
+    world.scheduler.spawn([&] {
+      outcome = source.call([&](Agent& agent) { return delete_vms(agent.host(), order); });
+    });
+    CHECK(world.await([&] { return outcome.has_value(); }, 2s));
+  };
+  const Names vms = make_guests(1);
+  world.etcd.on_step = [](const std::string&) {};
+  EXPECT_THAT(outcome.value_or(ok()), FailsWith(Code::kFailedPrecondition, "being created"));
+  EXPECT_TRUE(write(vms[0], 0));
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -172,7 +172,7 @@ class VmBatch {
       added = host_.check_open();
       if (!added.ok()) return;
       added = host_.registry.add_vms(host_.self, records);
-      if (added.code() != Code::kUnavailable) return;
+      if (added.code() != Code::kUnavailable && added.code() != Code::kAborted) return;
       if (const Status taken = take_back_records(host_, records); !taken.ok()) {
         added = error(Code::kUnavailable,
                       "{}; no VM was made, but if one is listed as lost later, delete it ({})",

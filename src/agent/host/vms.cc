@@ -87,6 +87,12 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
   for (const std::string& name : std::set(order.names().begin(), order.names().end())) {
     const auto recorded = std::ranges::find(owned, name, &records::Vm::name);
     const Result<std::shared_ptr<Vm>> alive = host.owned(name);
+    if (const auto vm = host.hypervisor.find(name);
+        vm && vm->metadata().standing == Standing::kCreating &&
+        is_meant(order, name, raw(vm->metadata().id))) {
+      return error(Code::kFailedPrecondition, "VM {} is being created; try again when that is over",
+                   name);
+    }
     // One that is lost has only its record left.
     if (!alive.ok() && recorded == owned.end()) {
       if (order.if_present()) continue;

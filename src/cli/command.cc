@@ -5,10 +5,13 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <grpc/support/log.h>
+#include <grpcpp/create_channel.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <system_error>
+#include <thread>
 
 #include "cli/vocabulary.h"
 #include "control/client/unsettled.h"
@@ -17,6 +20,23 @@ namespace caravan {
 namespace {
 
 constexpr const char* kExamples = "Examples:";
+
+// gRPC starts its threads with its first channel, and does not notice if it cannot. Its deadlines
+// may then never pass, and the end of its last channel waits for ever for threads that never were.
+// So one channel is never used and never ends, and there must be room for a thread after it.
+Status start_grpc() {
+  [[gnu::used]] static const auto* const idle =
+      new auto(grpc::CreateChannel("ipv4:127.0.0.1:1", grpc::InsecureChannelCredentials()));
+  try {
+    std::thread([] {}).join();
+    return ok();
+  } catch (const std::system_error& failure) {
+    return error(Code::kFailedPrecondition,
+                 "cannot start a thread ({}): end some processes, or raise the limit on them, "
+                 "which `ulimit -u` shows",
+                 failure.what());
+  }
+}
 
 // Looked for by hand, for an error in parsing, which may come before the parser has seen it.
 bool asks_for_json(int argc, const char* const* argv) {
@@ -233,6 +253,7 @@ Result<Client> connect_with(const Settings& settings) {
   // So its log is off. Set GRPC_VERBOSITY to see it when you debug a connection; the gain was not
   // measured. No journal entry discusses it.
   if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  RETURN_IF_ERROR(start_grpc());
   ASSIGN_OR_RETURN(Client client, Client::connect(settings));
   if (client.security()) std::ranges::for_each(client.security()->warnings(), warn);
   return client;

@@ -3,9 +3,12 @@
 import os
 import resource
 import signal
+import subprocess
 
 import pytest
 from harness import GuestClient, Writers, apply_herd, output_of, wait_until
+from harness.cli import FAILED
+from harness.daemon import PATIENCE_S
 
 # The limit does not bind root. This user may still read and write the test's files.
 AS_USER = (
@@ -24,6 +27,17 @@ def limit(cluster):
     return lambda name: output_of(
         *AS_USER, "prlimit", f"--pid={cluster.hosts[name].pid}", "--nproc=1:"
     )
+
+
+def test_a_command_at_the_limit_says_so(cluster):
+    done = subprocess.run(
+        [*AS_USER, "prlimit", "--nproc=1", *cluster.cli.command("host", "list")],
+        env=cluster.cli.environment,
+        capture_output=True,
+        text=True,
+        timeout=PATIENCE_S,
+    )
+    assert done.returncode == FAILED and "cannot start a thread" in done.stderr
 
 
 # gRPC turns a call away if it has no thread for it, so these ask until they have an answer.

@@ -10,3 +10,8 @@ etcd's list alone would not do, since a revoked operator who erased it could the
 **The test.** `test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll`.
 
 **What it cost.** The authority's folder has one more file for that time. If etcd gets the list but the command fails before it has signed, the roll can still only be cancelled, since the revoked operator may have written it since.
+
+## With `etcd secure` in between
+
+An independent tester of the operator's tools ran `etcd secure` between the two runs, and the roll was again left untrusted, with no warning. That command publishes the folder's list too, so it removed `published.crl`, but it signed no roll.
+It now signs them as the second run would have, if it finds that file. The same test fails without that. It costs nothing otherwise.

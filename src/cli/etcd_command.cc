@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "control/client/certificates.h"
+#include "control/fleet/launch.h"
 #include "registry/permissions.h"
 
 namespace caravan {
@@ -9,12 +10,24 @@ namespace {
 
 using Role = Principal::Role;
 
+// This may put in force a revocation that could not reach etcd, and then owes the rolls what that
+// did.
+Result<Revocations> publish(const Client& client, const Settings& settings,
+                            const std::filesystem::path& folder) {
+  if (!has_unpublished(folder)) return publish_revocations(client, settings.etcd_urls, folder);
+  ASSIGN_OR_RETURN(const Revocations before, revocations_in_force(client, folder));
+  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, settings.etcd_urls, folder));
+  if (!countersign_rolls(client, before).ok())
+    warn("a roll that a revoked operator was the last to write can now only be cancelled");
+  return list;
+}
+
 Result<std::set<EtcdUser>> users_for(const Client& client, const Settings& settings,
                                      const std::filesystem::path& folder) {
   std::set<EtcdUser> users;
   if (settings.insecure) return users;
   // The folder may not know of all that has been revoked, and etcd may have lost its list.
-  ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, settings.etcd_urls, folder));
+  ASSIGN_OR_RETURN(const Revocations list, publish(client, settings, folder));
   std::set<Principal> known;
   ASSIGN_OR_RETURN(const std::vector<Issued> certificates, certificates_in(folder));
   for (const Issued& issued : certificates) {

@@ -93,12 +93,15 @@ def test_a_name_that_is_issued_again_gives_nothing_to_the_revoked_certificate(cl
     assert not put(cluster, key, b"x", identity=stem)
 
 
-def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster):
+@pytest.mark.parametrize("secured_between", [False, True])
+def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster, secured_between):
     add_host(cluster, "a")
     ada = ("--certs", issue(cluster, "operator", "ada"))
     cluster.cli("fleet", "roll", "--exec", "false", *ada, expect=FAILED)
     revoke = ("certs", "revoke", cluster.certs, "--operator", "ada")
     cluster.cli(*revoke, "--etcd", f"https://{free_address()}", expect=FAILED)
+    if secured_between:
+        cluster.cli("etcd", "secure")
     cluster.cli(*revoke)
     cluster.cli("fleet", "accept", "a")
 

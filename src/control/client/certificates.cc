@@ -117,9 +117,13 @@ Status publish_renewals(const Client& client, const std::filesystem::path& direc
   return ok();
 }
 
-Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier) {
+bool has_unpublished(const std::filesystem::path& directory) {
   std::error_code unknown;
-  if (std::filesystem::exists(directory / kLastPublished, unknown)) return ok();
+  return std::filesystem::exists(directory / kLastPublished, unknown);
+}
+
+Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier) {
+  if (has_unpublished(directory)) return ok();
   return replace_file(directory / kLastPublished, earlier.pem, 0644);
 }
 

@@ -33,6 +33,7 @@ Status publish_renewals(const Client& client, const std::filesystem::path& direc
 
 // For when the folder's list has grown from `earlier`, and etcd could not be told.
 Status note_unpublished(const std::filesystem::path& directory, const Revocations& earlier);
+bool has_unpublished(const std::filesystem::path& directory);
 // All that the client knows of, but for those that are noted as unpublished and are not in etcd.
 Result<Revocations> revocations_in_force(const Client& client,
                                          const std::filesystem::path& directory);

@@ -407,6 +407,26 @@ def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path, route)
     assert cluster.placement() == {(route[-1], "running")}
 
 
+def test_nor_is_it_if_its_old_host_failed_before_it_heard_of_the_commit(cluster, tmp_path):
+    a = cluster.add_host("a")
+    b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    create(cluster, "vm", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    (b.directory / "confirmed").touch()
+    cluster.begin("drain", "a", "--to", "b", "--mode", "postcopy")
+    wait_until(lambda: process_state(b.pid) == "T", "b to take the VM over")
+    trails = a.state_dir / "a.trails"
+    wait_until(lambda: trails.exists() and "open" in trails.read_text(), "a to note its offer")
+    a.kill()
+    b.thaw()
+    wait_until(lambda: cluster.placement() == {("b", "running")}, "the VM to run on b")
+    restore(cluster, backup)
+    a.start()
+    assert cluster.vms()["vm"]["state"] == "unknown"
+    b.start()
+    assert cluster.placement() == {("b", "running")}
+
+
 def test_nor_is_it_once_its_old_host_is_away_again(cluster, tmp_path):
     forget_moves(cluster, tmp_path, "b")
     cluster.vms()

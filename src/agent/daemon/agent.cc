@@ -15,6 +15,7 @@
 #include "agent/daemon/rivals.h"
 #include "agent/daemon/token.h"
 #include "agent/daemon/uptime.h"
+#include "agent/host/losses.h"
 #include "agent/host/reconciler.h"
 #include "agent/host/settlement.h"
 #include "agent/host/trails.h"
@@ -300,6 +301,7 @@ bool every_vm_has_a_process(Host& host) {
   };
   catch_up([&] { return notices.look(); });  // First, so that nobody who is revoked is obeyed.
   catch_up([&] { return migrations.recover(); });
+  catch_up([&] { return note_forgotten_departures(host); });
   catch_up([&] { return take_back_noted_records(host); });
   catch_up([&] { return reconciler.note_inheritance(); });
   catch_up([&] {

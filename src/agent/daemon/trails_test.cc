@@ -38,6 +38,24 @@ class TrailsTest : public testing::Test {
   const records::Vm& vm_ = departure_.vms(0);
 };
 
+TEST_F(TrailsTest, ADepartureIsUnendedUntilItsOwnMigrationEnds) {
+  records::Migration first = departure_;
+  first.mutable_status()->set_id("m-1");
+  records::Migration second = move_of("x", "b", "d", 2);
+  second.mutable_status()->set_id("m-2");
+  Trails trails(file_);
+  trails.note_departure(first);
+  trails.note_departure(second);
+  trails.note_end(first);
+  trails.flush(1min);
+  const std::vector<records::Migration> unended = Trails(file_).unended();
+  ASSERT_EQ(unended.size(), 1);
+  EXPECT_EQ(unended[0].status().destination(), "d");
+  trails.note_end(unended[0]);
+  trails.flush(1min);
+  EXPECT_THAT(Trails(file_).unended(), IsEmpty());
+}
+
 TEST_F(TrailsTest, AHostThatMayYetGetTheVmHasNotAnsweredForIt) {
   Trails trails(file_);
   trails.note_arrival(arrival_);

@@ -1,6 +1,7 @@
 #include "agent/host/losses.h"
 
 #include <algorithm>
+#include <map>
 
 #include "agent/host/trails.h"
 
@@ -39,6 +40,30 @@ Status record_losses(Host& host) {
 }
 
 }  // namespace
+
+Status note_forgotten_departures(Host& host) {
+  std::map<std::string, Status> reads;
+  for (const records::Migration& move : host.trails->unended()) {
+    const std::string& id = move.status().id();
+    const records::Vm& offered = move.vms(0);
+    if (!reads.contains(id)) reads[id] = host.registry.migration(id).status();
+    if (absl::IsUnavailable(reads[id])) return reads[id];
+    if (absl::IsNotFound(reads[id])) {
+      const Locked locked(host.lock);
+      const std::shared_ptr<Vm> vm = host.hypervisor.find(offered.name());
+      if (vm && !vm->runnable()) continue;  // A later agent may find this copy gone.
+      const auto is_known = [&](const api::VmList::Departure& left) {
+        return left.uid() == offered.uid() && left.epoch() >= offered.epoch();
+      };
+      api::Migration presumed;
+      if (!vm && std::ranges::none_of(host.trails->departures(offered.name()), is_known))
+        presumed.add_committed_vms(offered.name());
+      host.trails->note_commit(move, presumed);
+    }
+    host.trails->note_end(move);
+  }
+  return ok();
+}
 
 void LossReporter::report(Host& host) {
   if (busy_->exchange(true)) return;

@@ -18,4 +18,9 @@ class LossReporter {
   const std::shared_ptr<std::atomic<bool>> busy_ = std::make_shared<std::atomic<bool>>(false);
 };
 
+// For an agent that starts. If its predecessor was sending a VM away that is no longer here, and
+// etcd has forgotten that migration, only the destination can say whether the VM is lost. So it
+// counts as having left.
+Status note_forgotten_departures(Host& host);
+
 }  // namespace caravan

@@ -372,6 +372,7 @@ void Outbound::publish() {
   status_.set_state(state);
   if (host_.trails != nullptr && status_.committed_vms_size() != noted)
     host_.trails->note_commit(record_, status_);
+  if (host_.trails != nullptr && is_final(state)) host_.trails->note_end(record_);
   if (const std::optional<Carrier::Traffic> traffic = driver_.traffic()) {
     status_.set_wire_bytes(traffic->sent);
     status_.set_reverse_wire_bytes(traffic->received);

@@ -20,6 +20,8 @@ constexpr const char* kAnswered = "answered";
 constexpr const char* kOpen = "open";
 constexpr const char* kLeft = "left";
 constexpr const char* kDeleted = "deleted";
+constexpr const char* kEnded = "ended";
+constexpr const char* kOffered = "offered";  // The migration follows, and then a full stop.
 
 constexpr size_t kMostUnwrittenBytes = 4 << 20;
 
@@ -41,17 +43,58 @@ Trails::Trails(std::filesystem::path file, size_t most) : file_(std::move(file))
     Key key;
     uint64_t epoch = 0;
     std::string state;
-    if (!(std::istringstream(line) >> key.name >> key.uid >> key.host >> epoch >> state) ||
+    std::istringstream words(line);
+    if (!(words >> key.name >> key.uid >> key.host >> epoch >> state) ||
         !check_name("host", key.host).ok())
       continue;
     if (state == kAnswered || state == kOpen) set(key, epoch, state == kAnswered);
     if (state == kLeft) set_left(key, epoch);
     if (state == kDeleted) set_deleted(key);
+    if (state == kEnded) offers_.erase({key.name, key.uid});
+    if (std::string id, stop; state == kOffered && words >> id >> stop)
+      set_offer(key.name, key.uid, {key.host, epoch, id});
   }
 }
 
 void Trails::note_departure(const records::Migration& move) {
-  note(move.status().destination(), move, 1);
+  const api::Migration& status = move.status();
+  MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : move.vms()) {
+    if (check_name("VM", vm.name()).ok())
+      lines += set_offer(vm.name(), vm.uid(), {status.destination(), vm.epoch(), status.id()});
+  }
+  append(lines);
+  lock.unlock();
+  note(status.destination(), move, 1);
+}
+
+void Trails::note_end(const records::Migration& move) {
+  const MutexLock lock(mutex_);
+  std::string lines;
+  for (const records::Vm& vm : move.vms()) {
+    const auto found = offers_.find({vm.name(), vm.uid()});
+    if (found == offers_.end() || found->second.migration != move.status().id()) continue;
+    lines += line_of(Key{vm.name(), vm.uid(), found->second.host}, found->second.epoch, kEnded);
+    offers_.erase(found);
+    ++changes_;
+  }
+  append(lines);
+}
+
+std::vector<records::Migration> Trails::unended() const {
+  const MutexLock lock(mutex_);
+  std::vector<records::Migration> moves;
+  for (const auto& [key, offer] : offers_) {
+    records::Migration& move = moves.emplace_back();
+    move.mutable_status()->set_id(offer.migration);
+    move.mutable_status()->set_destination(offer.host);
+    records::Vm& vm = *move.add_vms();
+    vm.set_name(key.first);
+    vm.set_uid(key.second);
+    vm.set_epoch(offer.epoch);
+  }
+  return moves;
 }
 
 void Trails::note_arrival(const records::Migration& move) { note(move.status().source(), move, 0); }
@@ -267,6 +310,13 @@ std::string Trails::set_deleted(const Key& key) {
   return line_of(key, 0, kDeleted);
 }
 
+std::string Trails::set_offer(const std::string& name, uint64_t uid, const Offer& offer) {
+  offers_[{name, uid}] = offer;
+  ++changes_;
+  return fmt::format("{} {} {} {} {} {} .\n", name, uid, offer.host, offer.epoch, kOffered,
+                     offer.migration);
+}
+
 void Trails::append(const std::string& lines) {
   if (lines.empty()) return;
   if (unwritten_.size() < kMostUnwrittenBytes) {
@@ -318,6 +368,7 @@ std::string Trails::compact() {
       deleted_.erase(key);
     }
   }
+  for (const auto& [vm, offer] : offers_) text += set_offer(vm.first, vm.second, offer);
   compacted_ = changes_;
   return text;
 }

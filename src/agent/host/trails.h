@@ -37,6 +37,8 @@ class Trails {
   void note_commit(const records::Migration& move, const api::Migration& status);
   // These VMs have been deleted here, whatever a restored etcd may say.
   void note_deletions(const std::vector<records::Vm>& vms);
+  // This host knows what has become of the VMs that it offered in `move`.
+  void note_end(const records::Migration& move);
   void flush(Duration patience = BackgroundWriter::kPatience) { writer_.flush(patience); }
 
   // Of every VM that has had the name.
@@ -46,6 +48,8 @@ class Trails {
   // The uids of those that have a trail here, and of those that were deleted here.
   std::set<uint64_t> remembered(const std::string& name) const;
   std::set<uint64_t> deleted(const std::string& name) const;
+  // The departures whose end has not been noted, each as a migration of one VM.
+  std::vector<records::Migration> unended() const;
   std::set<std::string> hosts() const;  // On the trail of any VM.
 
   // The rest is for hosts that compare their VMs (agent/daemon/rivals.h).
@@ -82,11 +86,18 @@ class Trails {
     auto operator<=>(const Key&) const = default;
   };
 
+  struct Offer {
+    std::string host;
+    uint64_t epoch = 0;
+    std::string migration;
+  };
+
   void note(const std::string& host, const records::Migration& move, uint64_t moves);
-  // These three return their line of the file.
+  // These four return their line of the file.
   std::string set_deleted(const Key& key) REQUIRES(mutex_);
   std::string set(const Key& key, uint64_t epoch, bool answered) REQUIRES(mutex_);
   std::string set_left(const Key& key, uint64_t epoch) REQUIRES(mutex_);
+  std::string set_offer(const std::string& name, uint64_t uid, const Offer& offer) REQUIRES(mutex_);
   void append(const std::string& lines) REQUIRES(mutex_);
   void write_appended();
   std::string compact() REQUIRES(mutex_);
@@ -98,6 +109,7 @@ class Trails {
   mutable Mutex mutex_;
   std::map<Key, Entry> entries_ GUARDED_BY(mutex_);
   std::map<Key, uint64_t> deleted_ GUARDED_BY(mutex_);  // With their serials.
+  std::map<std::pair<std::string, uint64_t>, Offer> offers_ GUARDED_BY(mutex_);  // By name and uid.
   std::set<std::string> due_ GUARDED_BY(mutex_);
   uint64_t changes_ GUARDED_BY(mutex_) = 0;
   uint64_t compacted_ GUARDED_BY(mutex_) = 0;  // The changes at the last compaction.

@@ -95,6 +95,7 @@ LeaseId lease_in(const Snapshot& snapshot, const std::string& host) {
 Status set_cordon(Store& store, const std::string& host, const std::optional<std::string>& by,
                   const std::string& reason = "") {
   const std::string key = keys::cordoned(host);
+  bool was_cordoned = false;
   return until_applied([&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const Snapshot before, store.read({KeyRange::under(keys::host(host))}));
     RETURN_IF_ERROR(host_in(before, host).status());
@@ -109,6 +110,11 @@ Status set_cordon(Store& store, const std::string& host, const std::optional<std
       return error(Code::kFailedPrecondition, "a roll has {} in hand; see `caravan fleet status`",
                    host);
     }
+    // A write that was not applied may have been the second run of one that was.
+    const bool cordoned = before.value_of(key).starts_with(keys::kBy);
+    if (std::exchange(was_cordoned, cordoned) && cordoned && !by)
+      return error(Code::kAborted, "host {0} has been cordoned again; see `caravan host show {0}`",
+                   host);
     // Written even if it is no change, to void an earlier write that is still in flight.
     const Transaction write{
         .conditions = {Condition::not_written_since(KeyRange::only(key), before.revision),

@@ -141,6 +141,16 @@ TEST_P(HostsTest, StayingAliveTakesOneRequestAlsoAfterALostReply) {
   EXPECT_THAT(registry_.keep_alive(c_), kReplaced);
 }
 
+TEST_P(HostsTest, AnUncordonThatIsSentAgainLiftsNoLaterCordon) {
+  must(registry_.cordon("a", "ada"));
+  unruly_->before_next_write([&] {
+    must(registry_.uncordon("a"));  // As the first run of that write, whose reply is lost.
+    must(registry_.cordon("a", "bo"));
+  });
+  EXPECT_THAT(registry_.uncordon("a"), FailsWith(Code::kAborted, "cordoned again"));
+  EXPECT_EQ(must(registry_.host("a")).cordoned_by, "bo");
+}
+
 TEST_P(HostsTest, ALateCordonDoesNotUndoALaterWord) {
   unruly_->delay_next_write();
   EXPECT_THAT(registry_.cordon("a", "ada"), kTimedOut);

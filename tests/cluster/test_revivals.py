@@ -56,11 +56,15 @@ def test_and_though_the_certificate_that_signed_it_has_expired(cluster, hosts, v
     assert not cluster.vms()
 
 
-def revive_one_of_two(cluster, hosts):
+def revive_one_of_two(cluster, hosts, published=False):
     """The other keeps the migration open. Then `a` dies, while `b` is frozen with both copies."""
     apply_herd(cluster, count=2)
     give_up_on_b(cluster, drain_until(cluster, "confirmed"))
     cluster.cli("vm", "revive", "web-0", "--host", "a", "--force")
+    if published:
+        wait_until(
+            lambda: b"web-1" in value_of(cluster, "hosts/a/figures"), "a to tell of its copy"
+        )
     hosts[0].kill()
 
 
@@ -81,6 +85,11 @@ def test_a_deleted_host_leaves_no_revived_vm_to_the_copy_that_was_passed_over(cl
     wait_for_quarantine(b, "web-0")
     assert list(cluster.vms()) == ["web-1"]
     wait_until(lambda: cluster.placement() == {("b", "running")}, "b to run the other")
+
+
+def test_nor_does_it_call_the_other_lost_for_its_copy_in_quarantine(cluster, hosts):
+    revive_one_of_two(cluster, hosts, published=True)
+    assert delete_a(cluster)["lost_vms"] == ["web-0"]
 
 
 def test_that_copy_stops_though_an_earlier_release_has_left_the_vm_to_it(cluster, hosts):

@@ -39,6 +39,7 @@ struct Estate {
   // cannot be asked, and may have the only copy. In any other epoch the VM has been revived or has
   // moved since, and that copy is out of date.
   std::map<std::pair<uint64_t, uint64_t>, std::string> heirs;
+  std::set<std::string> entrusted;  // The names of those VMs.
   Losses losses;
 };
 
@@ -89,6 +90,7 @@ Status add_migration(const Client& client, const std::string& name, const Migrat
     estate.to_close.push_back(status.id());
   } else if (!*peer_runs) {
     for (const records::Vm& vm : entrusted) {
+      estate.entrusted.insert(vm.name());
       estate.heirs[{vm.uid(), vm.epoch() + (is_source ? 0 : 1)}] = other;
       if (is_source) estate.heirs[{vm.uid(), vm.epoch() + 2}] = other;  // It was taken back.
     }
@@ -244,6 +246,10 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   ASSIGN_OR_RETURN(Estate estate, appraise());
 
   RETURN_IF_ERROR(give_up(client, arrivals));
+  // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
+  for (const records::Vm& vm : estate.vms) estate.entrusted.erase(vm.name());
+  for (const ForgottenMove& move : arrivals) estate.entrusted.erase(move.recorded.name());
+  for (const std::string& vm : estate.entrusted) std::erase(estate.losses.vms, vm);
   for (const records::Vm& vm : std::exchange(estate.vms, {})) {
     if (const auto heir = estate.heirs.find({vm.uid(), vm.epoch()}); heir != estate.heirs.end()) {
       RETURN_IF_ERROR(bequeath(client, vm, heir->second));

@@ -143,11 +143,11 @@ class FallibleStore : public Store {
 
 class ClientTest : public testing::Test {
  protected:
-  records::Vm add_vm(ScriptedAgent& agent, const std::string& name) {
+  records::Vm add_vm(ScriptedAgent& agent, const std::string& name, uint64_t uid = 1) {
     records::Vm vm;
     vm.set_name(name);
     vm.set_host(agent.self.host);
-    vm.set_uid(1);
+    vm.set_uid(uid);
     must(registry_.add_vms(agent.self, {&vm, 1}));
     agent.script()->vms.push_back(name);
     return vm;
@@ -238,9 +238,9 @@ TEST_F(ClientTest, ADeletionIsForTheVmsThatItHasFound) {
   EXPECT_THAT(a_.script()->last_deletion.uids(), testing::ElementsAre(testing::Pair("db", 1)));
   EXPECT_TRUE(a_.script()->last_deletion.if_present());
 
-  add_vm(b_, "cache");
+  add_vm(b_, "cache", 3);  // The uid of a deleted VM is never recorded again.
   must(delete_vms(client_, {"cache"}, false));
-  EXPECT_THAT(b_.script()->last_deletion.uids(), testing::ElementsAre(testing::Pair("cache", 1)));
+  EXPECT_THAT(b_.script()->last_deletion.uids(), testing::ElementsAre(testing::Pair("cache", 3)));
   EXPECT_FALSE(b_.script()->last_deletion.if_present());  // It may have moved.
 }
 

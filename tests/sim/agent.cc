@@ -178,6 +178,7 @@ Result<std::unique_ptr<GuestProcess>> Agent::start_process(const std::shared_ptr
     copy =
         &machine_.add_copy(reopen(SimulatedGuest::of(*vm).region()), hypervisor_->store().arena());
   });
+  machine_.world().custody.launch_ended(*copy);
   return watch(vm, *copy);
 }
 

@@ -32,23 +32,30 @@ void Custody::copy_launched(Copy& copy) {
       std::ranges::find(kept, copy.name(), [](const Holding* each) { return each->copy->name(); });
   if (same_memory != kept.end()) {
     (*same_memory)->copy = &copy;
-    (*same_memory)->relaunched = true;
+    (*same_memory)->relaunched = (*same_memory)->launching = true;
   } else if (!copy.is(Standing::kGone)) {
     kept.push_back(&life.holdings.emplace_back(Holding{&copy, &copy.machine().agent().process()}));
   }
 }
 
+void Custody::launch_ended(const Copy& copy) {
+  if (Holding* const holding = find(copy)) holding->launching = false;
+}
+
 void Custody::agent_adopts(const Copy& copy) {
+  launch_ended(copy);
   if (Holding* const holding = find(copy)) holding->agent = &copy.machine().agent().process();
 }
 
 // A lent copy was not executing, so its memory is whole for as long as an agent holds it. Nor was
-// one whose new process had yet to boot, or to be let go.
+// one whose new process had yet to boot, or to be let go. A guest that an operator has paused stays
+// stopped when its agent lets go, and dies with its process from then on, as any paused one does.
 void Custody::copy_killed(const Copy& copy) {
   Holding* const holding = find(copy);
   if (holding == nullptr) return;
-  const bool unused =
-      holding->relaunched && (!copy.control().booted || copy.control().gate.stopped());
+  const bool held =
+      copy.control().gate.stopped() && (holding->launching || !copy.metadata().paused);
+  const bool unused = holding->relaunched && (!copy.control().booted || held);
   if (!unused && (holding->standing != Standing::kLent || copy.metadata().runs_ahead))
     holding->until = world_.scheduler.now();
   if (holding->agent->dead) drop(*holding);

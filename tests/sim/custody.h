@@ -28,6 +28,7 @@ class Custody final : Tap {
   explicit Custody(World& world);
 
   void copy_launched(Copy& copy);
+  void launch_ended(const Copy& copy);
   void copy_killed(const Copy& copy);  // By a fault.
   void copy_ended(const Copy& copy);   // By its agent, or by itself.
   void agent_adopts(const Copy& copy);

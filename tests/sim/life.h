@@ -25,6 +25,7 @@ struct Holding {
   std::optional<Time> until;        // When it was ended, or destroyed by faults.
   bool given_up = false;            // By an operator.
   bool relaunched = false;          // Its latest process is a new one, and has yet to run.
+  bool launching = false;           // Its agent is still starting that process.
 };
 
 // All that the oracle knows of one VM, whichever hosts it passes through.

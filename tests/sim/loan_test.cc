@@ -226,6 +226,47 @@ TEST_F(Loan, AndAnyNumberOfProcessesThatDieBeforeTheyHaveBooted) {
   EXPECT_TRUE(home_within(2s));
 }
 
+class PausedLoan : public Loan {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(pause(source, vms[0], true).ok());
+    held = bulk_frames;
+    start(vms, Options::POSTCOPY);
+    AWAIT(count(Kind::kRunning) == 1);
+  }
+
+  void come_home_with_a_new_process() {
+    world.kill(copy(vms[0], source));
+    AWAIT(copy(vms[0], source).alive() && copy(vms[0], source).control().booted);
+    ASSERT_TRUE(cancel(*move).ok());
+    ASSERT_TRUE(home_within(2s));
+  }
+  bool judged_whole() {
+    return world.oracle.lives().at(vms[0]).whole_on(source, world.scheduler.now());
+  }
+};
+
+TEST_F(PausedLoan, AGuestOutlivesANewProcessThatItsAgentHasYetToLetGo) {
+  source.holds_thread = [](std::string_view thread, Gap gap) {
+    return thread == "guests" && gap == Gap::kAfterWork;
+  };
+  ASSERT_NO_FATAL_FAILURE(come_home_with_a_new_process());
+  world.kill(copy(vms[0], source));
+  release();
+  world.scheduler.sleep(1s);
+  EXPECT_TRUE(judged_whole());
+  ASSERT_TRUE(pause(source, vms[0], false).ok());
+  EXPECT_TRUE(write(vms[0], 0));
+}
+
+TEST_F(PausedLoan, ButFromThenOnItDiesWithItsProcessAsAnyResidentDoes) {
+  ASSERT_NO_FATAL_FAILURE(come_home_with_a_new_process());
+  world.kill(copy(vms[0], source));
+  world.scheduler.sleep(1s);
+  EXPECT_FALSE(judged_whole());
+  EXPECT_EQ(source.agent().hypervisor().find(vms[0]), nullptr);
+}
+
 // The tables are held back until the new processes have been frozen, as if before their boot.
 class SlowBoot : public Stage {
  protected:

@@ -310,7 +310,12 @@ In seed 3012 the new process had booted, but was killed while its agent still he
 | `3bd9e5b` | 53,000 | 6 | Three were those errors of the judge, and three [understated a stall](bug-stall-too-short.md). |
 | `a7a75ab` | 90,000 | 11 | Five understated a stall. In four the judge wanted a figure that was rightly missing. In two it objected to a leave, as it had wrongly done in seed 443, but we did not trace those two. |
 
-None showed a lost copy. A million seeds have not been run in this round.
+Seeds 940197355, 940217940 and 940223951 failed at `ae5605b`, and the judge was wrong. In each, a paused VM got a new process while it was lent, and that process was killed once the VM had come home or been let run ahead.
+The VM was lost by that fault, as is any VM whose process is killed where it lives. The judge took its closed gate to mean that the agent had yet to let go of the new process. For a paused VM it now asks whether the launch is over, and `PausedLoan.*` holds it to both sides of that moment.
+
+Seed 940195344 showed a true defect, which is open: [a lease from a slow start outlasts P4's second](bug-lease-outlasts-a-slow-start.md).
+
+None showed a copy that Caravan lost. A million seeds have not been run in this round.
 
 ## Independent testers, from `3bd9e5b` on
 

@@ -310,10 +310,14 @@ In seed 3012 the new process had booted, but was killed while its agent still he
 | `3bd9e5b` | 53,000 | 6 | Three were those errors of the judge, and three [understated a stall](bug-stall-too-short.md). |
 | `a7a75ab` | 90,000 | 11 | Five understated a stall. In four the judge wanted a figure that was rightly missing. In two it objected to a leave, as it had wrongly done in seed 443, but we did not trace those two. |
 
-Seeds 940197355, 940217940 and 940223951 failed at `ae5605b`, and the judge was wrong. In each, a paused VM got a new process while it was lent, and that process was killed once the VM had come home or been let run ahead.
+Seeds 940197355, 940217940, 940223951 and, with the random planner, 940239108 failed at `ae5605b`, and the judge was wrong. In each, a paused VM got a new process while it was lent, and that process was killed once the VM had come home or been let run ahead.
 The VM was lost by that fault, as is any VM whose process is killed where it lives. The judge took its closed gate to mean that the agent had yet to let go of the new process. For a paused VM it now asks whether the launch is over, and `PausedLoan.*` holds it to both sides of that moment.
 
 Seed 940195344 showed a true defect, which is open: [a lease from a slow start outlasts P4's second](bug-lease-outlasts-a-slow-start.md).
+
+In two seeds with the random planner the judge objected to a drain that kept to its minute and then aborted by itself. We left the judge as it is, since either change would loosen it, so both seeds still fail.
+In 940232673 the drain waited for etcd for some 10 ms, which starts its minute again. The judge allows that, but looks only every 50 ms, and missed it. The drain aborted 4 s after the objection.
+In 940236586 more guests had passed their audit at once than ever before at 31, 81 and 110 s, and each of those is a new low. The judge's outer limit of 150 s does not count audits. This drain too aborted 4 s after the objection.
 
 None showed a copy that Caravan lost. A million seeds have not been run in this round.
 

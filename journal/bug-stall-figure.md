@@ -68,8 +68,8 @@ A test of our own found it, while we mended another bug.
 We froze either agent for 0.3 to 8 s at seven moments of a drain, in 210 simulated drains. The figure was missing in 14, all of which committed, and had the freeze between the leave and the word.
 In each the source had learnt from etcd that the VM had moved, and not from the word over the link. That is the case above, in which nobody has told it when the VM began to run, so we changed nothing.
 
-## Still open
+## It seemed too low on a narrow link
 
 At ae5605b we ran 197 fresh draws from the range in all four modes, of which 97 lay inside the target. In one of them the default was slower than a fixed mode, and in one the figure was wrong.
 That is range seed 860053 as a relay, which reports 1,280 ms where a client waited 1,542. Its 249 VMs write more than their link of 1.2 Mbit/s carries, which is outside the target.
-We have not looked for the cause, and have tried no fix. `Trickle.TheReportedStallOfManyGuestsIsNotTooLow` replays it.
+That client's VM had been running at home for the last second of the wait, so the stop was shorter than the figure, and [the judge was wrong](bug-stall-counts-a-held-client.md). `Trickle.TheReportedStallOfManyGuestsIsNotTooLow` replays it.

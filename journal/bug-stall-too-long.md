@@ -11,6 +11,7 @@ An independent tester of the core found both of these.
 **Fix.** If the destination has sent no heartbeat for a lease, the source cuts its waits off 200 ms and a round trip after the VM has settled, or after that silence began if that is later.
 A first try cut every wait off so, but on a slow link a sound destination sends its clients home later, and `Recalls/ReportedStall.*` caught that.
 A client that a frozen host keeps for longer does wait, but not for a VM that stands still.
+We have since found that test to be wrong, and [every wait is now cut off](bug-stall-counts-a-held-client.md).
 
 **Test.** `Stall.EndsAtHomeThoughAFrozenDestinationHeldAReply`.
 

@@ -60,8 +60,6 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 1. **After a restore of etcd, `vm delete` can exit with 0 and leave a later VM of that name running on a host that joined after the snapshot,** and has yet to rejoin. Nobody knows of that host. It can also do so if the earlier VM's host has lost its note of the deletion ([bug-order-hit-a-namesake.md](bug-order-hit-a-namesake.md#what-is-left)).
    The test is `test_and_though_that_vms_host_has_joined_since_the_snapshot`.
-1. **`stall_ms` can be too low on a link of about 1 Mbit/s,** against P10. We have not looked for the cause ([bug-stall-figure.md](bug-stall-figure.md#still-open)).
-   The test is `Trickle.TheReportedStallOfManyGuestsIsNotTooLow`. Any change to the timing may hide the defect, so it is skipped while it shows, and is allowed to pass.
 
 ### In earlier releases
 

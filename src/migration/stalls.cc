@@ -46,15 +46,12 @@ void Stalls::hear(const wire::Heartbeat& heartbeat, Instant now, Duration round_
   const Duration least =
       heartbeat.echo_ns() == 0 ? Duration::min() : answered + held + round_trip / 2 - sent;
   clock_offset_ = std::min(std::max(clock_offset_.value_or(most), least), most);
-  round_trip_ = round_trip;
 }
 
 void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
   const auto sent_at = [&](std::optional<Duration> offset) {
     return offset ? std::min(instant_of(waits.at_ns()) + *offset, now) : now;
   };
-  if (sent_at(clock_offset_) - news_at_ > kShortestLease)
-    silence_ = {news_at_, sent_at(clock_offset_)};
   if (of_all) news_at_ = sent_at(clock_offset_);
   for (const wire::Waits::Guest& news : waits.guests()) {
     if (news.guest() >= guests_.size()) continue;
@@ -65,10 +62,9 @@ void Stalls::hear(const wire::Waits& waits, bool of_all, Instant now) {
     if (!trip.redirected_at && news.over()) continue;
 
     const Instant at = sent_at(trip.clock_offset ? trip.clock_offset : clock_offset_);
-    // A destination that stood still may have held a client for longer, but has stopped no guest.
-    const Instant end = trip.settled_at && *trip.settled_at < silence_.until
-                            ? std::max(*trip.settled_at, silence_.since) + kLapseGrace + round_trip_
-                            : kNever;
+    // Clients take a moment to find a guest that has come home. A destination that is frozen, or
+    // slow to hear of that, may hold them for longer, but it has stopped no guest.
+    const Instant end = trip.settled_at ? *trip.settled_at + kLapseGrace : kNever;
     // Returns when it began there.
     const auto note = [&](const wire::Waits::Span& wait) {
       const Instant since = at - duration_of(wait.began_us_ago());

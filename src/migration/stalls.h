@@ -72,9 +72,7 @@ class Stalls {
 
   PerGuest<Guest> guests_;
   std::optional<Duration> clock_offset_;  // This clock less the destination's.
-  Duration round_trip_{};
-  Instant news_at_{};  // When the last heartbeat was sent.
-  Span silence_{};     // The latest long time in which none was.
+  Instant news_at_{};                     // When the last heartbeat was sent.
 };
 
 }  // namespace caravan

@@ -30,6 +30,30 @@ TEST(Stalls, KeepsTwoTripsApartIfTheGuestHasRunAtHomeBetweenThem) {
   EXPECT_EQ(status.stall_ms().max(), 500);
 }
 
+TEST(Stalls, EndsAtHomeThoughADestinationThatIsHeardKeepsAClientForLonger) {
+  Stalls stalls(1);
+  stalls.pause(kGuest, kStart);
+  stalls.hand_over(kGuest, 1);
+  stalls.redirect(kGuest, kStart + 100ms, 0ms);
+  for (Duration time = 100ms; time <= 2300ms; time += 100ms) {
+    if (time == 1100ms) stalls.settle(kGuest, kStart + time);
+    stalls.hear(wire::Waits{}, /*of_all=*/true, kStart + time);
+  }
+
+  wire::Waits waits;
+  wire::Waits::Guest& news = *waits.add_guests();
+  news.set_loan(1);
+  news.set_over(true);
+  news.mutable_longest()->set_began_us_ago(2'200'000);
+  news.mutable_longest()->set_lasted_us(2'200'000);
+  stalls.hear(waits, /*of_all=*/true, kStart + 2300ms);
+
+  api::Migration status;
+  stalls.describe(status, kStart + 3s, /*on_lease=*/false, [](GuestIndex) { return false; });
+  EXPECT_GE(status.stall_ms().max(), 1100);
+  EXPECT_LE(status.stall_ms().max(), 1300);
+}
+
 TEST(Stalls, LateNewsFromASlowClockDoesNotShortenAStop) {
   Stalls stalls(1);
   const auto beat = [&](Duration there, Instant now) {

@@ -55,15 +55,20 @@ class Trial {
     bool waiting = false;  // Its client, since `asked_at`.
     Time asked_at{};
     Duration stall{};
-    // How much of that wait it spent without memory, and without memory or with leave.
+    Duration excused{};      // How much of that wait it spent without memory or with leave.
+    bool left_home = false;  // During that wait.
+    // The part of that wait since the guest last served at home, and how much of it was without
+    // memory.
+    Time stopped_at{};
     Duration starved{};
-    Duration excused{};
   };
 
   Status populate();
   Status create(const GuestSet& set, const Image& image);
   void serve(Guest& guest);
   void note_wait(Guest& guest);
+  void note_stop(Guest& guest);
+  void look_at_home(Guest& guest);
   void watch(Guest& guest, Duration passed);
   void follow(const Move& move);
   void impose(const Weather::Rates& rates);
@@ -117,8 +122,9 @@ void Trial::serve(Guest& guest) {
   while (!over_) {
     const uint32_t page = world_.dice.between(0, drain_.clients.pages - 1);
     const bool writes = world_.dice.chance(0.5);
-    guest.asked_at = world_.scheduler.now();
+    guest.asked_at = guest.stopped_at = world_.scheduler.now();
     guest.starved = guest.excused = 0s;
+    guest.left_home = false;
     guest.waiting = true;
     while (!(writes ? client.write(page, drain_.limit) : client.read(page, drain_.limit)))
       world_.scheduler.sleep(1ms);
@@ -135,8 +141,27 @@ void Trial::note_wait(Guest& guest) {
     world_.chronicle.trace("a client of {} has waited {}", guest.life.spec.name,
                            format_duration(wait));
   guest.stall = std::max(guest.stall, wait);
-  raise(figures_.stall_with_memory_ms, wait - guest.starved);
   raise(figures_.standstill_ms, wait - guest.excused);
+  note_stop(guest);
+}
+
+void Trial::note_stop(Guest& guest) {
+  const Time now = world_.scheduler.now();
+  const Duration stop = now - std::exchange(guest.stopped_at, now);
+  raise(figures_.stop_ms, stop);
+  raise(figures_.stop_with_memory_ms, stop - std::exchange(guest.starved, 0s));
+}
+
+// A guest that is back, and would answer at once, is not stopped, though the destination may still
+// hold its client.
+void Trial::look_at_home(Guest& guest) {
+  if (guest.member == nullptr || !guest.waiting) return;
+  const Copy& home = guest.life.latest_on(source_);
+  if (!home.may_execute()) {
+    guest.left_home = true;
+  } else if (guest.left_home && !home.waits_for_memory()) {
+    note_stop(guest);
+  }
 }
 
 void Trial::watch(Guest& guest, Duration passed) {
@@ -144,6 +169,7 @@ void Trial::watch(Guest& guest, Duration passed) {
   const bool excused = starved || (guest.member != nullptr && guest.member->leave_stands);
   if (starved) guest.starved += passed;
   if (excused) guest.excused += passed;
+  look_at_home(guest);
 }
 
 // Until it ends, or its time is up. The longer it has lasted, the less exact the watch need be.
@@ -213,7 +239,10 @@ Result<Figures> Trial::run() {
 
   over_ = true;
   others.reset();
-  const auto answered = [&] { return std::ranges::none_of(guests_, &Guest::waiting); };
+  const auto answered = [&] {
+    for (Guest& guest : guests_) look_at_home(guest);
+    return std::ranges::none_of(guests_, &Guest::waiting);
+  };
   if (figures_.ended && !world_.await(answered, 10s, 1ms))
     return error(Code::kDeadlineExceeded, "a client is still waiting after the drain");
   std::vector<Duration> stalls;

@@ -47,10 +47,14 @@ struct Figures {
   // A guest's stall is the longest that its client waited for a reply.
   double worst_stall_ms = 0;
   double median_stall_ms = 0;
-  double reported_stall_ms = 0;     // The migration's own `stall_ms.max`.
-  double stall_with_memory_ms = 0;  // The worst, less the time for which the host had no frame.
-  double standstill_ms = 0;  // And less the time for which the guest had leave, as P10 counts it.
-  double work_kept = 0;      // Steps done over steps due, for the guest that kept least.
+  double reported_stall_ms = 0;  // The migration's own `stall_ms.max`.
+  // The longest stop, which is a client's wait up to the moment when its guest serves at home
+  // again.
+  double stop_ms = 0;
+  double stop_with_memory_ms = 0;  // Less the time for which the host had no frame.
+  // The worst stall, less the time for which the host had no frame or the guest had leave.
+  double standstill_ms = 0;
+  double work_kept = 0;  // Steps done over steps due, for the guest that kept least.
   double guest_seconds_on_loan = 0;
   uint64_t bytes_there = 0;
   uint64_t bytes_back = 0;

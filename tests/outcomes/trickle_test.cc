@@ -43,15 +43,12 @@ TEST(Trickle, NorForOverFiveOnALongPath) {
   EXPECT_LT(figures.worst_stall_ms, 5000);
 }
 
-// A known defect: see journal/open.md. Its cause is not known, and any change to the timing may
-// hide it, so the test is skipped while it shows, and is allowed to pass.
+// The destination holds its clients for a second after their guests have come home.
 TEST(Trickle, TheReportedStallOfManyGuestsIsNotTooLow) {
   Drain drain = draw_drain(860053).value().drain;
   drain.options.set_mode(api::MigrationOptions::RELAY);
-  for (const Complaint& complaint : judge(drain, measure(drain).value())) {
-    if (complaint.kind == Complaint::Kind::kStallUnderstated)
-      GTEST_SKIP() << "as expected: " << complaint.to_string();
-  }
+  for (const Complaint& complaint : judge(drain, measure(drain).value()))
+    ADD_FAILURE() << complaint.to_string();
 }
 
 }  // namespace

@@ -88,11 +88,13 @@ std::vector<Complaint> judge(const Drain& drain, const Figures& figures) {
   const auto misreported = [&](Kind kind, double seen) {
     complaints.push_back({kind, fmt::format("{:.0f} ms reported, {:.0f} seen", reported, seen)});
   };
-  if (const double seen = figures.stall_with_memory_ms;
+  if (const double seen = figures.stop_with_memory_ms;
       reported < seen - stall_tolerance_ms(drain, seen))
     misreported(Kind::kStallUnderstated, seen);
-  // A client misses as much of a stop as it thinks for.
-  if (const double seen = figures.worst_stall_ms;
+  // A client misses as much of a stop as it thinks for. The figure may include a short time in
+  // which the destination still held the client.
+  if (const double seen =
+          std::min(figures.worst_stall_ms, figures.stop_ms + to_milliseconds(kLapseGrace));
       drain.clients.think_time && reported > seen + to_milliseconds(2 * *drain.clients.think_time) +
                                                  stall_tolerance_ms(drain, seen))
     misreported(Kind::kStallOverstated, seen);

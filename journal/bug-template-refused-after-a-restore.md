@@ -31,10 +31,28 @@ Before, stale files took the name once all its holders had come back with old fo
 **Cost.** Each write of a record costs a small write to the disk. The state folder has a new folder, `HOST.template-marks`, which keeps 4 KiB for each name that the host has ever held.
 The key `hosts/HOST/templates/NAME`, which was empty, holds the mark. Earlier releases read neither.
 
+## Three ways to miss a mark
+
+An independent tester found that the final refusal also hit the fleet's only true file, which a dispute had saved before as long as the name had two holders.
+
+- The same snapshot was restored again while the file was in dispute. Only files under their own names were compared with the marks. Now a disputed one is too.
+- The disk had been full as the record was written, and the note was never tried again. Now the agent tries it every two seconds, for as long as it runs.
+- The state folder was wiped after the snapshot. Now an agent that withdraws a record for which it has no file notes that record's mark, with no digest. Whatever the folder gets afterwards is later than that record.
+
+The test is `test_and_one_that_had_two_holders_after_a_mishap`, and each of its three cases failed before. An agent reads one more key of etcd for each template that it has lost.
+
+The record that a host keeps while its disk cannot be written has a cost in a mixed fleet. An agent of 411e67d believes any live host's record, so it then deletes the last copy without `--force`. Later releases ask the holder.
+
 ## What no rule can tell
 
-Without a mark that the folder knows, an old etcd looks just like an old folder, so the file is kept and refused as before. That is so if an earlier release wrote the record in the snapshot,
-if the folder has been lost or could not be written since, or if the host has recorded the name 500 times since. The test is `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release`, which is expected to fail.
+Without a mark that the folder knows, an old etcd looks just like an old folder, so the file is kept and refused. That is so if an earlier release wrote the record in the snapshot,
+and the host was the only holder. The test is `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release`, which is expected to fail.
+
+If the record has a mark, the refusal is final however many hosts held the name. That hits a true file if an earlier release gave the host the newer bytes, if the agent ended before it could write its note,
+if the folder was lost and the host had recorded the name again between the snapshot and that loss, or if it has recorded the name 500 times since.
+With two holders such a file used to get its name back, but so did the stale files of two old folders, and a VM that is made from wrong bytes is worse than a file that is set aside.
+The test is `test_and_if_its_host_has_no_note_of_the_newer_bytes`, which is expected to fail.
 
 A file that wins is as good as a snapshot that was taken when the host last recorded it, and no better. If the name got yet other bytes after that, because the folder is old too or its host had been deleted, the restored etcd does not know of them.
-Another host's file of those bytes is then kept and refused.
+New VMs then get the bytes that had been replaced, and another host's file of the latest ones is kept and refused. To the first host all this looks just like a restore after which its file is the latest, and it cannot ask a host that has yet to start.
+The test is `test_a_file_that_wins_over_a_restored_record_has_the_latest_bytes`, which is expected to fail.

@@ -14,6 +14,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
    ([security.md](../docs/security.md#etcds-access-control)). The test is `test_a_viewer_writes_nothing_in_a_nested_transaction`.
 1. **After a restore of etcd, a new roll can begin a hook beside one of the old roll that has wiped the host's state folder and still runs.** Neither etcd nor the host knows of that hook then
    ([bug-erased-roll-written-back.md](bug-erased-roll-written-back.md#what-no-fix-can-do)). The test is `test_a_new_roll_begins_no_hook_beside_one_that_has_wiped_the_state_folder`.
+1. **If etcd and a host's state folder are both out of date, a template's name can go back to bytes that were replaced since.** The file is later than the record, and neither knows of the latest bytes
+   ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#what-no-rule-can-tell)). The test is `test_a_file_that_wins_over_a_restored_record_has_the_latest_bytes`.
 1. **A successor that runs dea13de or 411e67d erases a deleted host's tombstones,** so a deleted VM serves, unlisted, on the first machine, which is refused ([bug-replaced-machine-takes-its-name-back.md](bug-replaced-machine-takes-its-name-back.md)).
    It has no test, because the defect lies in the earlier release's program, which no change of ours can reach and which the tests do not have.
 1. **Somebody who can forge a host's record can make its agent exit, or keep it from starting.** Our fix let a replaced machine take its name back, so that part of it was undone
@@ -47,8 +49,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
-1. **After a restore of a snapshot that was taken under an earlier release, a template that was replaced under its name may be set aside**, if its host has it only on disk. That release's records have no mark, so no rule can tell an old etcd from an old folder
-   ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#what-no-rule-can-tell)). The test is `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release`.
+1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk and has no note of the change. Earlier releases write no marks, and notes can be lost. Then no rule can tell an old etcd from an old folder
+   ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#what-no-rule-can-tell)). The tests are `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release` and `test_and_if_its_host_has_no_note_of_the_newer_bytes`.
 1. **A write that was undone at the end of a loan still costs its page its sharing,** against P7. The page is sent again as a private one
    ([bug-undone-write-splits-a-page.md](bug-undone-write-splits-a-page.md)). The test is `KnownDefect.AWriteThatWasUndoneCostsItsPageNoSharing`.
 

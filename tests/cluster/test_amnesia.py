@@ -547,6 +547,34 @@ def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     assert held_templates(cluster) == newer
 
 
+@pytest.mark.parametrize("mishap", ["restored-twice", "unwritable", "wiped"])
+def test_and_one_that_had_two_holders_after_a_mishap(cluster, tmp_path, mishap):
+    a, b = cluster.add_hosts("a", "b")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    marks = a.state_dir / "a.template-marks"
+    if mishap == "unwritable":
+        marks.touch()
+    cluster.cli(*generate, 1)
+    cluster.cli("template", "copy", "web", "--to", "b")
+    if mishap == "unwritable":
+        marks.unlink()
+        wait_until((marks / "web").exists, "the mark to be noted")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "b")
+    if mishap == "wiped":
+        a.kill()
+        wipe(a)
+    else:
+        cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    newer = held_templates(cluster)
+    for _ in range(2 if mishap == "restored-twice" else 1):
+        restore(cluster, backup)
+        a.start()
+    b.start()
+    assert wait_until(lambda: held_templates(cluster), "the template") == newer
+
+
 def put_back(host, folder):
     host.kill()
     shutil.rmtree(host.state_dir)
@@ -639,6 +667,45 @@ def test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release(clust
     a.start()
     if not held_templates(cluster):
         raise ItIsUntrue("the newer file has been refused")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the file may be the older one")
+def test_and_if_its_host_has_no_note_of_the_newer_bytes(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    marks = a.state_dir / "a.template-marks" / "web"
+    earlier = marks.read_bytes()
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    restore(cluster, backup)
+    marks.write_bytes(earlier)  # As an agent of an earlier release would have left them.
+    a.start()
+    if not held_templates(cluster):
+        raise ItIsUntrue("the newer file has been refused")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="etcd has forgotten the latest bytes")
+def test_a_file_that_wins_over_a_restored_record_has_the_latest_bytes(cluster, tmp_path):
+    a, b = cluster.add_hosts("a", "b")
+    generate = ("template", "create", "web", "--size", "1MiB", "--host")
+    delete = ("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, "a", "--seed", 1)
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli(*delete)
+    cluster.cli(*generate, "a", "--seed", 2)
+    a.kill()
+    shutil.copytree(a.state_dir, tmp_path / "folder")
+    a.start()
+    cluster.cli(*delete)
+    cluster.cli(*generate, "b", "--seed", 3)
+    latest = held_templates(cluster)
+    restore(cluster, backup)
+    put_back(a, tmp_path / "folder")
+    b.start()
+    if any(each not in latest for each in held_templates(cluster)):
+        raise ItIsUntrue("bytes that had been replaced have the name")
 
 
 @pytest.mark.parametrize("middle", ["restarted", "rebooted", "wiped", "deleted", "backup"])

@@ -223,14 +223,26 @@ Status Templates::undo_fetch(const std::string& name, uint64_t id, bool was_new)
 }
 
 Status Templates::record(const TemplateIdentity& identity) {
-  return unlocked(host_, [&] {
-    const uint64_t mark = marks_ != nullptr ? host_.platform.fresh_seed() : 0;
-    RETURN_IF_ERROR(host_.registry.hold_template(host_.self, record_of(identity), mark));
-    if (marks_ == nullptr) return ok();
-    if (const Status noted = marks_->note(identity.name, identity.digest, mark); !noted.ok())
-      spdlog::warn("template {}: {}", identity.name, message_of(noted));
-    return ok();
-  });
+  const Note note{identity.digest, marks_ != nullptr ? host_.platform.fresh_seed() : 0};
+  const records::Template record = record_of(identity);
+  RETURN_IF_ERROR(
+      unlocked(host_, [&] { return host_.registry.hold_template(host_.self, record, note.mark); }));
+  remember(record.name(), note);
+  return ok();
+}
+
+void Templates::remember(const std::string& name, const Note& note) {
+  if (marks_ == nullptr || note.mark == 0) return;
+  unwritten_[name] = note;
+  if (const Status noted = write_note(name); !noted.ok()) warn(host_, name, message_of(noted));
+}
+
+Status Templates::write_note(const std::string& name) {
+  if (!unwritten_.contains(name)) return ok();
+  const Note note = unwritten_.at(name);
+  RETURN_IF_ERROR(unlocked(host_, [&] { return marks_->note(name, note.digest, note.mark); }));
+  unwritten_.erase(name);
+  return ok();
 }
 
 Status Templates::unrecord_unless_last(const TemplateIdentity& identity) {
@@ -388,23 +400,29 @@ Status Templates::restore() {
 }
 
 // A file in dispute gets its name once that is free. So if this host's own record shows it to be
-// stale, the record stays until the refusal is final on disk. It does if it has a mark, since
-// `record_file` would have withdrawn an older one, or if there is no other holder to ask.
+// stale, the record stays until the refusal is final on disk. It does if it has a mark, or if
+// there is no other holder to ask, unless the host remembers going on from it to the file's bytes.
 Status Templates::withdraw_record(const std::string& name) {
+  Result<uint64_t> mark = 0;
+  if (marks_ != nullptr)
+    mark = unlocked(host_, [&] { return host_.registry.template_mark(host_.name(), name); });
+  RETURN_IF_ERROR(mark.status());
   const bool renamed = !files_.contains(name) || files_.at(name).state != File::State::kRefused;
   const auto file = files_.find(renamed ? name + kRefused : name);
   if (disputed_.contains(name) && file != files_.end()) {
     const std::string digest = file->second.label.digest();
     const Result<bool> stale = unlocked(host_, [&]() -> Result<bool> {
       ASSIGN_OR_RETURN(const auto all, host_.registry.template_records(name));
-      ASSIGN_OR_RETURN(const uint64_t mark, host_.registry.template_mark(host_.name(), name));
       const auto own = all.find(host_.name());
-      return own != all.end() && own->second.digest() != digest && (mark != 0 || all.size() == 1);
+      if (own == all.end() || own->second.digest() == digest) return false;
+      return *mark != 0 ? !marks_->has_led_to(name, *mark, digest) : all.size() == 1;
     });
     RETURN_IF_ERROR(stale.status());
     if (*stale && !(renamed && close_dispute(name).ok())) return ok();
   }
   RETURN_IF_ERROR(unrecord(host_, name));
+  // The folder may be new. Whatever it gets under this name from now on is later than that record.
+  if (file == files_.end()) remember(name, {"", *mark});
   warn(host_, name, "this host has lost its copy");
   return ok();
 }
@@ -610,6 +628,10 @@ Duration Templates::repair_files() {
   }
   for (const std::string& name : std::set(disputed_)) settle_dispute(name).IgnoreError();
   for (const std::string& name : std::set(unsettled_)) settle_record(name).IgnoreError();
+  for (const auto& [name, note] : std::map(unwritten_)) {
+    const NameClaim claim(host_.lock, claimed_, name);
+    write_note(name).IgnoreError();
+  }
   return pause;
 }
 

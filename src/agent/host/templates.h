@@ -94,6 +94,11 @@ class Templates {
     std::string problem;  // For the operator: why it is not in memory.
   };
 
+  struct Note {  // For `marks_`.
+    std::string digest;
+    uint64_t mark = 0;
+  };
+
   // Most of these release the lock meanwhile.
 
   enum class Origin { kCreated, kFetched };
@@ -103,6 +108,8 @@ class Templates {
       REQUIRES(host_lock);
   Status remove_claimed(const std::string& name, bool force) REQUIRES(host_lock);
   Status record(const TemplateIdentity& identity) REQUIRES(host_lock);
+  void remember(const std::string& name, const Note& note) REQUIRES(host_lock);
+  Status write_note(const std::string& name) REQUIRES(host_lock);
   Status unrecord_unless_last(const TemplateIdentity& identity) REQUIRES(host_lock);
   Status settle_record(const std::string& name) REQUIRES(host_lock);
   Status set_aside(const std::string& name) REQUIRES(host_lock);
@@ -148,6 +155,7 @@ class Templates {
     bool vouched = false;  // Another host may have deleted its copy, because of this one.
   };
   std::map<std::string, Request> undoable_ GUARDED_BY(host_lock);
+  std::map<std::string, Note> unwritten_ GUARDED_BY(host_lock);  // `repair_files` tries again.
   // These are sets of names.
   std::set<std::string> provisional_ GUARDED_BY(host_lock);  // Being made, and may yet be undone.
   std::set<std::string> only_fetched_

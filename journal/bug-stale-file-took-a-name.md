@@ -13,3 +13,8 @@ An agent that found the dispute open and the name free gave the name back. A fil
 **Tests.** `StaleFile.TakesNoNameWhereverItsAgentDies` and `StaleFile.TakesNoNameThoughItCannotBeRenamed`.
 
 **Cost.** While such a host's disk cannot be written, the name stays taken by bytes that no host has, until its agent starts with a sound disk. No format has changed.
+
+## After a deletion that failed
+
+An independent tester ran `template delete --force` on such a host while its disk was read-only. The command failed, but had withdrawn the record, so the next agent gave the stale file the name.
+Now a forced deletion removes a refused file before the record. The test is `StaleFile.NorAfterADeletionThatCouldNotRemoveIt`. If etcd is away, that command fails although the file has gone, and the agent withdraws the record later.

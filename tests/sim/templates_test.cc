@@ -160,5 +160,16 @@ TEST_F(StaleFile, TakesNoNameThoughItCannotBeRenamed) {
   EXPECT_TRUE(source.disk.files.contains(image.name + "~refused") && !recorded());
 }
 
+TEST_F(StaleFile, NorAfterADeletionThatCouldNotRemoveIt) {
+  put_back();
+  source.disk.read_only = true;
+  source.restart();
+  await_agent();
+  EXPECT_FALSE(drop_template(source, image.name).ok());
+  source.disk.read_only = false;
+  reboot();
+  EXPECT_FALSE(takes_the_name());
+}
+
 }  // namespace
 }  // namespace caravan::sim

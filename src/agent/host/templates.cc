@@ -264,6 +264,14 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
                  "migration go when nothing maps them",
                  host_.name(), name);
   }
+  const auto kept = [&](const Status& why) {
+    return error(why.code(), "host {} keeps template {}, which a reboot would bring back: {}",
+                 host_.name(), name, message_of(why));
+  };
+  // The host's record may be all that keeps a stale file from its name, so such a file goes first.
+  if (force && !own && files_.at(file).state == File::State::kRefused) {
+    if (const Status removed = remove_file(file); !removed.ok()) return kept(removed);
+  }
   const bool dispensable = force || (!own && files_.at(file).state == File::State::kDamaged);
   const Status dropped =
       dispensable ? unrecord(host_, name)
@@ -272,8 +280,7 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
   RETURN_IF_ERROR(dropped);
   if (const Status removed = remove_file(file); !removed.ok()) {
     if (own && !record(*own).ok()) unsettled_.insert(name);
-    return error(removed.code(), "host {} keeps template {}, which a reboot would bring back: {}",
-                 host_.name(), name, message_of(removed));
+    return kept(removed);
   }
   if (file != name) close_dispute(name).IgnoreError();  // `repair_files` tries again.
   only_fetched_.erase(name);

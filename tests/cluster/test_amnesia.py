@@ -44,9 +44,8 @@ def restore(cluster, backup=None):
 def forget_migrations(cluster):
     guide = commands_under("Cleaning the snapshot").splitlines()
     (deletion,) = (line for line in guide if " del " in line)
-    script = 'ask() { etcdctl "$@"; }\n' + deletion
     environment = os.environ | {"ETCDCTL_API": "3", "ETCDCTL_ENDPOINTS": cluster.etcd.url}
-    subprocess.run(["sh", "-ec", script], env=environment, check=True)
+    subprocess.run(["sh", "-ec", deletion], env=environment, check=True)
 
 
 def start_agents(cluster):

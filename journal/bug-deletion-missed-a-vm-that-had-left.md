@@ -4,8 +4,9 @@
 
 **Cause.** The agent read its records, and then looked for the VM. If that had left in between, it had a record and no VM, and so passed for lost. Its tombstone was for a place that the VM no longer had, so nothing was written, and nothing said so.
 
-**Fix.** The agent reads the record of such a VM again after it has found it absent. If the VM has moved, it deletes nothing and says so.
+**Fix.** The write that deletes such a VM is void if the VM has moved. The agent then deletes nothing, and says so.
+The first fix only read the record once more. Another tester showed that a destination could still commit between that read and the write, if the source had rebooted and so lacked the VM.
 
-**Test.** `Deletion.DoesNotTakeAVmThatHasJustLeftForLost`.
+**Tests.** `Deletion.DoesNotTakeAVmThatHasJustLeftForLost` and `Deletion.NorOneWhoseDestinationCommitsAtAnyStepOfIt`.
 
-**Cost.** To delete a lost VM takes one more read of etcd.
+**Cost.** The write that deletes a lost VM has more conditions, and so may be tried again more often.

@@ -56,6 +56,50 @@ TEST_F(Deletion, DoesNotTakeAVmThatHasJustLeftForLost) {
   EXPECT_TRUE(live_on(destination, vms, 1s));
 }
 
+// As after a reboot of the source, which has the record and no VM.
+TEST_F(Deletion, NorOneWhoseDestinationCommitsAtAnyStepOfIt) {
+  const auto incarnation_of = [](Machine& machine) {
+    Incarnation self;
+    must(machine.call([&](Agent& agent) {
+      self = agent.host().self;
+      return ok();
+    }));
+    return self;
+  };
+  const Incarnation from = incarnation_of(source);
+  const Incarnation to = incarnation_of(destination);
+  auto&& registry = world.etcd.truth();
+  for (int step = 1; step <= 12; ++step) {
+    records::Migration record;
+    api::Migration& status = *record.mutable_status();
+    status.set_id(fmt::format("m-{}", step));
+    status.set_source(from.host);
+    status.set_destination(to.host);
+    records::Vm& vm = *record.add_vms();
+    vm.set_name(fmt::format("vm-{}", step));
+    vm.set_host(from.host);
+    vm.set_uid(step);
+    must(registry.add_vms(from, {&vm, 1}));
+    must(registry.open_migration(from, record));
+
+    world.etcd.on_step = [&, steps = 0](const std::string& host) mutable {
+      if (host == from.host && ++steps == step)
+        must(registry.decide(to, status.id(), Outcome::kCommit));
+    };
+    api::VmOrder order;
+    order.add_names(vm.name());
+    const Status said = source.call([&](Agent& agent) { return delete_vms(agent.host(), order); });
+    world.etcd.on_step = [](const std::string&) {};
+    EXPECT_NE(said.ok(), registry.vm(vm.name()).ok()) << "at step " << step << ": " << said;
+
+    const Outcome outcome = must(registry.decide(from, status.id(), Outcome::kAbort));
+    status.set_state(outcome == Outcome::kCommit ? api::Migration::COMMITTED
+                                                 : api::Migration::ABORTED);
+    if (const auto left = registry.vm(vm.name()); left.ok()) must(registry.remove_vms({&*left, 1}));
+    must(registry.close_migration(status, /*overwrite=*/true));
+  }
+}
+
 TEST_F(Deletion, NorOneWhoseCreationWaitsForEtcdsReply) {
   api::VmOrder order;
   order.add_names("set0-0");

@@ -12,8 +12,8 @@
 #include "agent/host/trails.h"
 #include "base/threads.h"
 #include "base/units.h"
+#include "registry/access.h"
 #include "registry/deletion.h"
-#include "registry/ownership.h"
 
 namespace caravan {
 namespace {
@@ -78,7 +78,6 @@ Result<std::vector<std::shared_ptr<Vm>>> find_idle(Host& host, const api::VmOrde
 struct Doomed {
   std::vector<records::Vm> records;
   std::vector<std::shared_ptr<Vm>> vms;
-  std::vector<records::Vm> absent;  // Those of the records that have no VM here.
 };
 
 Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
@@ -105,26 +104,21 @@ Result<Doomed> find_doomed(Host& host, const api::VmOrder& order,
     }
     if (alive.ok()) {
       ASSIGN_OR_RETURN(doomed.vms.emplace_back(), host.idle(name));
-    } else {
-      doomed.absent.push_back(record);
     }
     doomed.records.push_back(record);
   }
   return doomed;
 }
 
-// Their records were read before they were found absent, so they need not be lost.
-Status check_none_has_left(Host& host, const std::vector<records::Vm>& absent) {
-  if (absent.empty()) return ok();
-  ASSIGN_OR_RETURN(const std::vector<records::Vm> owned, host.registry.vms_on(host.name()));
-  for (const records::Vm& vm : absent) {
-    const auto is_it = [&](const records::Vm& each) { return same_place(each, vm); };
-    if (std::ranges::any_of(owned, is_it)) continue;
-    const Result<records::Vm> now = host.registry.vm(vm.name());
-    if (absl::IsNotFound(now.status())) continue;
-    RETURN_IF_ERROR(now.status());
-    if (now->uid() == vm.uid())
-      return error(Code::kFailedPrecondition, "VM {} has just moved; try again", vm.name());
+// A VM that is not here need not be lost. It may have left, or its destination may yet commit, and
+// only the write can tell.
+Status tombstone(Registry& registry, const Doomed& doomed) {
+  if (doomed.vms.size() == doomed.records.size()) return registry.tombstone_vms(doomed.records);
+  Code refusal = Code::kFailedPrecondition;
+  for (const auto some : batches_of(std::span(doomed.records), Registry::kMaxGroup)) {
+    ASSIGN_OR_RETURN(const bool written, registry.tombstone_unless_moving(some, {}, {}, {}));
+    if (!written) return error(refusal, "a VM that was to be deleted has just moved; try again");
+    refusal = Code::kUnavailable;  // Some have gone by now.
   }
   return ok();
 }
@@ -248,11 +242,8 @@ Status delete_vms(Host& host, const api::VmOrder& order) {
   for (const auto& vm : vms) vm->activity = Activity::kDeleting;
   Status removed;
   // Should this agent end before the guests do, the next one must not take them for forgotten.
-  host.lock.unlocked([&] {
-    removed = check_none_has_left(host, doomed.absent);
-    if (removed.ok())
-      removed = with_doubt_about_deletion(host.registry.tombstone_vms(doomed.records));
-  });
+  host.lock.unlocked(
+      [&] { removed = with_doubt_about_deletion(tombstone(host.registry, doomed)); });
   for (const auto& vm : vms) {
     vm->activity = Activity::kNone;
     if (removed.ok()) host.hypervisor.destroy(*vm);

@@ -7,6 +7,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <utility>
+
 #include "registry/access.h"
 #include "registry/keys.h"
 #include "registry/registry.h"
@@ -43,6 +45,7 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
                                    const std::function<bool(const std::string&)>& attending) {
   const std::string prefix = keys::claim(self.host);
   ASSIGN_OR_RETURN(const Snapshot claims, store_->glance({KeyRange::under(prefix)}));
+  bool openings_voided = false;
   for (const auto& [key, claim] : claims.entries) {
     int64_t started = 0;
     if (absl::SimpleAtoi(claim.value, &started) && started >= ended_before_unix_ms) continue;
@@ -54,6 +57,11 @@ Status Registry::expire_migrations(const Incarnation& self, int64_t ended_before
     if (entry->open || started + from_seconds(status.seconds()) / 1ms >= ended_before_unix_ms ||
         attending(status.round_of().empty() ? status.id() : status.round_of())) {
       continue;
+    }
+    // Once the records have gone, they no longer stop a late copy of the write that made them.
+    if (status.source() == self.host && !std::exchange(openings_voided, true)) {
+      const Transaction voiding{{is_current(self)}, {{keys::removals(self.host), ""}}};
+      RETURN_IF_ERROR(store_->transact(voiding).status());
     }
     ASSIGN_OR_RETURN(const Snapshot signatures,
                      store_->glance({KeyRange::under(keys::revived(status.id())),

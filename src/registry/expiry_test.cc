@@ -43,6 +43,20 @@ TEST_P(Expiry, ForgetsAMigrationOnceBothHostsHaveLetGo) {
   EXPECT_EQ(must(registry_.vm("vm0")).host(), "b");
 }
 
+TEST_P(Expiry, ALateRequestDoesNotOpenItAgain) {
+  const std::vector<records::Vm> vms = group_on(a_, 1, "late", 2);
+  must(registry_.add_vms(a_, vms));
+  const records::Migration move = move_of(vms, "m2", b_);
+  unruly_->delay_next_write();
+  EXPECT_FALSE(registry_.open_migration(a_, move).ok());
+  must(registry_.open_migration(a_, move));
+  must(registry_.decide(a_, "m2", Outcome::kAbort));
+  must(registry_.close_migration(move.status(), /*overwrite=*/true));
+  for (const Incarnation& host : {a_, b_}) sweep(host);
+  unruly_->deliver();
+  EXPECT_THAT(registry_.migration("m2"), FailsWith(Code::kNotFound, "m2"));
+}
+
 TEST_P(Expiry, KeepsOneThatIsOpenOrRecentOrAttended) {
   const auto survives = [&](int64_t before, bool attending) {
     for (const Incarnation& host : {a_, b_}) sweep(host, before, attending);

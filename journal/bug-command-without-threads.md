@@ -9,3 +9,9 @@
 **Test.** `test_a_command_at_the_limit_says_so`.
 
 **Cost.** Each command starts one more thread. A shortage that ends in the moment between gRPC's start and that trial goes unnoticed, and we have not seen what a command then does if a host is silent.
+
+## Just above that limit
+
+Another independent tester gave a command room for that trial and little more. `vm list` then died of SIGABRT, since it could not start a thread for each host. `migrate` moved its VM and hung, since it waited for a thread in which to record the end.
+Both now do that work in the caller's thread. `Parallel.TheCallerDoesTheWorkIfThereAreNoThreads` tests the first. The second was checked only with the tester's script, since the limit that shows it depends on how many threads gRPC starts.
+At that limit hosts are asked in turn, and the report of an end waits for etcd. A roll's runner still needs threads of its own.

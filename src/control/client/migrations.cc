@@ -3,9 +3,9 @@
 #include <absl/strings/str_join.h>
 
 #include <future>
+#include <system_error>
 #include <thread>
 
-#include "base/threads.h"
 #include "base/units.h"
 #include "control/client/parallel.h"
 #include "control/client/short_ids.h"
@@ -74,10 +74,15 @@ void keep_reported_end(const Client& client, const api::Migration& status) {
   if (!is_final(status)) return;
   const auto tried = std::make_shared<std::promise<void>>();
   const std::future<void> done = tried->get_future();
-  start_thread([held = std::optional(client), status, tried]() mutable {
+  auto keep = [held = std::optional(client), status, tried]() mutable {
     std::exchange(held, std::nullopt)->registry().keep_reported_end(status).IgnoreError();
     tried->set_value();
-  });
+  };
+  try {
+    std::thread(keep).detach();
+  } catch (const std::system_error&) {
+    keep();  // A command has no spare threads, and so could wait for one for ever.
+  }
   done.wait_for(kKeepingWait);
 }
 

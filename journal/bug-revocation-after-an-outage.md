@@ -14,4 +14,5 @@ etcd's list alone would not do, since a revoked operator who erased it could the
 ## With `etcd secure` in between
 
 An independent tester of the operator's tools ran `etcd secure` between the two runs, and the roll was again left untrusted, with no warning. That command publishes the folder's list too, so it removed `published.crl`, but it signed no roll.
-It now signs them as the second run would have, if it finds that file. The same test fails without that. It costs nothing otherwise.
+Our fix had it sign them as the second run would have. But another tester showed that it then signed, unasked, a roll that the operator wrote after a copy of the folder had revoked them, if etcd's list had been erased.
+That was worse, so we undid it. `etcd secure` signs no roll, and warns if it finds that file. `test_etcd_secure_signs_no_roll_that_was_written_after_the_revocation` holds it to that, and the first defect is open again.

@@ -2,7 +2,6 @@
 
 #include "cli/command.h"
 #include "control/client/certificates.h"
-#include "control/fleet/launch.h"
 #include "registry/permissions.h"
 
 namespace caravan {
@@ -10,14 +9,13 @@ namespace {
 
 using Role = Principal::Role;
 
-// This may put in force a revocation that could not reach etcd, and then owes the rolls what that
-// did.
+// This may put in force a revocation that could not reach etcd. It signs no roll, since a copy of
+// the folder may have done so long ago, and the revoked operator may have written a roll since.
 Result<Revocations> publish(const Client& client, const Settings& settings,
                             const std::filesystem::path& folder) {
-  if (!has_unpublished(folder)) return publish_revocations(client, settings.etcd_urls, folder);
-  ASSIGN_OR_RETURN(const Revocations before, revocations_in_force(client, folder));
+  const bool was_unpublished = has_unpublished(folder);
   ASSIGN_OR_RETURN(const Revocations list, publish_revocations(client, settings.etcd_urls, folder));
-  if (!countersign_rolls(client, before).ok())
+  if (was_unpublished)
     warn("a roll that a revoked operator was the last to write can now only be cancelled");
   return list;
 }

@@ -9,6 +9,7 @@ from harness.daemon import PATIENCE_S
 from harness.etcd_guide import DocumentedEtcd
 from harness.intruder import api_channel, etcdctl, put
 from test_certificates import add_host, issue, refusal_of
+from test_known_defects import known_defect, promise
 
 ADA = "operator-ada/operator"
 VM = b"\x0a\x02vm"  # As a Name or as Names.
@@ -93,7 +94,10 @@ def test_a_name_that_is_issued_again_gives_nothing_to_the_revoked_certificate(cl
     assert not put(cluster, key, b"x", identity=stem)
 
 
-@pytest.mark.parametrize("secured_between", [False, True])
+SIGNS_NO_ROLL = known_defect("`etcd secure` cannot tell when the roll was written")
+
+
+@pytest.mark.parametrize("secured_between", [False, pytest.param(True, marks=SIGNS_NO_ROLL)])
 def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster, secured_between):
     add_host(cluster, "a")
     ada = ("--certs", issue(cluster, "operator", "ada"))
@@ -101,9 +105,24 @@ def test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll(cluster, s
     revoke = ("certs", "revoke", cluster.certs, "--operator", "ada")
     cluster.cli(*revoke, "--etcd", f"https://{free_address()}", expect=FAILED)
     if secured_between:
-        cluster.cli("etcd", "secure")
+        assert "can now only be cancelled" in cluster.cli.run("etcd", "secure").stderr
     cluster.cli(*revoke)
-    cluster.cli("fleet", "accept", "a")
+    accepted = cluster.cli.run("fleet", "accept", "a", expect=None)
+    promise(accepted.returncode == 0, "the roll can only be cancelled")
+
+
+def test_etcd_secure_signs_no_roll_that_was_written_after_the_revocation(cluster):
+    add_host(cluster, "a")
+    ada = ("--certs", issue(cluster, "operator", "ada"))
+    stale, other = (shutil.copytree(cluster.certs, cluster.directory / name) for name in "xy")
+    etcdctl(cluster, "operator", "auth", "disable")
+    away = ("--etcd", f"https://{free_address()}")
+    cluster.cli("certs", "revoke", stale, "--operator", "ada", *away, expect=FAILED)
+    cluster.cli("certs", "revoke", other, "--operator", "ada", "--certs", other)
+    etcdctl(cluster, "operator", "del", "/caravan/certs/revoked")
+    cluster.cli("fleet", "roll", "--exec", "false", *ada, expect=FAILED)
+    cluster.cli("etcd", "secure", "--certs", stale)
+    assert "sign" in cluster.cli.error("fleet", "accept", "a", "--certs", stale, expect=None)
 
 
 def test_a_copy_of_the_folder_renews_nobody_whom_etcds_list_revokes(cluster):

@@ -11,3 +11,9 @@ So a listing asks the destination, and the VM is `lost` only if that denies it. 
 
 **Cost.** `NAME.trails` has two more lines for each VM that is offered, which earlier releases pass over. A VM that died with such a source before the commit is `unknown`, and is said to have moved, until the destination is back.
 A host whose disk had not yet taken the note when the power went still denies the VM. To wait for the disk would keep a host whose disk hangs from being drained, so the guide still says to wait for all agents.
+`test_a_vm_is_not_lost_though_its_old_host_has_no_note_of_the_move` shows that, and is expected to fail.
+
+## If the source's agent started before the restore
+
+Another independent tester found the same wrong answer if the source had come back once before etcd was restored. Its agent found the migration in etcd, and so noted the offer's end, but not that the VM had left.
+It now notes the departure of a VM that etcd shows to have arrived, and otherwise leaves the offer unended while the migration is open. The first test above has both cases. An offer that stays unended costs one read of etcd at the next start.

@@ -42,13 +42,22 @@ Status record_losses(Host& host) {
 }  // namespace
 
 Status note_forgotten_departures(Host& host) {
-  std::map<std::string, Status> reads;
+  std::map<std::string, Result<MigrationEntry>> reads;
   for (const records::Migration& move : host.trails->unended()) {
     const std::string& id = move.status().id();
     const records::Vm& offered = move.vms(0);
-    if (!reads.contains(id)) reads[id] = host.registry.migration(id).status();
-    if (absl::IsUnavailable(reads[id])) return reads[id];
-    if (absl::IsNotFound(reads[id])) {
+    if (!reads.contains(id)) reads[id] = host.registry.migration(id);
+    const Result<MigrationEntry>& entry = reads[id];
+    if (absl::IsUnavailable(entry.status())) return entry.status();
+    if (entry.ok()) {
+      if (std::ranges::count(entry->account.confirmed, offered.name()) > 0) {
+        api::Migration status;
+        status.add_committed_vms(offered.name());
+        host.trails->note_commit(move, status);
+      } else if (entry->open) {
+        continue;  // It may yet leave, and etcd may yet forget that.
+      }
+    } else if (absl::IsNotFound(entry.status())) {
       const Locked locked(host.lock);
       const std::shared_ptr<Vm> vm = host.hypervisor.find(offered.name());
       if (vm && !vm->runnable()) continue;  // A later agent may find this copy gone.

@@ -20,7 +20,7 @@ class LossReporter {
 
 // For an agent that starts. If its predecessor was sending a VM away that is no longer here, and
 // etcd has forgotten that migration, only the destination can say whether the VM is lost. So it
-// counts as having left.
+// counts as having left. So does one that etcd shows to have arrived.
 Status note_forgotten_departures(Host& host);
 
 }  // namespace caravan

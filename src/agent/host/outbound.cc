@@ -292,6 +292,7 @@ void Outbound::report_recovery(const Result<MigrationEntry>& entry, const Depart
   }
   if (!is_final(status)) withhold_missing(status);
   if (host_.trails != nullptr) host_.trails->note_commit(record_, status);
+  if (host_.trails != nullptr && is_final(status)) host_.trails->note_end(record_);
   const MutexLock lock(mutex_);
   if (status.state() != status_.state())
     spdlog::info("migration={} state={} {}", id_, enum_name(status.state()), status.reason());

@@ -76,3 +76,8 @@ Otherwise the VM is `unknown` until its host records it again, and `vm delete` t
 **Tests.** `test_a_host_that_has_forgotten_where_it_sent_a_vm_does_not_make_it_lost` and `test_nor_does_it_take_back_its_denial`.
 
 **Cost.** `VmList` has a new field. An agent of an earlier release does not give it, so after a restore a VM that has moved to such a host and died there is `unknown`.
+
+## What is left
+
+An independent tester showed that a host which has forgotten a VM remembers it again once it is offered that VM, even if the move is cancelled. Its denial then ends the search, and the VM is `lost` until its host rejoins.
+A host would have to say in which epoch it had the VM, which neither its trail nor its answer does now. We have not tried that. `test_nor_if_a_host_on_its_way_has_forgotten_it_and_was_offered_it_again` is expected to fail.

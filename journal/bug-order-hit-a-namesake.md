@@ -35,7 +35,7 @@ The first replaces the test that was expected to fail. That accepted any error, 
 ### What is left
 
 If the later VM's host joined after the snapshot and has not rejoined, neither etcd nor any host that answers need ever have heard of it. The command sees just what it would see if there were no later VM, and then it must remove the record. `test_and_though_that_vms_host_has_joined_since_the_snapshot` shows that.
-The note is also missing if the earlier host has lost its state folder, was of an earlier release, had not yet read the tombstone, or has had 50,000 deletions since.
+The note is also missing if the earlier host has lost its state folder, was of an earlier release, had not yet read the tombstone, or has had 50,000 deletions since. `test_or_the_earlier_host_has_no_note_of_the_deletion` shows that.
 To ask every host about every lost VM would mend that. But then no lost VM could be deleted without `--force` while any host of the fleet is down, with no restore at all, so we have not done it.
 
 ## A late change of labels reached a restored etcd

@@ -44,6 +44,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **A way back of 30 kbit/s or less loses its link with no fault.** In an independent check none of six drains committed at that rate, and all six did at 100 kbit/s, though two of those lost the link once. Three things each fill such a path for seconds: the handshakes, the pages that go back, and the calls for a new link
    ([bug-narrow-paths.md](bug-narrow-paths.md#still-open)). The test is `test_a_way_back_of_twenty_kilobits_does_not_lose_the_link`.
+1. **A roll can only be cancelled, if `etcd secure` publishes the revocation of its last writer** after `certs revoke` could not reach etcd. Our fix signed rolls that were written after a revocation, so it was undone
+   ([bug-revocation-after-an-outage.md](bug-revocation-after-an-outage.md#with-etcd-secure-in-between)). The test is `test_a_revocation_that_is_repeated_after_an_outage_upholds_a_roll[True]`.
 
 ### An agent or a host is burdened
 
@@ -61,7 +63,11 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 1. **A migration is listed as `admitting` after it was reported `aborted` or `refused`,** if its source has no etcd and then dies, and whoever heard the report could not write it to etcd, as a viewer cannot.
    That lasts until a host records the end, which it then calls `aborted`. No protocol can mend it while a cancel must end without etcd ([bug-reported-abort.md](bug-reported-abort.md)). The test is `ReportedAbort.IsListedThoughNobodyWhoHeardOfItCouldWriteToEtcd`.
 1. **After a restore of etcd, `vm delete` can exit with 0 and leave a later VM of that name running on a host that joined after the snapshot,** and has yet to rejoin. Nobody knows of that host. It can also do so if the earlier VM's host has lost its note of the deletion ([bug-order-hit-a-namesake.md](bug-order-hit-a-namesake.md#what-is-left)).
-   The test is `test_and_though_that_vms_host_has_joined_since_the_snapshot`.
+   The tests are `test_and_though_that_vms_host_has_joined_since_the_snapshot` and `test_or_the_earlier_host_has_no_note_of_the_deletion`.
+1. **After a restore of etcd, a VM is `lost` until its host rejoins, if a host on its way has no note of the move.** The host that the snapshot names may have lost its power before its disk took the note ([bug-lost-after-a-crash-and-a-restore.md](bug-lost-after-a-crash-and-a-restore.md)), or lost its state folder.
+   A later host must also have been offered the VM again ([bug-lost-after-a-restore.md](bug-lost-after-a-restore.md#what-is-left)). The tests are `test_a_vm_is_not_lost_though_its_old_host_has_no_note_of_the_move` and the one that follows it.
+1. **After a restore of etcd, `host delete` takes a host for empty whose VMs were all made since the snapshot.** With `--force` it can also name as given up a VM that runs on a host which has yet to rejoin. Only the silent hosts know better
+   ([bug-deleted-host-denied-a-vm.md](bug-deleted-host-denied-a-vm.md#what-is-left)). The test is `test_a_host_is_deleted_only_by_force_with_a_vm_made_since_the_snapshot`.
 
 ### In earlier releases
 

@@ -384,6 +384,7 @@ def forget_moves(cluster, tmp_path, *route, dies=False):
     """etcd is left with the VM on `a`, which starts. It does not know of `c`."""
     a, _ = cluster.add_hosts("a", "b")
     create(cluster, "vm", "a")
+    cluster.cli("vm", "label", "vm", "role=db")
     backup = back_up(cluster, tmp_path / "backup")
     if "c" in route:
         cluster.add_host("c")
@@ -406,7 +407,8 @@ def test_a_vm_is_not_lost_before_its_host_has_rejoined(cluster, tmp_path, route)
     assert cluster.placement() == {(route[-1], "running")}
 
 
-def test_nor_is_it_if_its_old_host_failed_before_it_heard_of_the_commit(cluster, tmp_path):
+def forget_a_commit_that_the_source_missed(cluster, tmp_path, failure="power"):
+    """etcd is left with the VM on `a`. It runs on `b`, and neither has an agent."""
     a = cluster.add_host("a")
     b = cluster.add_host("b", prefix=("env", "CARAVAN_FAULT_POINTS=."))
     create(cluster, "vm", "a")
@@ -416,10 +418,26 @@ def test_nor_is_it_if_its_old_host_failed_before_it_heard_of_the_commit(cluster,
     wait_until(lambda: process_state(b.pid) == "T", "b to take the VM over")
     trails = a.state_dir / "a.trails"
     wait_until(lambda: trails.exists() and "open" in trails.read_text(), "a to note its offer")
-    a.kill()
+    if failure in ("agent", "agent, then power"):
+        a.kill_agent()
+    if failure == "agent, then power":
+        a.start()
+    if failure != "agent":
+        a.kill()
     b.thaw()
     wait_until(lambda: cluster.placement() == {("b", "running")}, "the VM to run on b")
+    if failure == "power, for a while":
+        still_open = ("operator", "get", "--prefix", "/caravan/open/")
+        wait_until(lambda: not etcdctl(cluster, *still_open).stdout, "b to close the record")
+        a.start()
+        wait_until(lambda: "ended" in trails.read_text(), "a to note the end of its offer")
     restore(cluster, backup)
+    return a, b
+
+
+@pytest.mark.parametrize("failure", ["power", "power, for a while", "agent, then power"])
+def test_nor_is_it_if_its_old_host_failed_before_it_heard_of_the_commit(cluster, tmp_path, failure):
+    a, b = forget_a_commit_that_the_source_missed(cluster, tmp_path, failure)
     a.start()
     assert cluster.vms()["vm"]["state"] == "unknown"
     b.start()
@@ -459,6 +477,40 @@ def test_the_host_that_it_has_moved_to_is_deleted_only_by_force_and_with_it(clus
     assert not cluster.vms()
     cluster.hosts["b"].start()
     assert not cluster.vms() and cluster.hosts["b"].copies() == 0
+
+
+def test_a_vm_that_only_passed_through_a_deleted_host_keeps_its_labels(cluster, tmp_path):
+    forget_moves(cluster, tmp_path, "b", "c")
+    cluster.cli("host", "delete", "b", "--force")
+    cluster.hosts["c"].start()
+    assert cluster.vms()["vm"]["labels"] == {"role": "db"}
+
+
+def test_nor_is_it_given_up_if_the_next_host_has_it_in_quarantine(cluster, tmp_path):
+    a, b = cluster.add_hosts("a", "b")
+    c = cluster.add_host("c", prefix=("env", "CARAVAN_FAULT_POINTS=."))
+    create(cluster, "passer", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("migrate", "passer", "--to", "b")
+    (c.directory / "proposing").touch()
+    cluster.begin("drain", "b", "--to", "c", "--mode", "postcopy")
+    wait_until(lambda: process_state(c.pid) == "T", "c to be about to commit")
+    b.kill()
+    restore(cluster, backup)
+    a.start()
+    c.start()
+    figures = ("operator", "get", "/caravan/hosts/c/figures")
+    wait_until(lambda: b"passer" in etcdctl(cluster, *figures).stdout, "c to publish its copy")
+    assert not cluster.cli("host", "delete", "b", "--force")["lost_vms"]
+    assert cluster.vms()["passer"]["state"] == "unknown"
+
+
+def test_a_host_is_not_taken_for_empty_if_a_vms_source_missed_its_commit(cluster, tmp_path):
+    a, _ = forget_a_commit_that_the_source_missed(cluster, tmp_path, "agent")
+    a.start()
+    assert "has the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
+    assert not cluster.cli("host", "delete", "b", "--force")["lost_vms"]
+    assert a.show()["vms_set_aside"] == ["vm"]
 
 
 def test_a_deletion_of_that_host_before_the_move_does_not_make_it_lost(cluster, tmp_path):
@@ -517,6 +569,57 @@ def test_nor_does_it_take_back_its_denial(cluster, tmp_path):
 
 class ItIsUntrue(AssertionError):
     """A defect of journal/open.md."""
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="nothing leads to its new host")
+def test_a_vm_is_not_lost_though_its_old_host_has_no_note_of_the_move(cluster, tmp_path):
+    a, b = forget_a_commit_that_the_source_missed(cluster, tmp_path)
+    (a.state_dir / "a.trails").unlink()  # As if the power had gone before the disk took it.
+    a.start()
+    state = cluster.vms()["vm"]["state"]
+    b.start()
+    assert cluster.placement() == {("b", "running")}
+    if state == "lost":
+        raise ItIsUntrue("it was called lost while it ran")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the offer passes for its arrival")
+def test_nor_if_a_host_on_its_way_has_forgotten_it_and_was_offered_it_again(cluster, tmp_path):
+    a, b, c = cluster.add_hosts("a", "b", "c")
+    cluster.cli("template", "create", "large", "--host", "a", "--size", "8MiB")
+    cluster.cli("vm", "create", "vm", "--host", "a", "--template", "large", "--writes-per-s", 0)
+    backup = back_up(cluster, tmp_path / "backup")
+    for host in "bc":
+        cluster.cli("migrate", "vm", "--to", host)
+    b.kill()
+    wipe(b)
+    id = cluster.begin("migrate", "vm", "--to", "b", "--bandwidth", "1mbit", "--mode", "precopy")
+    trails = b.state_dir / "b.trails"
+    wait_until(lambda: trails.exists() and "open" in trails.read_text(), "b to note the offer")
+    cluster.cli("migration", "cancel", id)
+    wait_until(lambda: b.copies() == 0, "b to end its copy")
+    restore(cluster, backup)
+    a.start()
+    b.start()
+    state = cluster.vms()["vm"]["state"]
+    c.start()
+    assert cluster.placement() == {("c", "running")}
+    if state == "lost":
+        raise ItIsUntrue("it was called lost while it ran")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="only that host knows of the VM")
+def test_a_host_is_deleted_only_by_force_with_a_vm_made_since_the_snapshot(cluster, tmp_path):
+    cluster.add_hosts("a", "b")
+    create(cluster, "old", "a")
+    backup = back_up(cluster, tmp_path / "backup")
+    vm = create(cluster, "new", "b")
+    restore(cluster, backup)
+    cluster.hosts["a"].start()
+    said = cluster.cli("host", "delete", "b", expect=None)
+    assert GuestClient(vm["address"])("PING")
+    if said.get("lost_vms") == []:
+        raise ItIsUntrue("it was deleted as a host that has no VM")
 
 
 def test_a_template_gets_its_name_back_from_its_own_hosts_record(cluster, tmp_path):
@@ -824,6 +927,16 @@ def test_a_deletion_after_a_restore_is_refused_if_the_name_may_be_a_later_vms(
 @pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="nobody knows of that host")
 def test_and_though_that_vms_host_has_joined_since_the_snapshot(cluster, tmp_path):
     pid = forget_a_namesake(cluster, tmp_path, host_is_new=True)
+    deleted = "deleted" in cluster.cli("vm", "delete", "x", expect=None)
+    cluster.hosts["a"].start()
+    if deleted and cluster.vms().get("x", {}).get("pid") == pid:
+        raise ItIsUntrue("it runs on")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the record seems to be of a lost VM")
+def test_or_the_earlier_host_has_no_note_of_the_deletion(cluster, tmp_path):
+    pid = forget_a_namesake(cluster, tmp_path)
+    wipe(cluster.hosts["b"])
     deleted = "deleted" in cluster.cli("vm", "delete", "x", expect=None)
     cluster.hosts["a"].start()
     if deleted and cluster.vms().get("x", {}).get("pid") == pid:

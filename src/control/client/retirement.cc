@@ -185,7 +185,8 @@ Status bequeath(const Client& client, const records::Vm& vm, const std::string& 
   return try_write(store, bequest).status();
 }
 
-// As a forced `vm delete` would. The host ends these VMs too, should it return.
+// As a forced `vm delete` would. The host ends these VMs too, should it return. Their labels
+// stay, since the host may have sent a VM on, which is then recorded again.
 Status give_up(const Client& client, std::span<const ForgottenMove> moves) {
   for (const auto some : batches_of(moves, Registry::kMaxGroup)) {
     std::vector<records::Vm> recorded;
@@ -202,7 +203,6 @@ Status give_up(const Client& client, std::span<const ForgottenMove> moves) {
                    "list`, and try again",
                    moved.front().host());
     }
-    erase_labels(client.store(), recorded).IgnoreError();
   }
   return ok();
 }
@@ -229,7 +229,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
         "the agent of host {} is running: drain the host, stop its agent, and then delete it",
         name);
   }
-  ASSIGN_OR_RETURN(const std::vector<ForgottenMove> arrivals, forgotten_moves_to(client, name));
+  ASSIGN_OR_RETURN(std::vector<ForgottenMove> arrivals, forgotten_moves_to(client, name));
   const auto appraise = [&]() -> Result<Estate> {
     ASSIGN_OR_RETURN(Estate estate, estate_of(client, name));
     for (const ForgottenMove& move : arrivals) {
@@ -245,6 +245,10 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
   ASSIGN_OR_RETURN(const Incarnation seized, registry.seize_host(name));
   ASSIGN_OR_RETURN(Estate estate, appraise());
 
+  for (const ForgottenMove& move : arrivals) {
+    if (move.has_other_copy) std::erase(estate.losses.vms, move.recorded.name());
+  }
+  std::erase_if(arrivals, std::mem_fn(&ForgottenMove::has_other_copy));
   RETURN_IF_ERROR(give_up(client, arrivals));
   // A copy in quarantine goes with the host, but its VM is not lost if the heir has the record.
   for (const records::Vm& vm : estate.vms) estate.entrusted.erase(vm.name());

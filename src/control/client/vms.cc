@@ -674,6 +674,16 @@ Result<bool> has_earlier_migration(const Client& client, const std::string& host
   });
 }
 
+// Whether its owner has offered `host` the very copy that it still has.
+Result<bool> was_offered_to(const Client& client, const records::Vm& vm, const std::string& host) {
+  ASSIGN_OR_RETURN(const AgentClient owner, client.agent(vm.host()));
+  const api::VmList answer = owner.find_copy(vm.name()).value_or(api::VmList());
+  return answer.has_copy() && std::ranges::any_of(answer.leads(), [&](const auto& lead) {
+           return lead.host() == host && lead.uid() == vm.uid() &&
+                  lead.epoch() > answer.copy().epoch();
+         });
+}
+
 }  // namespace
 
 Result<Vms> list_vms(const Client& client, const VmFilter& filter) {
@@ -709,10 +719,20 @@ Result<std::vector<ForgottenMove>> forgotten_moves_to(const Client& client,
   std::erase_if(records, [&](const records::Vm& vm) { return vm.host() == host; });
   ASSIGN_OR_RETURN(const std::vector<Sighting> sightings,
                    survey(client, records, kMostOwnersAsked));
+  ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts, client.registry().hosts());
+  std::set<std::string> set_aside;
+  for (const HostEntry& other : hosts) {
+    const auto& names = other.figures.vms_set_aside();
+    if (other.record.name() != host) set_aside.insert(names.begin(), names.end());
+  }
   std::vector<ForgottenMove> moves;
   for (const Sighting& each : sightings) {
-    if (each.moved_to && each.moved_to->host() == host)
-      moves.push_back({each.record, *each.moved_to});
+    if (each.moved_to && each.moved_to->host() == host) {
+      moves.push_back({each.record, *each.moved_to, set_aside.contains(each.record.name())});
+    } else if (each.owner == Sighting::Owner::kKnowsIt && each.vm.state() == api::Vm::UNKNOWN) {
+      ASSIGN_OR_RETURN(const bool offered, was_offered_to(client, each.record, host));
+      if (offered) moves.push_back({.recorded = each.record, .has_other_copy = true});
+    }
   }
   return moves;
 }

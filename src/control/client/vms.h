@@ -32,9 +32,10 @@ Result<std::vector<api::Vm>> show_vms(const Client& client, const std::vector<st
 struct ForgottenMove {
   records::Vm recorded;
   records::Vm moved_to;
+  bool has_other_copy = false;  // Another host has one in quarantine, which may be the only one.
 };
 // Of the VMs that are recorded on other hosts, those that a listing follows to `host` and no
-// further.
+// further, and those that were offered to it by a host that now has them in quarantine.
 Result<std::vector<ForgottenMove>> forgotten_moves_to(const Client& client,
                                                       const std::string& host);
 

@@ -1,6 +1,6 @@
 # A starting agent could wait for ever for another program's process
 
-**How it showed.** Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. We found a cause by reading the code, and have not repeated the freeze.
+**How it showed.** Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. We found a cause by reading the code, and have not repeated the freeze. [Another cause](bug-agent-slow-beside-a-namesake.md) has since proved likelier.
 
 **Cause.** A starting agent read the command line of every process, to find its host's VMs. The kernel reads that from the process's memory, and waits for as long as the process is stuck with its memory locked.
 

@@ -84,7 +84,7 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 - At 411e67d, seeds 710013160 and 710003581 failed, and so did 740000212 with `--random-planner`. They pass at ae5605b, and we did not trace them.
 - The [work that was taken out](refused-work.md) saw a link given up with no fault, in seed 720090446 with `--random-planner`, and did not look into it.
 
-Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. We have mended [the likely cause](bug-agent-waited-for-a-stranger.md), but have not repeated the freeze.
+Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. The likeliest cause was [a thousand VMs of another cluster](bug-agent-slow-beside-a-namesake.md), and [a stuck process](bug-agent-waited-for-a-stranger.md) could do it too. Both have been mended, but we have not repeated the freeze.
 
 ## Limits
 

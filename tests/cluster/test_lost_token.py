@@ -95,6 +95,19 @@ def test_a_namesake_in_another_cluster_takes_no_vm_and_is_not_kept_out(cluster, 
     assert_intact(cluster, vm)
 
 
+def test_nor_does_it_ask_the_kernel_about_each_of_those_vms(cluster, make_cluster, tmp_path):
+    """Beside a thousand, that took over a minute. Other tests' hosts have another name."""
+    cluster.add_host("crowded")
+    cluster.cli("template", "create", "t", "--host", "crowded", "--size", "256KiB")
+    names = [f"x{i}" for i in range(60)]
+    for name in names:
+        cluster.cli("vm", "create", name, "--host", "crowded", "--template", "t", "--paused")
+    calls = tmp_path / "calls"
+    tracer = ("strace", "--daemonize", "--trace=fcntl", "--output", calls)
+    make_cluster().add_host("crowded", prefix=tracer)
+    assert 0 < calls.read_text().count("F_OFD_GETLK") < len(names)
+
+
 def test_an_agent_does_not_start_beside_an_old_vm_that_may_be_its_own(cluster):
     """The process has a VM's memory, a random token and no lock, as 411e67d left them."""
     a = add_host(cluster)

@@ -387,9 +387,11 @@ Result<std::string> recover_token_once(const HostTraits& host, const Search& sea
                                  : "it is still starting or ending, or is of another user or "
                                    "another namespace of processes");
   }
+  // Each question makes the kernel go through the locks of every guest in this network.
+  std::set<std::string> accounted_for = {host.derived_token};
   for (const auto& [pid, token] : namesakes) {
-    if (token == host.derived_token || HostClaim::is_marked(token) ||
-        !is_abandoned_at(pid, host.address).value_or(false))
+    if (!accounted_for.contains(token) && HostClaim::is_marked(token)) accounted_for.insert(token);
+    if (accounted_for.contains(token) || !is_abandoned_at(pid, host.address).value_or(false))
       continue;
     return error(Code::kInternal,
                  "process {0} is a VM of a host named {1} at this IP address, has no agent, and is "

@@ -28,6 +28,8 @@ The tester also found that a host was deleted as empty while it had a VM's curre
 
 **Cost.** One more call for each VM that is in quarantine on its owner. The labels of a VM that is truly gone are left in etcd.
 
+Another independent tester found that a host to which a VM had been offered in vain was then said to have it. Nothing that is left after a restore shows which offer was taken, so the refusal stays, and now says that the host may have the VM.
+
 ## What is left
 
 If a VM was made on the host since the snapshot, only that host knows of it, so the command sees just what it would see of an empty host. `test_a_host_is_deleted_only_by_force_with_a_vm_made_since_the_snapshot` shows that. The VM gets no tombstone.

@@ -27,3 +27,23 @@ The same was repeated for two cases, which ran side by side. Every drain committ
 
 The machine's host took 2.6 cores away during the last run of each line for 411e67d, 6.3 during that for ba5aca9, and at most 0.3 during the others.
 The times show no cost. The worst stall of `heavy` was longer in both undisturbed runs, and we have not looked for the cause.
+
+## At e3a43cf
+
+411e67d and e3a43cf ran in turn, three times each, on the same kind of machine. The first three cases ran side by side, and the last alone. Every drain committed and was verified. Nothing was tuned.
+
+| case | figure | 411e67d | e3a43cf |
+| --- | --- | --- | --- |
+| lumenfield | time over the floor | 1.024–1.031 | 1.026–1.027 |
+| | worst stall, ms | 10–29 | 12–27 |
+| | source's cores | 0.49–0.55 | 0.54–0.60 |
+| uniform | time over the floor | 1.037–1.044 | 1.038–1.040 |
+| | worst stall, ms | 10–29 | 15–26 |
+| heavy | time over the floor | 1.039–1.047 | 1.040–1.041 |
+| | worst stall, ms | 39–52 | 35–39 |
+| | source's cores | 0.58–0.65 | 0.63–0.66 |
+| uniform, unshaped and without TLS | seconds | 1.13–1.21 | 1.27–1.37 |
+| | source's cores | 6.2–6.5 | 6.8–7.4 |
+
+The machine's host took at most 0.12 cores away. On a link of 1 Gbit/s the fixes cost no time that these runs can show, and about a tenth more of the source's processor time.
+The unshaped drain takes about a tenth longer. An hour earlier, a326284 took 1.29–1.35 s for it against 1.21–1.36 s, and its worst stall in `heavy` was 45–54 ms against 33–45 ms. So the longer stalls of ba5aca9 did not come back.

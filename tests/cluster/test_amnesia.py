@@ -471,7 +471,7 @@ def test_one_that_has_died_there_stays_lost_while_its_hosts_are_away(cluster, tm
 
 def test_the_host_that_it_has_moved_to_is_deleted_only_by_force_and_with_it(cluster, tmp_path):
     forget_moves(cluster, tmp_path, "b")
-    assert "has the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
+    assert "may have the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
     assert cluster.vms()["vm"]["state"] == "unknown"
     assert cluster.cli("host", "delete", "b", "--force")["lost_vms"] == ["vm"]
     assert not cluster.vms()
@@ -508,7 +508,7 @@ def test_nor_is_it_given_up_if_the_next_host_has_it_in_quarantine(cluster, tmp_p
 def test_a_host_is_not_taken_for_empty_if_a_vms_source_missed_its_commit(cluster, tmp_path):
     a, _ = forget_a_commit_that_the_source_missed(cluster, tmp_path, "agent")
     a.start()
-    assert "has the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
+    assert "may have the VMs vm" in cluster.cli.error("host", "delete", "b", expect=FAILED)
     assert not cluster.cli("host", "delete", "b", "--force")["lost_vms"]
     assert a.show()["vms_set_aside"] == ["vm"]
 

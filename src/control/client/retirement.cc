@@ -138,7 +138,7 @@ Result<Estate> estate_of(const Client& client, const std::string& name) {
   return estate;
 }
 
-Status check_nothing_lost(const std::string& name, const Losses& losses) {
+Status check_nothing_lost(const std::string& name, const Losses& losses, bool surely) {
   std::vector<std::string> parts;
   const auto add = [&](const char* what, const std::vector<std::string>& names) {
     if (!names.empty()) parts.push_back(fmt::format("{} {}", what, absl::StrJoin(names, ", ")));
@@ -148,9 +148,9 @@ Status check_nothing_lost(const std::string& name, const Losses& losses) {
   add("the unsettled migrations", losses.migrations);
   if (parts.empty()) return ok();
   return error(Code::kFailedPrecondition,
-               "host {} has {}; start its agent and save them with `caravan drain` and `caravan "
+               "host {} {} {}; start its agent and save them with `caravan drain` and `caravan "
                "template copy`, or give them up for good with --force",
-               name, absl::StrJoin(parts, ", and "));
+               name, surely ? "has" : "may have", absl::StrJoin(parts, ", and "));
 }
 
 // Only the destination can say which VMs it has taken over, so the record waits for one that is
@@ -236,7 +236,7 @@ Result<Losses> delete_host(const Client& client, const std::string& name, bool f
       if (std::ranges::count(estate.losses.vms, move.recorded.name()) == 0)
         estate.losses.vms.push_back(move.recorded.name());
     }
-    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses));
+    if (!force) RETURN_IF_ERROR(check_nothing_lost(name, estate.losses, arrivals.empty()));
     return estate;
   };
   // The first look keeps a refusal from changing anything. After the second, the host's agent

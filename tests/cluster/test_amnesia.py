@@ -649,7 +649,7 @@ def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     assert held_templates(cluster) == newer
 
 
-@pytest.mark.parametrize("mishap", ["restored-twice", "unwritable", "wiped"])
+@pytest.mark.parametrize("mishap", ["restored-twice", "unwritable", "wiped", "moved-aside"])
 def test_and_one_that_had_two_holders_after_a_mishap(cluster, tmp_path, mishap):
     a, b = cluster.add_hosts("a", "b")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
@@ -670,6 +670,12 @@ def test_and_one_that_had_two_holders_after_a_mishap(cluster, tmp_path, mishap):
         cluster.cli("template", "delete", "web", "--host", "a", "--force")
     cluster.cli(*generate, 2)
     newer = held_templates(cluster)
+    if mishap == "moved-aside":
+        a.kill()
+        (a.state_dir / "templates").rename(tmp_path / "aside")
+        a.start()
+        a.kill()
+        shutil.copytree(tmp_path / "aside", a.state_dir / "templates", dirs_exist_ok=True)
     for _ in range(2 if mishap == "restored-twice" else 1):
         restore(cluster, backup)
         a.start()

@@ -18,3 +18,6 @@ An agent that found the dispute open and the name free gave the name back. A fil
 
 An independent tester ran `template delete --force` on such a host while its disk was read-only. The command failed, but had withdrawn the record, so the next agent gave the stale file the name.
 Now a forced deletion removes a refused file before the record. The test is `StaleFile.NorAfterADeletionThatCouldNotRemoveIt`. If etcd is away, that command fails although the file has gone, and the agent withdraws the record later.
+
+An independent tester then did the same without `--force`, while the host was cut off from etcd. That command failed too, but the agent took the record for unsettled, and withdrew it once etcd was back, because the host had no usable copy.
+Now a deletion that is not forced, of a file that is refused, leaves nothing to settle. The test is `StaleFile.NorAfterADeletionThatCouldNotReachEtcd`. The fix costs nothing.

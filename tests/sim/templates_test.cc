@@ -171,5 +171,21 @@ TEST_F(StaleFile, NorAfterADeletionThatCouldNotRemoveIt) {
   EXPECT_FALSE(takes_the_name());
 }
 
+TEST_F(StaleFile, NorAfterADeletionThatCouldNotReachEtcd) {
+  put_back();
+  source.disk.read_only = true;
+  source.restart();
+  await_agent();
+  etcd_cuts(source) = 1;
+  const Status removed = source.call(
+      [&](Agent& agent) { return agent.templates().remove(image.name, /*force=*/false); });
+  EXPECT_TRUE(absl::IsUnavailable(removed)) << removed;
+  etcd_cuts(source) = 0;
+  EXPECT_FALSE(world.await([&] { return !recorded(); }, 30s, 100ms));
+  source.disk.read_only = false;
+  reboot();
+  EXPECT_FALSE(takes_the_name());
+}
+
 }  // namespace
 }  // namespace caravan::sim

@@ -276,7 +276,8 @@ Status Templates::remove_claimed(const std::string& name, bool force) {
   const Status dropped =
       dispensable ? unrecord(host_, name)
                   : unrecord_unless_last(own ? *own : identity_of(files_.at(file).label));
-  if (absl::IsUnavailable(dropped)) unsettled_.insert(name);
+  // A refused file that stays may need the record, which settling would withdraw.
+  if (absl::IsUnavailable(dropped) && (own || dispensable)) unsettled_.insert(name);
   RETURN_IF_ERROR(dropped);
   if (const Status removed = remove_file(file); !removed.ok()) {
     if (own && !record(*own).ok()) unsettled_.insert(name);

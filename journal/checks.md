@@ -319,6 +319,17 @@ In two seeds with the random planner the judge objected to a drain that kept to 
 In 940232673 the drain waited for etcd for some 10 ms, which starts its minute again. The judge allows that, but looks only every 50 ms, and missed it. The drain aborted 4 s after the objection.
 In 940236586 more guests had passed their audit at once than ever before at 31, 81 and 110 s, and each of those is a new low. The judge's outer limit of 150 s does not count audits. This drain too aborted 4 s after the objection.
 
+Seeds 940285153 and 940296940 were the judge's error about a paused VM again, and pass since it was mended.
+Seed 940275952 showed a true defect, which is mended: [a stall was too short if the VM died while the destination's agent stood still](bug-stall-of-a-death-in-a-freeze.md).
+
+In three more seeds the judge was wrong. Each change would loosen it, and no time was left for an independent check of that, so we left it as it is and the three still fail.
+In the first two the source gave no figure for the stall, as P10 allows, and the judge read that as 0 ms.
+
+- In 940349862 the destination froze just after the commit, so the source could not know whether the VM ran there. The judge allows for that only while the source's own copy lives, and a fault killed that copy.
+- In 940353703, with the random planner, the destination's word reached a source that was frozen for 12 s. When it woke, it learnt of the commit from etcd and ended without the word's figures. The judge takes a word that was delivered for one that was read.
+- In 940352676, with the random planner, a VM that takes three steps a second was free to run at home for 313 ms, took no step, and was then handed over without a loan. The judge counted from its last step, and so objected to 5.04 s when the VM had been stopped for 4.75 s.
+  The source ends such a stop after 4.8 s. The judge looks at the gate, and not at the steps, only for VMs that take less than one step a second.
+
 None showed a copy that Caravan lost. A million seeds have not been run in this round.
 
 ## Independent testers, from `3bd9e5b` on

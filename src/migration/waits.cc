@@ -12,6 +12,10 @@ constexpr Duration kMoment = 2 * kTickInterval;
 // One that has not looked for this long has stood still, and no reply can have left meanwhile.
 constexpr Duration kStandstill = kShortestLease / 2;
 
+Instant counted_from(Instant since, std::optional<Span> standstill) {
+  return standstill && since <= standstill->until ? std::min(since, standstill->since) : since;
+}
+
 void describe(Span wait, Instant now, wire::Waits::Span& described) {
   described.set_began_us_ago((now - wait.since) / 1us);
   described.set_lasted_us((wait.until - wait.since) / 1us);
@@ -73,8 +77,7 @@ std::optional<Instant> Waits::oldest() const {
 }
 
 void Waits::note(Span wait) {
-  if (standstill_ && wait.since <= standstill_->until)
-    wait.since = std::min(wait.since, standstill_->since);
+  wait.since = counted_from(wait.since, standstill_);
   if (!longest_ || wait.until - wait.since > longest_->until - longest_->since) longest_ = wait;
 }
 
@@ -87,7 +90,8 @@ bool Waits::tell(wire::Waits::Guest& news, Instant now) {
   const Account told = std::exchange(told_, account).value_or(Account{});
   news.set_loan(loan_);
   news.set_over(over_);
-  if (account.since) news.set_waiting_for_us((now - *account.since) / 1us);
+  if (account.since)
+    news.set_waiting_for_us((now - counted_from(*account.since, standstill_)) / 1us);
   if (first_ && !told.first) describe(*first_, now, *news.mutable_first());
   if (longest_ && longest_ != told.longest) describe(*longest_, now, *news.mutable_longest());
   return true;

@@ -154,6 +154,21 @@ TEST_F(Stall, BeginsAsTheDestinationFreezesAndNotAsItsLeaseEnds) {
   EXPECT_EQ(finish(), Migration::COMMITTED);
 }
 
+// The agent wakes to a lease that has lapsed, and returns the guest before it sees the death.
+TEST_F(Stall, AndThoughTheGuestDiesDuringTheFreeze) {
+  held = every(Kind::kLeave);
+  start(vms, Options::POSTCOPY);
+  AWAIT(count(Kind::kLeave) == 1);
+  ++destination.agent().process().freezes;
+  release();
+  world.kill(copy(vms[0], destination));
+  world.scheduler.sleep(1100ms);
+  ASSERT_TRUE(live_on(source, vms, 0s));
+  world.scheduler.thaw(destination.agent().process());
+  EXPECT_EQ(finish(), Migration::ABORTED);
+  EXPECT_THAT(move->ending->stall_ms().max(), testing::AllOf(testing::Gt(400), testing::Lt(1000)));
+}
+
 TEST_F(Stall, EndsAtHomeThoughTheDestinationsAgentStaysFrozen) {
   held = bulk_frames;
   start(vms, Options::POSTCOPY);

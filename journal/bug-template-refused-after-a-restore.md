@@ -41,9 +41,9 @@ An independent tester found that the final refusal also hit the fleet's only tru
 
 The test is `test_and_one_that_had_two_holders_after_a_mishap`, and each of its three cases failed before. An agent reads one more key of etcd for each template that it has lost.
 
-The third of these fixes brought a bug, which an independent tester found. If an agent started once while its `templates` folder was moved aside, the note with no digest erased the digest of the latest bytes.
-The true file was then refused after a restore of etcd. Now that note is left out if the folder knows the mark already. An unknown mark still erases the digest, or an old folder's stale file would win.
-The test is the case `moved-aside` of the same test. The fix costs nothing, and changes no format.
+The third of these fixes brought a bug, which an independent tester found. If an agent starts once while its `templates` folder is moved aside, the note with no digest erases the digest of the latest bytes.
+The true file is then refused after a restore of etcd, and kept. We tried keeping the digest (4ddcb9f), and undid that. Such a start frees the name, so another host may give it later bytes, and another tester then had the older file take it back.
+Wrong bytes are worse than a refused file, so this stays open, and `test_and_if_its_agent_has_once_started_without_the_file` shows it.
 
 The record that a host keeps while its disk cannot be written has a cost in a mixed fleet. An agent of 411e67d believes any live host's record, so it then deletes the last copy without `--force`. Later releases ask the holder.
 

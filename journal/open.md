@@ -51,8 +51,8 @@ Those whose names begin with `test_` are in `tests/cluster`, and the others in `
 
 1. **Memory that a group took in the gaps between other VMs' frames goes back more slowly than P5 says.** The kernel cannot give gaps back at that rate ([bug-memory-returns-slowly.md](bug-memory-returns-slowly.md#what-cannot-be-mended)).
    The test is `test_memory_goes_back_at_a_gibibyte_a_second`, which is timed, and so is allowed to pass.
-1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk and has no note of the change. Earlier releases write no marks, and notes can be lost. Then no rule can tell an old etcd from an old folder
-   ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#what-no-rule-can-tell)). The tests are `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release` and `test_and_if_its_host_has_no_note_of_the_newer_bytes`.
+1. **After a restore of etcd, a template that was replaced under its name may be set aside**, if its host has it only on disk and has no note of the change. Earlier releases write no marks, notes can be lost, and an agent that starts without the file gives its note up. Then no rule can tell an old etcd from an old folder
+   ([bug-template-refused-after-a-restore.md](bug-template-refused-after-a-restore.md#what-no-rule-can-tell)). The tests are `test_a_template_gets_its_name_back_from_a_record_of_an_earlier_release`, `test_and_if_its_host_has_no_note_of_the_newer_bytes` and the one that follows that.
 1. **A write that was undone at the end of a loan still costs its page its sharing,** against P7. The page is sent again as a private one
    ([bug-undone-write-splits-a-page.md](bug-undone-write-splits-a-page.md)). The test is `KnownDefect.AWriteThatWasUndoneCostsItsPageNoSharing`.
 

@@ -649,7 +649,7 @@ def test_so_does_one_that_was_copied_to_the_host(cluster, tmp_path):
     assert held_templates(cluster) == newer
 
 
-@pytest.mark.parametrize("mishap", ["restored-twice", "unwritable", "wiped", "moved-aside"])
+@pytest.mark.parametrize("mishap", ["restored-twice", "unwritable", "wiped"])
 def test_and_one_that_had_two_holders_after_a_mishap(cluster, tmp_path, mishap):
     a, b = cluster.add_hosts("a", "b")
     generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
@@ -670,12 +670,6 @@ def test_and_one_that_had_two_holders_after_a_mishap(cluster, tmp_path, mishap):
         cluster.cli("template", "delete", "web", "--host", "a", "--force")
     cluster.cli(*generate, 2)
     newer = held_templates(cluster)
-    if mishap == "moved-aside":
-        a.kill()
-        (a.state_dir / "templates").rename(tmp_path / "aside")
-        a.start()
-        a.kill()
-        shutil.copytree(tmp_path / "aside", a.state_dir / "templates", dirs_exist_ok=True)
     for _ in range(2 if mishap == "restored-twice" else 1):
         restore(cluster, backup)
         a.start()
@@ -789,6 +783,24 @@ def test_and_if_its_host_has_no_note_of_the_newer_bytes(cluster, tmp_path):
     cluster.cli(*generate, 2)
     restore(cluster, backup)
     marks.write_bytes(earlier)  # As an agent of an earlier release would have left them.
+    a.start()
+    if not held_templates(cluster):
+        raise ItIsUntrue("the newer file has been refused")
+
+
+@pytest.mark.xfail(strict=True, raises=ItIsUntrue, reason="the name may have had later bytes")
+def test_and_if_its_agent_has_once_started_without_the_file(cluster, tmp_path):
+    a = cluster.add_host("a")
+    generate = ("template", "create", "web", "--host", "a", "--size", "1MiB", "--seed")
+    cluster.cli(*generate, 1)
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.cli("template", "delete", "web", "--host", "a", "--force")
+    cluster.cli(*generate, 2)
+    a.kill()
+    (a.state_dir / "templates").rename(tmp_path / "aside")
+    a.start()
+    restore(cluster, backup)
+    shutil.copytree(tmp_path / "aside", a.state_dir / "templates", dirs_exist_ok=True)
     a.start()
     if not held_templates(cluster):
         raise ItIsUntrue("the newer file has been refused")

@@ -24,8 +24,6 @@ History history_of(Folder& folder, const std::string& name) {
 
 Status TemplateMarks::note(const std::string& name, const std::string& digest, uint64_t mark) {
   History history = history_of(folder_, name);
-  // A record that the folder knows already has no news for it, and its file may yet come back.
-  if (digest.empty() && std::ranges::count(history.marks, mark) > 0) return ok();
   history.latest_digest = {};
   digest.copy(history.latest_digest.data(), history.latest_digest.size());
   std::shift_right(history.marks.begin(), history.marks.end(), 1);

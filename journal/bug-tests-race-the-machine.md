@@ -30,3 +30,9 @@ the outcome is from the registry, which is true. The test now waits for the same
 
 Three tests in `test_forged_endings.py` skipped if the source had kept the VM, which a stall of the machine can cause, but so could a bug. They no longer skip. Two drain again, and fail after five such drains.
 The third holds the source's own abort back from etcd. The tests of `test_second_copies.py` drain again in the same way.
+
+## A verdict that died with its agent
+
+`test_a_mark_of_a_revival_counts_only_if_it_is_signed` failed once in a whole run on a busy machine, because no agent logged a verdict. The test erased a key, killed the agent, and started another, which should find the key missing.
+But the first agent makes its first comparison 1.5 s after its start, and the logs put the kill at just that moment. If it has written the key again and is killed before it logs that, the next finds nothing amiss.
+We infer that from the times, since 150 more runs did not show it. The test now kills the agent before it erases the key, and checks that it has erased one.

@@ -330,7 +330,8 @@ In the first two the source gave no figure for the stall, as P10 allows, and the
 - In 940352676, with the random planner, a VM that takes three steps a second was free to run at home for 313 ms, took no step, and was then handed over without a loan. The judge counted from its last step, and so objected to 5.04 s when the VM had been stopped for 4.75 s.
   The source ends such a stop after 4.8 s. The judge looks at the gate, and not at the steps, only for VMs that take less than one step a second.
 
-None showed a copy that Caravan lost. A million seeds have not been run in this round.
+From `ae5605b` on, 300,000 more fresh seeds ran, a sixth of them with the random planner, and 13 failed. Two showed defects, of which one is mended, and in the others the judge was wrong.
+None showed a copy that Caravan lost. That makes 443,000 fresh seeds since `3bd9e5b`, and not the million that we meant to run.
 
 ## Independent testers, from `3bd9e5b` on
 
@@ -371,3 +372,34 @@ Of the 19 finds in fixes, 14 were worse than what `3bd9e5b` did. One fix was und
 So the fixes have cost some 5 ms there, for a reason that we do not know, and the limit lies within the spread.
 
 The planted bug `list-not-held-back` stopped being a bug when `d5dc653` held the list back in a second place. It now takes the rule out of both, and seed 144 catches it. No independent tester has looked at that change.
+
+## Independent testers, from `ae5605b` on
+
+Three testers took a part of the system each, and seven more attacked the fixes and judged the changes to existing tests. The load was 70 to 300 on 32 cores.
+
+| at | the saved check, on fresh seeds | migrations | faults | requests | broken promises |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `ae5605b` | 127 trials | 882 | 1,048 | 29.8 million | Promise 25, in two trials. It is [mended](bug-stall-counts-a-held-client.md). |
+| `ebad10c` | 34 trials | 258 | 313 | 6.5 million | None |
+| `24cac23` | 32 trials | 250 | 291 | 5.0 million | None |
+| `d3a1940`, after the last fixes | 10 trials | 80 | 98 | 2.0 million | None |
+
+After those, one fix to templates was undone, which puts back the code that `ebad10c` had there.
+The first run also objected in about twenty early trials for other reasons. In ten the machine's clock had jumped, and the same judge cleared them once it was given the jumps. In one the machine stood still for 20 s.
+In the rest it had run out of process ids, and commands hung, which [was a bug](bug-limit-on-processes.md) of its own. No trial lost an acknowledged write or ran a VM twice.
+
+At `e7ab703`, 142 of the 145 reproductions held as they are written. Two more held with etcd started through its guard, as the guide says, and the last holds since `ebad10c`.
+
+| part | what was run | finds |
+| --- | --- | ---: |
+| The core | The first trials above, 27 storms with a checker of another tester's, etcd's quota at five moments, and 68 migrations with flipped bits | 4 |
+| Clients and connectors | Four runs of racing commands, 1.8 million checked replies, and scripted cases | 4 |
+| The operator's tools | 77 upgrades in mid-migration from `411e67d` and `3bd9e5b`, 84 broken commits with a loss of etcd's data, and rolls of 5, 20 and 100 hosts | 6 |
+| The fixes | Seven testers, also with fleets that were mixed with earlier releases | 15 |
+
+The roll of 100 hosts met 33 faults, ended, and ran each hook once, but its last audit hung for want of process ids, so it has no verdict on clients' writes. The roll of 20 hosts from `411e67d` had a clean one.
+The worst finds were that [`vm revive` ran a VM twice](bug-revival-past-a-forgotten-host.md) after an upgrade, that [a prune deleted a last copy](bug-prune-missed-a-moving-vm.md), and that `vm delete` [reported deletions](bug-deletion-missed-a-vm-that-had-left.md) that it had not made. All are mended.
+Two fixes were undone because they were worse than their bugs. The last tester but one still found something new, so we do not believe that nothing is left.
+
+The whole cluster suite ran twice on a busy machine. Of its 13 failures, one was a bug of `host delete`, seven came of [agents that started slowly](bug-agent-slow-beside-a-namesake.md) or of the test beside them, and one was [a race in a test](bug-tests-race-the-machine.md#a-verdict-that-died-with-its-agent).
+In the other four, all in `test_resuming.py` at a load of 200, the drain ended before the test could act. Those races remain. `Exploration.TheCommitOfOneGuest` needs 156 s of its 300 s on a quiet machine, and ran out of time on the busy one.

@@ -37,8 +37,8 @@ def record_on(cluster, host, epoch=9):
 
 def let_look(cluster, host):
     """Has the host compare its VMs with etcd, and asserts that the VM then still runs."""
-    etcdctl(cluster, "host-c", "del", f"/caravan/vms-on/{host.name}/{VM}")
-    host.kill_agent()
+    host.kill_agent()  # First, or it could mend the record and die before it has said so.
+    assert etcdctl(cluster, "host-c", "del", f"/caravan/vms-on/{host.name}/{VM}").stdout == b"1\n"
     host.start()
     verdicts = [f"VM {VM} {verdict}" for verdict in ("runs on", "is recorded again", "is stopped")]
     wait_until(lambda: any(each in host.log() for each in verdicts), "the agent's verdict")

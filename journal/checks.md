@@ -386,7 +386,7 @@ Three testers took a part of the system each, and seven more attacked the fixes 
 
 After those, one fix to templates was undone, which puts back the code that `ebad10c` had there.
 The first run also objected in about twenty early trials for other reasons. In ten the machine's clock had jumped, and the same judge cleared them once it was given the jumps. In one the machine stood still for 20 s.
-In the rest it had run out of process ids, and commands hung, which [was a bug](bug-limit-on-processes.md) of its own. No trial lost an acknowledged write or ran a VM twice.
+In the rest it had run out of process ids, and commands hung, which [was a bug](bug-command-without-threads.md) of its own. No trial lost an acknowledged write or ran a VM twice.
 
 At `e7ab703`, 142 of the 145 reproductions held as they are written. Two more held with etcd started through its guard, as the guide says, and the last holds since `ebad10c`.
 

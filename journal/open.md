@@ -86,6 +86,13 @@ Seeds take other paths with every change. The seeds named here no longer fail, w
 
 Once, while an unrelated file system of the machine was frozen, seven agents did not start within a minute, and logged nothing. The likeliest cause was [a thousand VMs of another cluster](bug-agent-slow-beside-a-namesake.md), and [a stuck process](bug-agent-waited-for-a-stranger.md) could do it too. Both have been mended, but we have not repeated the freeze.
 
+Testers had these leads from reading the code. Nobody has reproduced them, so they have no tests.
+
+- A host publishes a new quarantine within 10 s. If its agent ends sooner, `host delete` may not name that copy.
+- `vm label` and `rule create` may take effect twice if etcd's reply is lost, as [an uncordon did](bug-uncordon-took-effect-twice.md).
+- A migration that begins while its agent is stopping may leave its VMs lent until the next agent starts.
+- After a restore of etcd, a VM that was revived and then moved since the snapshot may be listed as `lost` until its host rejoins.
+
 ## Limits
 
 These are how Caravan is, and could be better. Each line of the next four sections was held against the promises, and says why it breaks none.
